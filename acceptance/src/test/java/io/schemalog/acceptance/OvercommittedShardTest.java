@@ -2,6 +2,7 @@ package io.schemalog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -53,6 +55,15 @@ class OvercommittedShardTest {
       assertThat(cluster.queryRows("orders", countRows)).containsExactly("19901");
       cluster.getNodes().requireRunning(NodeName.serversOf(0));
     }
+  }
+
+  @Test
+  void serverWhoseRowsExceedItsHeapNamesTheSetting(@TempDir Path temporary) throws IOException {
+    ClusterDirectory directory = restoreCluster("checkpoint", "64MB", temporary);
+    assertThatThrownBy(
+            () -> TestCluster.start(directory, System.getProperty("java.class.path")).close())
+        .hasMessageContaining("no row is lost. Raise server_heap")
+        .hasMessageNotContaining("OutOfMemoryError");
   }
 
   private static ClusterDirectory restoreCluster(

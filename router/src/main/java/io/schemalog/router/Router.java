@@ -172,7 +172,10 @@ final class Router {
     rollouts.getMetrics().register(registry);
     DriftMonitor driftMonitor =
         new DriftMonitor(
-            tracker.view(), rollouts.getMetrics()::getUnfinished, InstantSource.system());
+            tracker.view(),
+            rollouts.getMetrics()::getUnfinished,
+            rollouts::getContent,
+            InstantSource.system());
     driftMonitor.start(registry);
     MonitoringServer monitoring =
         new MonitoringServer(

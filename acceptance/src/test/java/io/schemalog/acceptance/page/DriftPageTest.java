@@ -190,4 +190,20 @@ final class DriftPageTest extends PageFixture {
     browser.waitForCount(".cell[class*=color]", MANY_SHARDS);
     assertThat(browser.listStrings(script)).isEqualTo(cells);
   }
+
+  @Test
+  void driftOnTheOnlyShardThatAPausedRolloutHasReachedIsShown() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE canary (id INT PRIMARY KEY)");
+    String id = runRollout("ALTER TABLE canary ADD note TEXT", "--pause-after", "1");
+    cluster.execute("orders:0", "ALTER TABLE canary ADD stray INT");
+    try {
+      openPage(0, "#table=canary");
+      browser.waitForText(DRIFT, "canary on shard 0");
+      cluster.execute("orders:0", "ALTER TABLE canary DROP stray");
+      browser.waitForCount(DRIFT, 0);
+    } finally {
+      cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+      cluster.execute("orders", "DROP TABLE canary");
+    }
+  }
 }

@@ -7,6 +7,9 @@ import static io.schemalog.acceptance.router.RouterFixtures.runMysqlClient;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SqlError;
 import java.io.IOException;
@@ -14,6 +17,7 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -118,6 +122,27 @@ class StatementReplyTest {
       assertThat(queryRows(connection, "SELECT COUNT(*) FROM divided WHERE amount IS NULL"))
           .containsExactly("3");
     }
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.NODE_MYSQL2)
+  void mysql2SendsIntegersExactlyAndReadsChangedRows() throws SQLException {
+    createLines("scripted");
+    String source =
+        """
+        (async () => {
+          const connection = await require("mysql2/promise").createConnection(
+            {uri: process.argv[1], user: "app", password: process.argv[2]});
+          const [result] = await connection.execute("UPDATE scripted SET amount = ? / ? WHERE id = 1", [9, 2]);
+          console.log(`matched=${result.affectedRows} changed=${result.changedRows}`);
+          await connection.end();
+        })();
+        """;
+    String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
+    assertThat(
+            CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))
+                .requireSuccess())
+        .contains("matched=2 changed=1");
   }
 
   private static void createLines(String table) throws SQLException {

@@ -326,7 +326,7 @@ public final class ClientConnection {
     writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
-      ResultLayout.writeParameters(writer, parameterCount);
+      ResultLayout.writeParameters(writer, parameterCount, handshake.needsIntegerParameters());
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
     if (columns != null) {

@@ -36,8 +36,9 @@ record HandshakeResponse(
   private static final int MAX_ATTRIBUTE_LENGTH = 80;
 
   private static final String CONNECTOR_J = "MySQL Connector/J";
+  private static final String MYSQL2 = "Node-MySQL-2";
   private static final Set<String> NAME_READING_CLIENTS =
-      Set.of(CONNECTOR_J, "MariaDB Connector/J", "Node-MySQL-2");
+      Set.of(CONNECTOR_J, "MariaDB Connector/J", MYSQL2);
 
   static HandshakeResponse decode(PacketReader packet) {
     int capabilities = packet.readInt4();
@@ -69,6 +70,11 @@ record HandshakeResponse(
   /** Returns whether the client is Connector/J. */
   boolean isConnectorJ() {
     return clientName.equals(CONNECTOR_J);
+  }
+
+  /** Returns whether the client sends an integer as a DOUBLE unless its parameter is an integer. */
+  boolean needsIntegerParameters() {
+    return clientName.equals(MYSQL2);
   }
 
   boolean hasCapability(int capability) {

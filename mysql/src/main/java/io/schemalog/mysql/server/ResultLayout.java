@@ -20,6 +20,9 @@ public final class ResultLayout {
   private static final byte[] PARAMETER_DEFINITION =
       ResultField.of("?", ColumnType.of(TypeKind.VARBINARY)).encode(CharacterSet.UTF8MB4);
 
+  private static final byte[] INTEGER_PARAMETER_DEFINITION =
+      ResultField.of("?", ColumnType.BIGINT).encode(CharacterSet.UTF8MB4);
+
   private final List<ResultField> fields;
   private final List<String> names;
   private final List<ColumnType> types;
@@ -56,9 +59,10 @@ public final class ResultLayout {
     return digest;
   }
 
-  static void writeParameters(PacketWriter writer, int parameterCount) {
+  static void writeParameters(PacketWriter writer, int parameterCount, boolean areIntegers) {
+    byte[] definition = areIntegers ? INTEGER_PARAMETER_DEFINITION : PARAMETER_DEFINITION;
     for (int index = 0; index < parameterCount; index++) {
-      writer.beginPacket().writeBytes(NO_TABLE_PREFIX).writeBytes(PARAMETER_DEFINITION).endPacket();
+      writer.beginPacket().writeBytes(NO_TABLE_PREFIX).writeBytes(definition).endPacket();
     }
   }
 

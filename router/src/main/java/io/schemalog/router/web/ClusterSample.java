@@ -1,5 +1,7 @@
 package io.schemalog.router.web;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
@@ -18,6 +20,7 @@ record ClusterSample(
     List<ShardMonitor.Shard> shards,
     Sample<List<RouterMonitor.Router>> routers,
     Sample<SchemaMonitor.Schemas> schemas,
+    boolean areDriftsSettled,
     NavigableMap<String, DriftMonitor.Drift> drifts,
     Sample<RolloutMonitor.Rollouts> rollouts,
     Sample<ReaderMonitor.Readers> readers,
@@ -61,7 +64,9 @@ record ClusterSample(
     return routers.isCurrent()
         && schemas.isCurrent()
         && rollouts.isCurrent()
+        && areDriftsSettled
         && readers.isCurrent()
+        && requireNonNull(readers.value()).isSettled()
         && sources.isCurrent();
   }
 

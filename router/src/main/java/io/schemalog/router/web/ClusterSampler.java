@@ -47,7 +47,8 @@ final class ClusterSampler {
     RouterMonitor routerMonitor =
         new RouterMonitor(new RolloutClient(loop, directory.config()), clock);
     SchemaMonitor schemaMonitor = new SchemaMonitor();
-    ReaderMonitor readerMonitor = new ReaderMonitor();
+    ReaderMonitor readerMonitor =
+        new ReaderMonitor(getReaderInterval(directory.config().shardCount()));
     routers =
         new Sampler<>(
             () -> routerMonitor.readRouters(loop.getDirectory().config()),
@@ -55,7 +56,7 @@ final class ClusterSampler {
             System::nanoTime);
     schemas =
         new Sampler<>(
-            () -> schemaMonitor.compareShards(shardMonitor.listShards()),
+            () -> schemaMonitor.compareShards(listFollowedShards()),
             SCHEMA_INTERVAL,
             System::nanoTime);
     sources =
@@ -99,6 +100,7 @@ final class ClusterSampler {
         shards,
         routerSample,
         schemaSample,
+        driftMonitor.isSettled(),
         driftMonitor.getDrifts(),
         shards.getFirst().hasPrimary()
             ? rolloutSample
@@ -126,6 +128,10 @@ final class ClusterSampler {
       throw new IllegalStateException("no server answers");
     }
     return result;
+  }
+
+  private List<ShardMonitor.Shard> listFollowedShards() {
+    return ShardMonitor.applySources(shardMonitor.listShards(), sources.getSample());
   }
 
   private static List<NodeName> listReachableServers(List<ShardMonitor.Shard> shards) {

@@ -7,6 +7,7 @@ import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.rollout.RolloutContent;
 import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ShardView;
@@ -22,6 +23,7 @@ import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -45,6 +47,8 @@ public final class DriftMonitor {
   private final Supplier<Map<Rollout, List<String>>> unfinishedRollouts;
   private final InstantSource clock;
   private final StateTimes<String, Boolean> driftTimes = new StateTimes<>();
+  private final StageDifferences stageDifferences;
+  private volatile boolean isSettled;
   private volatile int differingTableCount;
   private volatile NavigableMap<String, Drift> drifts = new TreeMap<>();
 
@@ -52,7 +56,9 @@ public final class DriftMonitor {
   public DriftMonitor(
       ClusterView view,
       Supplier<Map<Rollout, List<String>>> unfinishedRollouts,
+      Function<String, RolloutContent> contentLoader,
       InstantSource clock) {
+    this.stageDifferences = new StageDifferences(contentLoader);
     this.view = view;
     this.unfinishedRollouts = unfinishedRollouts;
     this.clock = clock;
@@ -68,6 +74,11 @@ public final class DriftMonitor {
         "Differing tables that no unfinished rollout explains.",
         () -> drifts.size());
     Thread.ofPlatform().name("drift-monitor").daemon().start(this::compareContinuously);
+  }
+
+  /** Returns false until the drift that preceded this router's start is confirmed or excluded. */
+  boolean isSettled() {
+    return isSettled;
   }
 
   NavigableMap<String, Drift> getDrifts() {
@@ -95,8 +106,8 @@ public final class DriftMonitor {
       Map<String, Boolean> states = new HashMap<>();
       drifted.keySet().forEach(table -> states.put(table, true));
       NavigableMap<String, Drift> confirmed = new TreeMap<>();
-      for (Map.Entry<String, Since> entry :
-          driftTimes.observeStates(states, nowMillis).entrySet()) {
+      Map<String, Since> times = driftTimes.observeStates(states, nowMillis);
+      for (Map.Entry<String, Since> entry : times.entrySet()) {
         if (nowMillis - entry.getValue().timeMillis() >= CONFIRMATION_MILLIS) {
           confirmed.put(
               entry.getKey(),
@@ -104,6 +115,10 @@ public final class DriftMonitor {
         }
       }
       drifts = confirmed;
+      isSettled =
+          times.entrySet().stream()
+              .allMatch(
+                  entry -> entry.getValue().isExact() || confirmed.containsKey(entry.getKey()));
     }
   }
 
@@ -121,12 +136,18 @@ public final class DriftMonitor {
   private Map<String, NavigableMap<Integer, Catalog>> findDriftedTables(
       NavigableMap<Integer, Catalog> catalogs, Map<Rollout, List<String>> rollouts) {
     Map<String, NavigableMap<Integer, Catalog>> drifted = new HashMap<>();
-    findDifferingTables(catalogs.values()).forEach(table -> drifted.put(table, catalogs));
+    Set<String> differing = findDifferingTables(catalogs.values());
+    differing.forEach(table -> drifted.put(table, catalogs));
     differingTableCount = drifted.size();
     rollouts.forEach((rollout, tables) -> {
       if (rollout.started()) {
         Set<String> changing = new HashSet<>(tables);
         drifted.keySet().removeAll(changing);
+        Set<String> changed = new HashSet<>(differing);
+        changed.retainAll(changing);
+        stageDifferences
+            .findUnexplainedTables(rollout, changed, catalogs)
+            .forEach(table -> drifted.put(table, catalogs));
         for (NavigableMap<Integer, Catalog> stage : groupByStage(catalogs, rollout)) {
           findDifferingTables(stage.values()).stream()
               .filter(changing::contains)

@@ -45,7 +45,7 @@ final class DriftProblem {
         Problem.Severity.WARNING,
         formatCount(drifts.size(), "table differs", "tables differ")
             + " between shards outside any rollout",
-        Since.findEarliest(drifts.values().stream().map(DriftMonitor.Drift::since)),
+        Since.findLatest(drifts.values().stream().map(DriftMonitor.Drift::since)),
         details,
         List.of(
             Step.of("See the differences", "schema", "diff"),

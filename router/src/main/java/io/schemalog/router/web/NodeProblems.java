@@ -90,7 +90,7 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
               "routers-down",
               Severity.WARNING,
               formatCount(down.size(), "router is", "routers are") + " down: " + formatNames(names),
-              Since.findEarliest(down.stream().map(Router::since)),
+              Since.findLatest(down.stream().map(Router::since)),
               List.of("Clients must connect to another router."),
               listStartSteps(names),
               Map.of()));
@@ -107,7 +107,7 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
               "routers-degraded",
               Severity.WARNING,
               formatCount(degraded.size(), "router does", "routers do") + " not reach every shard",
-              Since.findEarliest(degraded.stream().map(Router::since)),
+              Since.findLatest(degraded.stream().map(Router::since)),
               degraded.stream().map(router -> router.name() + ": " + router.problem()).toList(),
               List.of(Step.of("Check the network from their machines", "status")),
               Map.of()));
@@ -124,7 +124,9 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
     details.add(
         "No primary on "
             + formatRanges(unavailable)
-            + ": writes and primary reads fail there, and rollouts wait.");
+            + (config.findMysql() == null
+                ? ": writes and primary reads fail there, and rollouts wait."
+                : ": history, streams and rollouts wait there. MySQL does not depend on these servers."));
     if (down.size() == config.servers().size()) {
       details.add(
           observer
@@ -141,8 +143,8 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
         unavailable.size()
             + " of "
             + formatCount(shards.size(), "shard", "shards")
-            + " cannot serve",
-        Since.findEarliest(unavailable.stream().map(Shard::since)),
+            + (config.findMysql() == null ? " cannot serve" : " cannot follow MySQL"),
+        Since.findLatest(unavailable.stream().map(Shard::since)),
         details,
         down.isEmpty() ? List.of(Step.of("Follow the roles", "status")) : listStartSteps(down),
         Map.of("shard", Integer.toString(unavailable.getFirst().number())));
@@ -154,7 +156,7 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
         "servers-" + key,
         Severity.WARNING,
         title + ": " + formatNames(servers.stream().map(Server::name).toList()),
-        Since.findEarliest(servers.stream().map(Server::since)),
+        Since.findLatest(servers.stream().map(Server::since)),
         List.of(detail),
         steps,
         Map.of());
@@ -171,7 +173,7 @@ record NodeProblems(ClusterConfig config, NodeName observer) {
         formatCount(lagging.size(), "replica lags", "replicas lag")
             + ": "
             + formatNames(lagging.stream().map(Server::name).toList()),
-        Since.findEarliest(lagging.stream().map(server -> requireNonNull(server.laggingSince()))),
+        Since.findLatest(lagging.stream().map(server -> requireNonNull(server.laggingSince()))),
         List.of(
             "The largest lag is "
                 + requireNonNull(slowest.lagMillis()) / 1000

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderProgress;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,21 +50,36 @@ final class ReaderMonitor {
       String prunedShards,
       Map<String, String> unpassedChanges) {}
 
-  /** The readers, worst first. Nothing is known about them on {@code unknownShards}. */
-  record Readers(List<Reader> readers, List<Integer> unknownShards) {}
+  /**
+   * The readers, worst first. Nothing is known about them on {@code unknownShards}.
+   *
+   * @param isSettled false if only a further survey can tell whether a reader is stalled
+   */
+  record Readers(List<Reader> readers, List<Integer> unknownShards, boolean isSettled) {}
 
   /**
    * What the surveys have shown of one reader.
    *
    * @param shards its last known progress on each shard
    * @param activeMillis when it was first surveyed, or last seen to have taken waiting events
+   * @param isAfterGap whether no survey came shortly before the one at {@code activeMillis}
    */
   private record Observation(
-      Map<Integer, ReaderProgress> shards, long activeMillis, boolean hasProgressed) {}
+      Map<Integer, ReaderProgress> shards,
+      long activeMillis,
+      boolean hasProgressed,
+      boolean isAfterGap) {}
 
   private final Map<String, Observation> observations = new HashMap<>();
   private final Map<String, Since> stallTimes = new HashMap<>();
   private final StateTimes<String, Boolean> lagTimes = new StateTimes<>();
+
+  private final long maxGapMillis;
+  private long lastSurveyMillis;
+
+  ReaderMonitor(Duration surveyInterval) {
+    maxGapMillis = 2 * surveyInterval.toMillis();
+  }
 
   Readers classifyReaders(ReaderSurvey survey, long nowMillis) {
     boolean isPartial = !survey.unknownShards().isEmpty();
@@ -81,19 +97,36 @@ final class ReaderMonitor {
       }
     }
     Map<String, Since> times = lagTimes.observeStates(lagging, isPartial, nowMillis);
+    lastSurveyMillis = nowMillis;
     return new Readers(
         survey.readers().stream()
             .map(reader -> classifyReader(reader, times.get(reader.name()), nowMillis))
             .sorted(Comparator.comparing(Reader::state))
             .toList(),
-        survey.unknownShards());
+        survey.unknownShards(),
+        survey.readers().stream().allMatch(reader -> isSettled(reader, nowMillis)));
+  }
+
+  private boolean isSettled(ReaderSurvey.Reader reader, long nowMillis) {
+    Observation observation = requireNonNull(observations.get(reader.name()));
+    return getWaitMillis(reader) < STALL_MILLIS
+        || !observation.isAfterGap()
+        || nowMillis - observation.activeMillis() >= STALL_MILLIS;
+  }
+
+  private static long getWaitMillis(ReaderSurvey.Reader reader) {
+    return reader.shards().values().stream()
+        .filter(progress -> progress.record().isConnected())
+        .mapToLong(ReaderProgress::lagMillis)
+        .max()
+        .orElse(0);
   }
 
   /** An index also advances on a shard with nothing to take, which is no sign of progress. */
   private Observation observeReader(
       ReaderSurvey.Reader reader, List<Integer> unknownShards, long nowMillis) {
     Observation last =
-        observations.getOrDefault(reader.name(), new Observation(Map.of(), nowMillis, false));
+        observations.getOrDefault(reader.name(), new Observation(Map.of(), nowMillis, false, true));
     Map<Integer, ReaderProgress> shards = new HashMap<>(last.shards());
     shards.keySet().retainAll(unknownShards);
     shards.putAll(reader.shards());
@@ -108,19 +141,15 @@ final class ReaderMonitor {
     return new Observation(
         shards,
         hasProgressed ? nowMillis : last.activeMillis(),
-        hasProgressed || last.hasProgressed());
+        hasProgressed || last.hasProgressed(),
+        hasProgressed ? nowMillis - lastSurveyMillis > maxGapMillis : last.isAfterGap());
   }
 
   private Reader classifyReader(
       ReaderSurvey.Reader reader, @Nullable Since laggingSince, long nowMillis) {
     long lagMillis = reader.getMaxLagMillis();
     Observation observation = requireNonNull(observations.get(reader.name()));
-    long waitMillis =
-        reader.shards().values().stream()
-            .filter(progress -> progress.record().isConnected())
-            .mapToLong(ReaderProgress::lagMillis)
-            .max()
-            .orElse(0);
+    long waitMillis = getWaitMillis(reader);
     ReaderState state = lagMillis >= LAGGING_MILLIS ? ReaderState.LAGGING : ReaderState.READING;
     Since since = state == ReaderState.LAGGING ? laggingSince : null;
     Since earlierStall = stallTimes.get(reader.name());
@@ -135,7 +164,9 @@ final class ReaderMonitor {
       since =
           earlierStall != null && earlierStall.timeMillis() >= progressMillis
               ? earlierStall
-              : new Since(Math.max(progressMillis, nowMillis - waitMillis), true);
+              : new Since(
+                  Math.max(progressMillis, nowMillis - waitMillis),
+                  !observation.isAfterGap() || progressMillis <= nowMillis - waitMillis);
       stallTimes.put(reader.name(), since);
     }
     Map<String, String> unpassedChanges = new LinkedHashMap<>();

@@ -40,12 +40,13 @@ final class ReaderProblems {
           }
           case EXITED -> {
             if (!isPruned) {
-              details.add("Start its consumer again; it resumes from its own checkpoint.");
+              details.add(
+                  "If its process has ended, start it again; it resumes from its own checkpoint.");
             }
             // After "--", an appended --cluster would be taken as another name.
             String name = reader.name().startsWith("-") ? "--name=" + reader.name() : reader.name();
             steps.add(Step.of("If it is retired", "reader", "forget", name));
-            yield "has exited";
+            yield "has exited or is disconnected";
           }
           case LAGGING -> {
             details.add("Its consumer is " + reader.lagMillis() / 1000 + " s behind.");

@@ -1,6 +1,7 @@
 package io.schemalog.router.web;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ServerStatus;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,28 @@ public final class ShardMonitor {
       boolean hasPrimary,
       Since since,
       List<Server> servers,
-      @Nullable ShardView currentView) {}
+      @Nullable ShardView currentView) {
+    /**
+     * A view is current only while its MySQL shard is followed, which serves only with a primary.
+     */
+    Shard applySource(@Nullable SourceStatus source) {
+      if (source == null || source.state() == SourceStatus.State.FOLLOWING) {
+        return this;
+      }
+      boolean isServing =
+          source.state() != SourceStatus.State.WAITING
+              && source.servers().stream().anyMatch(server -> !server.role().equals("down"));
+      return new Shard(number, hasPrimary && isServing, since, servers, null);
+    }
+  }
+
+  static List<Shard> applySources(
+      List<Shard> shards, Sampler.Sample<Map<Integer, SourceStatus>> sample) {
+    Map<Integer, SourceStatus> sources = sample.value();
+    return sources == null
+        ? shards
+        : shards.stream().map(shard -> shard.applySource(sources.get(shard.number()))).toList();
+  }
 
   private final ClusterView view;
   private final InstantSource clock;

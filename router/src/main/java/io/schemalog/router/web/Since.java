@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param isExact false if the state already held when it was first observed, at {@code timeMillis}
  */
 record Since(long timeMillis, boolean isExact) {
-  static @Nullable Since findEarliest(Stream<Since> times) {
-    return times.min(Comparator.comparingLong(Since::timeMillis)).orElse(null);
+  /** Returns since when all the states of a group have held. */
+  static @Nullable Since findLatest(Stream<Since> times) {
+    return times.max(Comparator.comparingLong(Since::timeMillis)).orElse(null);
   }
 }

@@ -52,7 +52,10 @@ final class SourceProblems {
       } else {
         List<String> details =
             status.servers().stream()
-                .filter(server -> server.problem() != null || server.role().equals("detached"))
+                .filter(server ->
+                    server.problem() != null
+                        || server.role().equals("detached")
+                        || (server.role().equals("replica") && server.lagSeconds() < 0))
                 .map(server ->
                     server.address()
                         + ": "

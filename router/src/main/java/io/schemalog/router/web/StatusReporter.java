@@ -58,18 +58,19 @@ final class StatusReporter {
             : describeRollout(selection.rollout(), cluster, selection);
     String table = selectTable(selection, rollout, cluster);
     Shard shard = cluster.shards().get(selection.shard());
+    List<Shard> shards = ShardMonitor.applySources(cluster.shards(), cluster.sources());
     return new StatusReport(
         cluster.observer(),
         cluster.timeMillis(),
         cluster.isComplete(),
         selection.createListing("problems", cluster.findProblems()),
-        describeShards(cluster.shards(), shard),
+        describeShards(shards, shard),
         describeServers(cluster.shards(), selection),
         cluster.routers().map(routers -> describeRouters(routers, cluster.observer(), selection)),
         cluster.schemas().map(schemas -> describeTables(schemas, selection)),
         cluster.rollouts().map(rollouts -> describeRollouts(rollouts, selection)),
         cluster.readers().map(readers -> describeReaders(readers, selection)),
-        table == null ? null : tableVersions.describeTable(table, cluster.shards(), shard.number()),
+        table == null ? null : tableVersions.describeTable(table, shards, shard.number()),
         table == null
             ? null
             : historyReader

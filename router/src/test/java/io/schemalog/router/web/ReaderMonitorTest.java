@@ -8,6 +8,7 @@ import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.router.web.ReaderMonitor.Reader;
 import io.schemalog.router.web.ReaderMonitor.ReaderState;
+import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 final class ReaderMonitorTest {
   private static final long START_MILLIS = 1_000_000;
 
-  private final ReaderMonitor monitor = new ReaderMonitor();
+  private final ReaderMonitor monitor = new ReaderMonitor(Duration.ofSeconds(5));
 
   @Test
   void readerThatTakesNothingIsStalledAlthoughAnIdleShardAdvances() {
@@ -59,6 +60,14 @@ final class ReaderMonitorTest {
       monitor.classifyReaders(new ReaderSurvey(List.of(), List.of(0)), START_MILLIS + millis);
     }
     assertThat(classifyReader(60_000, createProgress(3, 80_000)).since()).isEqualTo(since);
+  }
+
+  @Test
+  void stallAfterAGapInTheSurveysHasNoExactTime() {
+    classifyReader(0, createProgress(7, 6_000));
+    classifyReader(600_000, createProgress(90, 300_000));
+    assertThat(classifyReader(605_000, createProgress(90, 305_000)).since())
+        .isEqualTo(new Since(START_MILLIS + 600_000, false));
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.schemalog.server.primary;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.AgentProcess;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.agent.primary.AgentContext;
@@ -42,6 +43,10 @@ public final class AppliedRows {
   private static final Logger LOG = LoggerFactory.getLogger(AppliedRows.class);
   private static final long DISCARD_TIMEOUT_SECONDS = 60;
   private static final int ROW_BLOCK_BYTES = 32 << 10;
+
+  /** With more rows, the process is about to run out of memory. */
+  private static final long MAX_LOADABLE_BYTES =
+      Runtime.getRuntime().maxMemory() - Math.max(20 << 20, Runtime.getRuntime().maxMemory() / 8);
 
   private final AgentContext context;
   private final ShardState state;
@@ -173,6 +178,13 @@ public final class AppliedRows {
   }
 
   private void reportOvercommitment(RowStore store) {
+    if (store.getSizeBytes() > MAX_LOADABLE_BYTES) {
+      // Not thrown: a checkpoint that fails to load counts as corrupt.
+      AgentProcess.halt(
+          new IllegalStateException(
+              "the rows of shard %d take over %d MB, which do not fit in the heap; no row is lost. Raise server_heap; see docs/operations.md"
+                  .formatted(state.getShard(), store.getSizeBytes() >> 20)));
+    }
     if (store.getBudget().isOvercommitted() && !reportedOvercommitment.getAndSet(true)) {
       LOG.warn(
           "shard {}: the tables need more than the {} bytes that server_heap gives them. Raise it if the server runs out of memory, or delete data; see docs/operations.md",

@@ -1,0 +1,9 @@
+# mysql2's integer arguments were computed as DOUBLE
+
+Found by an independent tester (a model): `execute("... SET cents = cents * ? / 100", [90])` stored 904 for 1005, where MySQL stores 905.
+
+**Cause.** `mysql2` sends a JavaScript integer as an integer only if the prepare declares an integer parameter. Routers declared `VARBINARY`.
+
+**Fix.** They declare `BIGINT` to that driver, which ignores the declaration for other values. Converting whole doubles in the router would be wrong for JDBC's `setDouble`, which MySQL computes as `DOUBLE`. There is no cost.
+
+**Test.** `StatementReplyTest.mysql2SendsIntegersExactlyAndReadsChangedRows`.
