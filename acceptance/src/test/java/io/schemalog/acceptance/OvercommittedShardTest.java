@@ -2,7 +2,6 @@ package io.schemalog.acceptance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
@@ -60,10 +59,13 @@ class OvercommittedShardTest {
   @Test
   void serverWhoseRowsExceedItsHeapNamesTheSetting(@TempDir Path temporary) throws IOException {
     ClusterDirectory directory = restoreCluster("checkpoint", "64MB", temporary);
-    assertThatThrownBy(
-            () -> TestCluster.start(directory, System.getProperty("java.class.path")).close())
-        .hasMessageContaining("no row is lost. Raise server_heap")
-        .hasMessageNotContaining("OutOfMemoryError");
+    CommandResult result =
+        CommandResult.runSchemalog("cluster", "up", "--cluster", directory.path().toString());
+    CommandResult.runSchemalog("cluster", "down", "--cluster", directory.path().toString())
+        .requireSuccess();
+    assertThat(result.errors())
+        .contains("no row is lost. Raise server_heap")
+        .doesNotContain("OutOfMemoryError");
   }
 
   private static ClusterDirectory restoreCluster(

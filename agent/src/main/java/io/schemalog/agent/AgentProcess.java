@@ -67,7 +67,7 @@ public final class AgentProcess {
   }
 
   /** After an unexpected failure the state in memory cannot be trusted, whereas the log can. */
-  public static void halt(Throwable failure) {
+  private static void halt(Throwable failure) {
     try {
       LOG.error("stopping after a failure", failure);
     } finally {

@@ -73,7 +73,7 @@ final class StageDifferences {
     for (String line : differences) {
       List<String> names =
           QUOTED_NAME
-              .matcher(line.toLowerCase(Locale.ROOT))
+              .matcher(line.replaceFirst(" AFTER `.*", "").toLowerCase(Locale.ROOT))
               .results()
               .map(match -> match.group(1))
               .toList();

@@ -2,7 +2,6 @@ package io.schemalog.server.primary;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.agent.AgentProcess;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.agent.primary.AgentContext;
@@ -180,10 +179,11 @@ public final class AppliedRows {
   private void reportOvercommitment(RowStore store) {
     if (store.getSizeBytes() > MAX_LOADABLE_BYTES) {
       // Not thrown: a checkpoint that fails to load counts as corrupt.
-      AgentProcess.halt(
-          new IllegalStateException(
-              "the rows of shard %d take over %d MB, which do not fit in the heap; no row is lost. Raise server_heap; see docs/operations.md"
-                  .formatted(state.getShard(), store.getSizeBytes() >> 20)));
+      LOG.error(
+          "shard {}: the rows take over {} MB, which do not fit in the heap; no row is lost. Raise server_heap; see docs/operations.md",
+          state.getShard(),
+          store.getSizeBytes() >> 20);
+      Runtime.getRuntime().halt(1);
     }
     if (store.getBudget().isOvercommitted() && !reportedOvercommitment.getAndSet(true)) {
       LOG.warn(

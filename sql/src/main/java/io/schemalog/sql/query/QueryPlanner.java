@@ -163,7 +163,8 @@ final class QueryPlanner {
               ? findOutput((Expression.Constant) ordering.expression())
               : binder.bind(ordering.expression(), ORDER_CLAUSE);
       binder.checkComparable(key);
-      if (ordering.columnAlias() instanceof String alias
+      String alias = ordering.columnAlias();
+      if (alias != null
           && key instanceof Expression.Field field
           && definition.columns().stream()
               .anyMatch(column ->
