@@ -120,6 +120,12 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
+  public void inspectTables(
+      ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
+    requireNonNull(executor).inspectTables(request, responder);
+  }
+
+  @Override
   public boolean isChangePending(String changeId) {
     return applied.attempts().open().stream()
         .anyMatch(attempt -> attempt.changeId().equals(changeId));

@@ -3,8 +3,10 @@ package io.schemalog.innodb;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.breaking.SessionEffects;
+import io.schemalog.sql.ddl.syntax.PartitionScheme;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How MySQL executes one {@code ALTER TABLE}.
@@ -15,12 +17,20 @@ import java.util.List;
 public record AlterCost(AlterAlgorithm algorithm, boolean blocksWrites, String cause) {
   /**
    * Returns the cost of {@code clauses}, which change {@code source} into {@code target}, with
-   * MySQL's default settings. A definition lacks partitioning, the row format and the count of
-   * earlier instant changes, so the table is taken to have none of them.
+   * MySQL's default settings. A definition lacks the row format and the count of earlier instant
+   * changes, so the table is taken to have neither.
+   *
+   * @param scheme null unless {@code source} is partitioned
    */
   public static AlterCost predict(
-      List<TableClause> clauses, TableDefinition source, TableDefinition target) {
+      List<TableClause> clauses,
+      TableDefinition source,
+      TableDefinition target,
+      @Nullable PartitionScheme scheme) {
     Operations operations = listOperations(clauses, source, target);
+    if (scheme != null) {
+      new PartitionOperations(clauses, source, target, operations).addAll(scheme);
+    }
     return isInnodb(source) && isInnodb(target)
         ? operations.chooseAlgorithm()
         : operations.chooseAlgorithmOutsideInnodb();
@@ -64,7 +74,7 @@ public record AlterCost(AlterAlgorithm algorithm, boolean blocksWrites, String c
         source,
         target,
         mayCopy(clauses, source, target),
-        predict(clauses, source, target).algorithm() == AlterAlgorithm.REBUILD);
+        predict(clauses, source, target, null).algorithm() == AlterAlgorithm.REBUILD);
   }
 
   private static Operations listOperations(

@@ -173,7 +173,7 @@ record TableOperations(
   }
 
   /** Without a primary key, InnoDB takes the first unique key of whole NOT NULL columns. */
-  private static @Nullable IndexDefinition findClusteredIndex(TableDefinition table) {
+  static @Nullable IndexDefinition findClusteredIndex(TableDefinition table) {
     return table.indexes().stream()
         .filter(index ->
             index.kind() == IndexDefinition.Kind.PRIMARY

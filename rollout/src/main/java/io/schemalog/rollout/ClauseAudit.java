@@ -92,7 +92,7 @@ final class ClauseAudit {
     return column != null && column.type().collation() != null;
   }
 
-  private static @Nullable String findPartName(TableClause clause) {
+  static @Nullable String findPartName(TableClause clause) {
     return switch (clause) {
       case TableClause.ChangeColumn change -> "column " + change.column().name();
       case TableClause.AlterDefault change -> "column " + change.name();

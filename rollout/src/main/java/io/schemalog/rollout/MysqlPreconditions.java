@@ -58,6 +58,7 @@ final class MysqlPreconditions {
           TableClause.SetComment _,
           TableClause.SetAutoIncrement _,
           TableClause.StorageOption _,
+          TableClause.ChangePartitions _,
           TableClause.Unenforceable _ ->
           true;
       default -> false;

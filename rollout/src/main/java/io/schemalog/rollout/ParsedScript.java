@@ -9,6 +9,8 @@ import io.schemalog.sql.ddl.ChangeResolver;
 import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -39,6 +41,13 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
 
     List<ColumnRename> listColumnRenames() {
       return resolver instanceof DdlResolver ddl ? ddl.listColumnRenames() : List.of();
+    }
+
+    List<TableClause> listAlterClauses() {
+      return resolver instanceof DdlResolver ddl
+              && ddl.getStatement() instanceof DdlStatement.AlterTable alter
+          ? alter.clauses()
+          : List.of();
     }
 
     SqlException addLineTo(SqlException failure) {

@@ -13,7 +13,9 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
+import io.schemalog.sql.revert.RevertNotes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -49,6 +51,7 @@ final class RevertCheck {
       Rollout rollout,
       RolloutPlan plan,
       boolean predatesArchive,
+      HistoryErrors historyErrors,
       boolean allowBreaking,
       Set<Integer> revertedShards) {
     RevertCheck check = new RevertCheck();
@@ -76,7 +79,11 @@ final class RevertCheck {
                 check.addShard(shard, new Revert(List.of(), List.of(), List.of(conflict)));
               } else {
                 Revert revert =
-                    ShardRevert.planRevert(context, rollout.id(), history, ColumnAlignment.NONE);
+                    ShardRevert.planRevert(
+                        context, rollout.id(), history, historyErrors, ColumnAlignment.NONE);
+                if (context.followsMysql()) {
+                  check.addStorageNotes(rollout.id(), plan.getScript(shard), history.changes());
+                }
                 check.addShard(shard, revert);
                 check.addAffected(revert, history.current().tables());
                 if (!allowBreaking) {
@@ -122,6 +129,20 @@ final class RevertCheck {
       if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
         addShard(
             shard, new Revert(List.of(), List.of(), List.of(String.valueOf(error.getMessage()))));
+      }
+    }
+  }
+
+  /** The history has neither partitions nor storage options, so only the script shows these. */
+  private synchronized void addStorageNotes(
+      String id, ParsedScript script, List<SavedChange> changes) {
+    Set<String> savedIds =
+        changes.stream().map(SavedChange::requestedId).collect(Collectors.toSet());
+    for (ParsedScript.Step step : script.steps()) {
+      if (savedIds.contains(step.getChangeId(id))) {
+        String table = step.resolver().listTableNames().getFirst();
+        step.listAlterClauses()
+            .forEach(clause -> RevertNotes.describeClause(table, clause).ifPresent(notes::add));
       }
     }
   }

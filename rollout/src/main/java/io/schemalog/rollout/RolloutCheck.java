@@ -11,6 +11,8 @@ import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.StorageTracker;
+import io.schemalog.sql.ddl.TableStorage;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -107,7 +109,10 @@ record RolloutCheck(
       OptimizerScheduler.recordSchemaChanges(group.script().steps().size());
       try {
         analysis.addScript(
-            group.script(), new InMemorySchema(group.tables()), context.scheduler().now());
+            group.script(),
+            new InMemorySchema(group.tables()),
+            fetchStorage(context, group),
+            context.scheduler().now());
       } catch (SqlException e) {
         throw RolloutPlan.addShard(Collections.min(group.shards()), e);
       }
@@ -139,6 +144,22 @@ record RolloutCheck(
         throw error;
       }
     }
+  }
+
+  /** The history has no partitioning, so the notes on cost take that of the group's first shard. */
+  private static StorageTracker fetchStorage(RolloutContext context, Group group) {
+    StorageTracker storage = new StorageTracker();
+    if (context.followsMysql()) {
+      try {
+        new MysqlInspection(context, Collections.min(group.shards()))
+            .inspectTables(group.tables().keySet())
+            .forEach((name, table) ->
+                storage.getTables().put(name, TableStorage.parse(table.options())));
+      } catch (UncheckedIOException e) {
+        throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+      }
+    }
+    return storage;
   }
 
   private static Map<String, TableVersion> inspectShard(

@@ -14,6 +14,7 @@ import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Duration;
@@ -376,7 +377,15 @@ final class RolloutCommands {
               .forEach(progress -> revertedShards.add(progress.shard()));
         });
     return RevertCheck.run(
-        context, rollout, plan, store.predatesArchive(rollout.id()), allowBreaking, revertedShards);
+        context,
+        rollout,
+        plan,
+        store.predatesArchive(rollout.id()),
+        context.followsMysql()
+            ? store.getMysqlBaseline(rollout.id()).historyErrors()
+            : HistoryErrors.NONE,
+        allowBreaking,
+        revertedShards);
   }
 
   private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {
@@ -395,7 +404,9 @@ final class RolloutCommands {
     List<String> notes = new ArrayList<>(check.listNotes());
     if (check.listChangedShards().isEmpty()) {
       notes.add(
-          "rollout " + id + " has left no change on any shard, so there is nothing to revert");
+          "rollout %s has left %s, so there is nothing to revert"
+              .formatted(
+                  id, notes.isEmpty() ? "no change on any shard" : "no change that can be undone"));
     }
     return notes;
   }

@@ -10,9 +10,11 @@ import io.schemalog.protocol.admin.ShardProgress;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
@@ -39,6 +41,9 @@ final class RolloutDriver {
   private final BooleanSupplier isAbandoned;
   private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
   private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
+
+  /** By rollout id: this one's, and that of the rollout that it reverts. */
+  private final Map<String, MysqlBaseline> baselines = new ConcurrentHashMap<>();
 
   /** Set by the driver's thread before it starts to migrate shards. */
   private ColumnAlignment alignment = ColumnAlignment.NONE;
@@ -132,6 +137,7 @@ final class RolloutDriver {
     try {
       boolean hasWaited = waitForTurn();
       RolloutCheck check = RolloutCheck.run(context, plan);
+      retryWhileUnreachable(() -> baselines.put(id, MysqlBaseline.fetch(context, plan)));
       if (hasWaited) {
         requireClient();
       }
@@ -140,7 +146,7 @@ final class RolloutDriver {
         store.cancelForRevert(revertedId, plan.spec().revertedEpoch());
       }
       alignment = check.alignment();
-      lease.start(check);
+      lease.start(check, getBaseline(id));
       admissionNotes = check.notes();
     } catch (SqlException e) {
       lease.setStatus(RolloutStatus.REJECTED, e);
@@ -251,7 +257,7 @@ final class RolloutDriver {
         plan.getInspectionConcurrency(),
         saved ->
             retryWhileUnreachable(() ->
-                ShardAudit.findUndone(context, id, plan, saved)
+                ShardAudit.findUndone(context, id, plan, getBaseline(id), saved.shard())
                     .ifPresent(error -> failure.set(recordFailure(saved, error)))));
     if (failure.get() == null) {
       lease.setStatus(RolloutStatus.DONE, null);
@@ -362,7 +368,14 @@ final class RolloutDriver {
         });
     String revertedId = plan.spec().revertedId();
     return revertedId != null
-        ? new ShardRevert(waiting, shard, revertedId, id, epoch, plan.spec().allowBreaking())
+        ? new ShardRevert(
+            waiting,
+            shard,
+            revertedId,
+            getBaseline(revertedId).historyErrors(),
+            id,
+            epoch,
+            plan.spec().allowBreaking())
         : new ShardMigration(
             waiting,
             shard,
@@ -370,6 +383,12 @@ final class RolloutDriver {
             id,
             epoch,
             plan.spec().allowBreaking());
+  }
+
+  private MysqlBaseline getBaseline(String rolloutId) {
+    return context.followsMysql()
+        ? baselines.computeIfAbsent(rolloutId, store::getMysqlBaseline)
+        : MysqlBaseline.UNKNOWN;
   }
 
   private void retryWhileUnreachable(Runnable action) {

@@ -54,11 +54,11 @@ final class RolloutLease {
   }
 
   /** Stores the status RUNNING together with the results of {@code check}. */
-  void start(RolloutCheck check) {
+  void start(RolloutCheck check, MysqlBaseline baseline) {
     writeLock.callExclusively(() -> {
       stored =
           store
-              .start(stored, getRollout().withStatus(RolloutStatus.RUNNING, null), check)
+              .start(stored, getRollout().withStatus(RolloutStatus.RUNNING, null), check, baseline)
               .orElseThrow(this::createSupersededError);
       rollout.set(stored.rollout());
       return stored;

@@ -187,11 +187,15 @@ final class RolloutStore {
   }
 
   /** Like {@link #update}, and stores the check's results, which a superseded driver cannot. */
-  Optional<Stored> start(Stored expected, Rollout rollout, RolloutCheck check) {
+  Optional<Stored> start(
+      Stored expected, Rollout rollout, RolloutCheck check, MysqlBaseline baseline) {
+    byte[] results =
+        encode(writer -> {
+          check.alignment().encode(writer);
+          baseline.encode(writer);
+        });
     return update(
-        expected,
-        rollout,
-        List.of(RecordKind.FLOORS.createUpdate(rollout.id(), encode(check.alignment()::encode))));
+        expected, rollout, List.of(RecordKind.FLOORS.createUpdate(rollout.id(), results)));
   }
 
   /** Like {@link #update}, and replaces the pace. */
@@ -311,6 +315,21 @@ final class RolloutStore {
     return findRecord(RecordKind.FLOORS, id)
         .map(record -> decode(record, ColumnAlignment::decode))
         .orElse(ColumnAlignment.NONE);
+  }
+
+  /** The baseline follows the alignment, where a release before 0.4.1 ignores it. */
+  MysqlBaseline getMysqlBaseline(String id) {
+    return findRecord(RecordKind.FLOORS, id)
+        .map(record ->
+            decode(
+                record,
+                reader -> {
+                  var _ = ColumnAlignment.decode(reader);
+                  return reader.remaining() == 0
+                      ? MysqlBaseline.UNKNOWN
+                      : MysqlBaseline.decode(reader);
+                }))
+        .orElse(MysqlBaseline.UNKNOWN);
   }
 
   /** Returns the latest revert of rollout {@code id}. */

@@ -18,6 +18,7 @@ import io.schemalog.sql.ddl.AliasChange;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.script.MigrationScript;
@@ -45,13 +46,23 @@ public final class ScriptAnalysis {
 
   ScriptAnalysis() {}
 
+  /** Like the other overload, for a {@code schema} without partitioned tables. */
+  public static ScriptAnalysis analyze(
+      MigrationScript script, InMemorySchema schema, DdlRules rules, boolean keepOldNames) {
+    return analyze(script, schema, new StorageTracker(), rules, keepOldNames);
+  }
+
   /**
    * Makes a rollout's check of {@code script} without a cluster, and applies it to {@code schema}.
    *
    * @throws SqlException naming the line of a statement that a rollout would refuse
    */
   public static ScriptAnalysis analyze(
-      MigrationScript script, InMemorySchema schema, DdlRules rules, boolean keepOldNames) {
+      MigrationScript script,
+      InMemorySchema schema,
+      StorageTracker storage,
+      DdlRules rules,
+      boolean keepOldNames) {
     ParsedScript parsed =
         ParsedScript.parse(
             script.requireOnlyTableDdl().stream()
@@ -64,6 +75,7 @@ public final class ScriptAnalysis {
             ? parsed.withAliases(new RolloutAliases(parsed.listAliasedRenames(), false))
             : parsed,
         schema,
+        storage,
         Instant.EPOCH);
     return analysis;
   }
@@ -79,7 +91,7 @@ public final class ScriptAnalysis {
       Map<String, TableVersion> tables,
       List<TableChange> changes) {
     ScriptAnalysis analysis = new ScriptAnalysis();
-    analysis.addStep(step, initialTables, tables, changes);
+    analysis.addStep(step, initialTables, tables, new StorageTracker(), changes);
     return List.copyOf(analysis.breakingChanges);
   }
 
@@ -112,19 +124,20 @@ public final class ScriptAnalysis {
     return List.copyOf(affected);
   }
 
-  void addScript(ParsedScript script, InMemorySchema schema, Instant now) {
+  void addScript(ParsedScript script, InMemorySchema schema, StorageTracker storage, Instant now) {
     Map<String, TableVersion> initialTables = Map.copyOf(schema.getTables());
     Set<String> changedTables = new HashSet<>();
     Set<String> scriptTables = Set.copyOf(ParsedScript.listTableNames(script.steps()));
     for (ParsedScript.Step step : script.steps()) {
       try {
         List<TableChange> changes = step.resolve(schema.getTables(), now);
-        addStep(step, initialTables, schema.getTables(), changes);
+        addStep(step, initialTables, schema.getTables(), storage, changes);
         if (script.aliasStepCount() > 0) {
           step.listColumnRenames().forEach(rename -> AliasChange.requireOldName(rename, changes));
         }
         schema.applyChanges(changes);
         if (step.resolver() instanceof DdlResolver ddl) {
+          storage.applyStatement(ddl.getStatement(), !changes.isEmpty());
           requireParents(ddl.getStatement(), scriptTables, schema.getTables());
         }
         for (TableChange change : changes) {
@@ -146,11 +159,12 @@ public final class ScriptAnalysis {
       ParsedScript.Step step,
       Map<String, TableVersion> initialTables,
       Map<String, TableVersion> tables,
+      StorageTracker storage,
       List<TableChange> changes) {
     boolean isBreakingStep = addChanges(initialTables, tables, changes);
     if (step.resolver() instanceof DdlResolver ddl && ddl.isForMysql()) {
       if (ddl.getStatement() instanceof DdlStatement.AlterTable alter) {
-        addMysqlEffects(alter, tables, changes);
+        addMysqlEffects(alter, tables, storage, changes);
       }
     } else if (!isBreakingStep) {
       addRollbacks(tables, changes);
@@ -203,7 +217,10 @@ public final class ScriptAnalysis {
   }
 
   private void addMysqlEffects(
-      DdlStatement.AlterTable alter, Map<String, TableVersion> tables, List<TableChange> changes) {
+      DdlStatement.AlterTable alter,
+      Map<String, TableVersion> tables,
+      StorageTracker storage,
+      List<TableChange> changes) {
     String table = alter.table().name();
     TableDefinition source = requireNonNull(tables.get(table)).definition();
     TableDefinition target = source;
@@ -221,7 +238,7 @@ public final class ScriptAnalysis {
     }
     breakingChanges.addAll(
         AlterCost.describeSessionEffects(table, alter.clauses(), source, target));
-    AlterCost cost = AlterCost.predict(alter.clauses(), source, target);
+    AlterCost cost = AlterCost.predict(alter.clauses(), source, target, storage.findScheme(table));
     if (cost.blocksWrites()) {
       writeBlockers.add(cost.describe(table));
     } else if (cost.algorithm() == AlterAlgorithm.REBUILD) {

@@ -9,7 +9,6 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.catalog.identity.TableEquivalence;
-import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.DdlResolver;
@@ -18,11 +17,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -32,28 +31,60 @@ import java.util.stream.Stream;
 final class ShardAudit {
   private ShardAudit() {}
 
-  /** Returns an error if the {@code saved} shard no longer has a part of the rollout's effect. */
+  /** Returns an error if the saved {@code shard} no longer has a part of the rollout's effect. */
   static Optional<SqlException> findUndone(
-      RolloutContext context, String rolloutId, RolloutPlan plan, ShardProgress saved) {
-    int shard = saved.shard();
+      RolloutContext context,
+      String rolloutId,
+      RolloutPlan plan,
+      MysqlBaseline baseline,
+      int shard) {
+    MysqlInspection inspection = new MysqlInspection(context, shard);
+    boolean isHistoryCurrent = !context.followsMysql() || inspection.waitForHistory();
     ParsedScript script = plan.getScript(shard);
     Map<String, TableVersion> tables = context.describeTables(shard, plan.spec().tables()).tables();
     List<ChangeOutcome> outcomes =
         ShardMigration.getSettledOutcomes(context, shard, script.listChangeIds(rolloutId));
+    Optional<SqlException> error =
+        auditHistory(context, rolloutId, script, shard, tables, outcomes);
+    if (error.isPresent() || !context.followsMysql()) {
+      return error;
+    }
+    MysqlAudit audit = new MysqlAudit(inspection, script, tables);
+    return audit
+        .findUndoneStorage(outcomes, baseline)
+        .or(() ->
+            isHistoryCurrent
+                ? Optional.empty()
+                : audit.findUnsavedUndo(
+                    TableEffect.mapEffects(
+                        rolloutId, ShardRevert.fetchChanges(context, shard, rolloutId).changes())))
+        .map(ShardAudit::createError);
+  }
+
+  private static SqlException createError(String part) {
+    return new SqlException(
+        SqlError.ROLLOUT_STOPPED,
+        "other DDL has changed %s since the rollout did; repeat the change on this shard, then resume"
+            .formatted(part));
+  }
+
+  private static Optional<SqlException> auditHistory(
+      RolloutContext context,
+      String rolloutId,
+      ParsedScript script,
+      int shard,
+      Map<String, TableVersion> tables,
+      List<ChangeOutcome> outcomes) {
     if (hasOnlyOwnVersions(script, Set.copyOf(outcomes), tables)) {
       return Optional.empty();
     }
     ControlResponse.RolloutChanges history = ShardRevert.fetchChanges(context, shard, rolloutId);
-    Map<String, TableEffect> effects = new LinkedHashMap<>();
-    Set<String> neutralIds = new HashSet<>();
-    for (SavedChange change : history.changes()) {
-      if (rolloutId.equals(change.rolloutId())) {
-        TableEffect.addChange(change, effects);
-        if (change.tables().stream().allMatch(ShardAudit::keepsDefinition)) {
-          neutralIds.add(change.requestedId());
-        }
-      }
-    }
+    Map<String, TableEffect> effects = TableEffect.mapEffects(rolloutId, history.changes());
+    Set<String> neutralIds =
+        history.changes().stream()
+            .filter(change -> change.tables().stream().allMatch(ShardAudit::keepsDefinition))
+            .map(SavedChange::requestedId)
+            .collect(Collectors.toSet());
     for (ParsedScript.Step step : listFinalSteps(script)) {
       String name = step.resolver().listTableNames().getFirst();
       // The history has no views, so it cannot tell these two causes apart.
@@ -83,11 +114,7 @@ final class ShardAudit {
                 .map(step -> "table " + step.resolver().listTableNames().getFirst()))
         .findFirst()
         .or(() -> ClauseAudit.listUndone(script, tables, effects).stream().findFirst())
-        .map(part ->
-            new SqlException(
-                SqlError.ROLLOUT_STOPPED,
-                "other DDL has changed %s since the rollout did; repeat the change on this shard, then resume"
-                    .formatted(part)));
+        .map(ShardAudit::createError);
   }
 
   /** Returns whether one statement names each table, and has made its current version. */

@@ -12,6 +12,7 @@ import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ final class ShardRevert implements ShardTask {
   private final RolloutContext context;
   private final int shard;
   private final String revertedId;
+  private final HistoryErrors historyErrors;
   private final String rolloutId;
   private final long epoch;
   private final boolean allowBreaking;
@@ -41,12 +43,14 @@ final class ShardRevert implements ShardTask {
       RolloutContext context,
       int shard,
       String revertedId,
+      HistoryErrors historyErrors,
       String rolloutId,
       long epoch,
       boolean allowBreaking) {
     this.context = context;
     this.shard = shard;
     this.revertedId = revertedId;
+    this.historyErrors = historyErrors;
     this.rolloutId = rolloutId;
     this.epoch = epoch;
     this.allowBreaking = allowBreaking;
@@ -66,6 +70,7 @@ final class ShardRevert implements ShardTask {
       RolloutContext context,
       String revertedId,
       ControlResponse.RolloutChanges history,
+      HistoryErrors historyErrors,
       ColumnAlignment alignment) {
     return ResolutionLock.callExclusively(() ->
         Revert.plan(
@@ -73,6 +78,7 @@ final class ShardRevert implements ShardTask {
             history.changes(),
             alignment.alignTables(history.current().tables()),
             context.createRules(Collation.SERVER_DEFAULT),
+            historyErrors,
             context.scheduler().now()));
   }
 
@@ -168,7 +174,7 @@ final class ShardRevert implements ShardTask {
           List.of(),
           List.of("the changes of " + revertedId + " are no longer retained"));
     }
-    Revert revert = planRevert(context, revertedId, history, alignment);
+    Revert revert = planRevert(context, revertedId, history, historyErrors, alignment);
     List<SavedChange> saved =
         history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
     savedCount = saved.size();

@@ -114,6 +114,34 @@ class ConcurrentDdlTest {
     });
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MODIFY b BIGINT    | MODIFY b INT          | ALTER b SET DEFAULT 7 | MODIFY b BIGINT DEFAULT 7
+          MODIFY b BIGINT    | MODIFY b INT          | RENAME COLUMN b TO c  | MODIFY c BIGINT
+          MODIFY b INT FIRST | MODIFY b INT AFTER id | ADD c INT FIRST       | MODIFY b INT AFTER c
+          """)
+  void auditFindsAnUndoThatALaterStatementOnTheSamePartHides(
+      String first, String undo, String second, String repair) {
+    cluster.run(() -> {
+      cluster.requestHook =
+          _ -> {
+            if (!canary.listSavedIds("r1").isEmpty()) {
+              cluster.requestHook = _ -> {};
+              canary.execute("ALTER TABLE blue " + undo);
+            }
+          };
+      RolloutCommands commands =
+          startCanary("ALTER TABLE blue " + first + "; ALTER TABLE blue " + second, true);
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+
+      canary.execute("ALTER TABLE blue " + repair);
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.DONE);
+    });
+  }
+
   private RolloutCommands startCanary(String script, boolean allowBreaking) {
     RolloutCommands commands = cluster.startRouter().commands();
     commands.start(

@@ -140,6 +140,12 @@ final class FollowedShard implements AutoCloseable {
         .replaceFirst(":\\d+-(\\d+)$", ":$1");
   }
 
+  void executeOnReplicas(String... statements) throws SQLException {
+    for (LocalMysql replica : mysql.getReplicas()) {
+      replica.execute(statements);
+    }
+  }
+
   SourceStatus getStatus() {
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(cluster), Credential.ADMIN, "test")) {

@@ -228,7 +228,7 @@ final class MysqlFaultTest {
     }
   }
 
-  private static void sendSignal(String signal, LocalMysql server) {
+  static void sendSignal(String signal, LocalMysql server) {
     CommandResult.run(List.of("sh", "-c", "kill -" + signal + " " + server.getPid()))
         .requireSuccess();
   }

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.binlog.local.LocalMysql;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -80,7 +79,7 @@ final class MysqlRolloutCheckTest {
       throws Exception {
     shard.execute("CREATE TABLE " + table + " (price DECIMAL(10,2))");
     shard.waitUntilSaved();
-    executeOnReplicas("STOP REPLICA SQL_THREAD");
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
     String insertion = shard.execute("INSERT INTO " + table + " VALUES (1)");
     String id = shard.run("rollout", "start", "--sql", sql).requireSuccess().strip();
     waitUntil(() -> showRollout(id).contains("no MySQL replica has executed"));
@@ -88,10 +87,10 @@ final class MysqlRolloutCheckTest {
     Map<String, String> expected = readDefinitions();
 
     // The step has waited only for the transactions that preceded it.
-    executeOnReplicas("START REPLICA SQL_THREAD UNTIL SQL_AFTER_GTIDS = '" + insertion + "'");
+    shard.executeOnReplicas("START REPLICA SQL_THREAD UNTIL SQL_AFTER_GTIDS = '" + insertion + "'");
     waitUntil(() ->
         showRollout(id).contains("waiting for other DDL") || !readDefinitions().equals(expected));
-    executeOnReplicas("STOP REPLICA SQL_THREAD", "START REPLICA SQL_THREAD");
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD", "START REPLICA SQL_THREAD");
 
     assertThat(readDefinitions()).isEqualTo(expected);
     waitUntil(() -> !showRollout(id).contains(id + " running"));
@@ -161,11 +160,5 @@ final class MysqlRolloutCheckTest {
 
   private Map<String, String> readDefinitions() throws SQLException {
     return FollowedShard.readDefinitions(shard.mysql.getPrimary());
-  }
-
-  private void executeOnReplicas(String... statements) throws SQLException {
-    for (LocalMysql replica : shard.mysql.getReplicas()) {
-      replica.execute(statements);
-    }
   }
 }

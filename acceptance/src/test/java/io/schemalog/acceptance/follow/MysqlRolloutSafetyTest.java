@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Rollouts and reverts that must leave no MySQL server half changed. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
@@ -47,9 +47,9 @@ final class MysqlRolloutSafetyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void statementOnAReplacedPrimaryIsKilledAndLeavesNoErrantTransaction(boolean killsLeader)
-      throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void statementOnAReplacedPrimaryIsKilledAndLeavesNoErrantTransaction(
+      boolean killsLeader, boolean pausesPrimary) throws Exception {
     // Indexing these rows takes minutes. A copy notices a kill after each row.
     shard.execute(
         "CREATE TABLE heavy (weight INT)",
@@ -69,9 +69,17 @@ final class MysqlRolloutSafetyTest {
     for (LocalMysql replica : replicas) {
       replica.execute("STOP REPLICA IO_THREAD");
     }
-    shard.mysql.promote(replicas.getFirst());
-    shard.execute("DELETE FROM heavy");
-    replicas.getLast().replicateFrom(replicas.getFirst());
+    try {
+      if (pausesPrimary) {
+        MysqlFaultTest.sendSignal("STOP", former);
+      }
+      shard.mysql.promote(replicas.getFirst());
+      shard.execute("DELETE FROM heavy");
+      replicas.getLast().replicateFrom(replicas.getFirst());
+      waitUntil(() -> !pausesPrimary || showRollout(id).contains(id + " done"));
+    } finally {
+      MysqlFaultTest.sendSignal("CONT", former);
+    }
     // This waits for a running ALTER TABLE.
     former.execute("SET lock_wait_timeout = 30", "SET GLOBAL super_read_only = ON");
 

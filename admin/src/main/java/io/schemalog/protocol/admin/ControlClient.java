@@ -184,6 +184,9 @@ public final class ControlClient {
       boolean needsOrder = !batch.validateOnly() && batch.encodedChanges().size() > 1;
       return needsOrder || batch.requiresExactValues() ? 2 : 0;
     }
+    if (request instanceof ControlRequest.InspectTables) {
+      return 2;
+    }
     return request instanceof ControlRequest.DescribeVersions ? 1 : 0;
   }
 }

@@ -22,6 +22,7 @@ import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.LogEntry;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -136,6 +137,12 @@ public interface ShardBackend {
   default ControlResponse handleSourceRequest(ControlRequest.SourceRequest request) {
     return new ControlResponse.Failed(
         new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL"));
+  }
+
+  /** Compares tables with an external database. Called only during a term. */
+  default void inspectTables(
+      ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
+    responder.accept(new ControlResponse.Inspection(Map.of(), /* isHistoryCurrent= */ true));
   }
 
   /** Returns why the log cannot follow an external database, or null if it can. */

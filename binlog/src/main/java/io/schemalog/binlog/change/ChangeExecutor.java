@@ -15,8 +15,11 @@ import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlRequest.ApplySchemaChanges;
+import io.schemalog.protocol.control.ControlResponse;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,6 +63,7 @@ public final class ChangeExecutor implements AutoCloseable {
   /** The latest run of each rollout. */
   private final Map<String, Run> runs = new HashMap<>();
 
+  private final List<Thread> guardThreads = new ArrayList<>();
   private boolean hasStarted;
 
   public ChangeExecutor(
@@ -77,6 +81,9 @@ public final class ChangeExecutor implements AutoCloseable {
   /** Ends the attempts of earlier leaders. Called once all entries of earlier terms are applied. */
   public void start() {
     hasStarted = true;
+    for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
+      guardThreads.add(Thread.startVirtualThread(new FormerPrimaryGuard(shard, monitor, server)));
+    }
     log.applied().get().attempts().open().stream()
         .map(StatementAttempt::rolloutId)
         .distinct()
@@ -113,6 +120,14 @@ public final class ChangeExecutor implements AutoCloseable {
     }
   }
 
+  public void inspectTables(
+      ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
+    Thread.startVirtualThread(() -> {
+      ControlResponse response = new PrimaryInspection(shard, monitor, log).inspectTables(request);
+      context.loop().execute(() -> responder.accept(response));
+    });
+  }
+
   /** Returns why MySQL may still save a statement of the rollout, or null if it cannot. */
   public @Nullable String findPendingReason(String rolloutId) {
     Run run = runs.get(rolloutId);
@@ -125,6 +140,7 @@ public final class ChangeExecutor implements AutoCloseable {
   /** Returns at once. A statement that MySQL is executing continues. */
   @Override
   public void close() {
+    guardThreads.forEach(Thread::interrupt);
     runs.values().forEach(run -> run.thread().interrupt());
   }
 

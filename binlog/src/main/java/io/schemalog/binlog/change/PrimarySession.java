@@ -2,6 +2,7 @@ package io.schemalog.binlog.change;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * {@link SQLTransientException} means that there is no such primary now. Confined to one thread.
  */
 final class PrimarySession implements AutoCloseable {
-  private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(5);
+  static final Duration SERVER_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * MySQL's default {@code sql_mode}, which the check assumes. {@code wait_timeout} releases the
@@ -85,6 +86,27 @@ final class PrimarySession implements AutoCloseable {
   /** Waits until the shard's log has all that the primary has executed before this call. */
   void waitUntilSaved(Supplier<AppliedSource> applied) throws SQLException, InterruptedException {
     waitUntilSaved(applied, null);
+  }
+
+  /**
+   * Like {@link #waitUntilSaved}, but returns false after {@code timeout} or on a stopped shard.
+   */
+  boolean tryWaitUntilSaved(Supplier<AppliedSource> applied, Duration timeout)
+      throws SQLException, InterruptedException {
+    try {
+      waitUntilSaved(applied, Deadline.after(timeout));
+      return true;
+    } catch (SQLTransientException failure) {
+      if (monitor.getSource() != server) {
+        throw failure;
+      }
+      return false;
+    }
+  }
+
+  TableInspector createInspector() throws SQLException {
+    return new TableInspector(
+        session, shard.getConnector(server, SERVER_TIMEOUT), shard.getDatabase());
   }
 
   /**
@@ -156,7 +178,11 @@ final class PrimarySession implements AutoCloseable {
             Long.parseLong(row.get(0)),
             Long.parseLong(row.get(1)));
     session.execute("SET timestamp = " + attempt.epochSecond());
-    session.execute("DO GET_LOCK('" + AttemptWatchdog.getLockName(attempt) + "', 0)");
+    session.execute(
+        "DO GET_LOCK('%s', 0), GET_LOCK('%s', 0)"
+            .formatted(
+                AttemptWatchdog.getLockName(attempt),
+                FormerPrimaryGuard.LOCK_PREFIX + attempt.connectionId()));
     return attempt;
   }
 

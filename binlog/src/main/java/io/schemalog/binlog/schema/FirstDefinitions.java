@@ -79,9 +79,9 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
     }
   }
 
-  private static Map<String, TableDefinition> readTables(
-      MysqlSession session, String database, ServerFacts server)
-      throws SQLException, UnfollowableException {
+  /** Returns a resolver for the results of {@code SHOW CREATE TABLE} in {@code session}. */
+  static LoggedDdl createResolver(MysqlSession session, String database, ServerFacts server)
+      throws SQLException {
     LoggedSession settings =
         new LoggedSession(
             database,
@@ -94,7 +94,13 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
             Instant.EPOCH,
             new SessionServer(server, database, "", null, 0));
     boolean foldsNames = !session.queryValue("SELECT @@lower_case_table_names").equals("0");
-    LoggedDdl resolver = new LoggedDdl(database, foldsNames, Collation.SERVER_DEFAULT, settings);
+    return new LoggedDdl(database, foldsNames, Collation.SERVER_DEFAULT, settings);
+  }
+
+  private static Map<String, TableDefinition> readTables(
+      MysqlSession session, String database, ServerFacts server)
+      throws SQLException, UnfollowableException {
+    LoggedDdl resolver = createResolver(session, database, server);
     Map<String, TableDefinition> tables = new TreeMap<>();
     for (List<String> row :
         session.queryRows(

@@ -9,6 +9,7 @@ import io.schemalog.innodb.AlterCost;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import java.sql.SQLException;
@@ -18,8 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The predicted cost of seeded statements is the cheapest that MySQL accepts. {@code
@@ -29,8 +31,10 @@ import org.junit.jupiter.api.extension.ExtendWith;
 final class AlterCostTest {
   private static final String PARENT = "CREATE TABLE t1 (id INT PRIMARY KEY)";
 
-  @Test
-  void predictsTheCheapestAlgorithmThatMysqlAccepts(FollowedDatabase database) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void predictsTheCheapestAlgorithmThatMysqlAccepts(
+      boolean isPartitioned, FollowedDatabase database) throws Exception {
     int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
     int seedCount = Integer.getInteger("binlog.statements", 400);
     Map<String, Integer> counts = new TreeMap<>();
@@ -38,19 +42,22 @@ final class AlterCostTest {
     database.execute("SET sql_log_bin = 0", PARENT);
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       RandomAlterations random = new RandomAlterations(seed);
-      String create = random.createTable();
+      String create = isPartitioned ? random.createPartitionedTable() : random.createTable();
       String alter;
       AlterCost predicted;
       try {
         InMemorySchema schema = new InMemorySchema(Map.of());
         applyStatement(PARENT, schema);
         TableDefinition source = applyStatement(create, schema);
+        StorageTracker storage = new StorageTracker();
+        storage.applyStatement(DdlParser.parseStatement(create), true);
         alter = "ALTER TABLE t0 " + random.createClauses(source);
         predicted =
             AlterCost.predict(
                 ((DdlStatement.AlterTable) DdlParser.parseStatement(alter)).clauses(),
                 source,
-                applyStatement(alter, schema));
+                applyStatement(alter, schema),
+                storage.findScheme("t0"));
       } catch (SqlException _) {
         continue;
       }
@@ -83,7 +90,7 @@ final class AlterCostTest {
       return null;
     }
     String idQuery =
-        "SELECT MAX(space) FROM information_schema.innodb_tables WHERE name = 'orders/t0'";
+        "SELECT MAX(space) FROM information_schema.innodb_tables WHERE name LIKE 'orders/t0%'";
     String oldId = database.session.queryValue(idQuery);
     if (tryExecute(alter + ", ALGORITHM = INSTANT", database)) {
       return formatCost(AlterAlgorithm.INSTANT, false);

@@ -67,6 +67,21 @@ final class RandomAlterations {
         + (random.nextInt(30) == 0 ? " ENGINE = MyISAM" : "");
   }
 
+  String createPartitionedTable() {
+    String table = createTable();
+    return (random.nextBoolean()
+            ? table
+            : table.replaceFirst(
+                "id INT[^,]*, n INT", "id INT, n INT NOT NULL, PRIMARY KEY (n, id)"))
+        + " PARTITION BY "
+        + values.pick(
+            "KEY ()",
+            "KEY (id, n)",
+            "HASH (id) PARTITIONS 2",
+            "RANGE (id) (PARTITION p0 VALUES LESS THAN (9))",
+            "LIST (id) SUBPARTITION BY KEY (id, n) (PARTITION p0 VALUES IN (1))");
+  }
+
   String createClauses(TableDefinition table) {
     return IntStream.range(0, values.pick(1, 1, 1, 2, 2, 3))
         .mapToObj(_ -> createClause(table))

@@ -7,6 +7,7 @@ import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.time.Instant;
@@ -121,6 +122,27 @@ final class RevertFormsTest {
 
     assertThatThrownBy(() -> createCheck(revert, database).lockAndCheck(database.session))
         .hasMessageContaining("The rows of table t");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FULLTEXT (c)                          | true
+          g INT AS (NOT n BETWEEN 1 AND 5)      | true
+          CHECK (CAST(n AS REAL) > 0)           | true
+          at TIMESTAMP NOT NULL                 | true
+          FULLTEXT (c) WITH PARSER ngram        | false
+          CHECK (n IS NOT NULL OR n NOT IN (1)) | false
+          """)
+  void withoutAComparisonOnlyAmbiguousTextIsRefused(
+      String element, boolean isRefused, FollowedDatabase database) throws Exception {
+    database.execute("CREATE TABLE t (n INT, c TEXT, " + element + ")");
+    database.follow(Integer.MAX_VALUE);
+    String problem =
+        HistoryErrors.UNKNOWN.findProblem("t", null, database.history.catalog().find("t"));
+    assertThat(problem != null).isEqualTo(isRefused);
   }
 
   private static ValueCheck createCheck(Revert revert, FollowedDatabase database) {

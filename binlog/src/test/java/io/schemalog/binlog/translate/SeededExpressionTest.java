@@ -2,6 +2,7 @@ package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import java.sql.SQLException;
@@ -69,6 +70,14 @@ final class SeededExpressionTest {
       String expected = readCheck(database);
       database.follow(Integer.MAX_VALUE);
       TableDefinition recorded = database.history.catalog().find("t");
+      if (!new TableInspector(database.session, database.mysql, "orders")
+          .inspectTable("t", recorded)
+          .differingParts()
+          .isEmpty()) {
+        failures.add(
+            "Seed %d: %s is taken to differ from %s"
+                .formatted(seed, recorded.constraints(), expected));
+      }
       String actual;
       try {
         database.execute("DROP TABLE t", CreateTableText.format("t", recorded));

@@ -55,7 +55,9 @@ final class SchemaCheckCommand implements Callable<Integer> {
     for (Path file : migrations) {
       ScriptAnalysis analysis =
           SchemaReplayCommand.processFile(
-              file, script -> ScriptAnalysis.analyze(script, schema, rules, keepOldNames));
+              file,
+              script ->
+                  ScriptAnalysis.analyze(script, schema, replay.getStorage(), rules, keepOldNames));
       analysis.listNotes(Integer.MAX_VALUE).forEach(note -> System.out.println(file + ": " + note));
       if (!analysis.isBreaking()) {
         System.out.println(file + ": no breaking change");

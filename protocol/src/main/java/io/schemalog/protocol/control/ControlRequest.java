@@ -73,6 +73,7 @@ public sealed interface ControlRequest {
               GetDefinitionAtTime.class,
               GetDefinitionAtTime::encode,
               GetDefinitionAtTime::decode)
+          .add(75, InspectTables.class, InspectTables::encode, InspectTables::decode)
           .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
@@ -310,6 +311,23 @@ public sealed interface ControlRequest {
 
     private static GetDefinitionAtTime decode(ByteReader reader) {
       return new GetDefinitionAtTime(reader.readString(), reader.readLong());
+    }
+  }
+
+  /**
+   * Primary, from revision 2. Gets the {@link ControlResponse.Inspection} of {@code tables} on the
+   * MySQL primary.
+   *
+   * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
+   */
+  record InspectTables(List<String> tables, boolean waitsForHistory) implements ControlRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeStrings(tables);
+      writer.writeBoolean(waitsForHistory);
+    }
+
+    private static InspectTables decode(ByteReader reader) {
+      return new InspectTables(reader.readStrings(), reader.readBoolean());
     }
   }
 

@@ -32,6 +32,7 @@ public sealed interface ControlResponse {
               Failed.class,
               (failed, writer) -> failed.error().encode(writer),
               reader -> new Failed(SqlException.decode(reader)))
+          .add(75, Inspection.class, Inspection::encode, Inspection::decode)
           .add(4, Tables.class, Tables::encode, Tables::decode)
           .add(
               5,
@@ -222,6 +223,19 @@ public sealed interface ControlResponse {
     private static RolloutChanges decode(ByteReader reader) {
       return new RolloutChanges(
           SavedChangeFormat.decode(reader), Tables.decode(reader), reader.readBoolean());
+    }
+  }
+
+  /** {@code isHistoryCurrent} is whether the request has waited for the history, with success. */
+  record Inspection(Map<String, InspectedTable> tables, boolean isHistoryCurrent)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeMap(tables, InspectedTable::encode);
+      writer.writeBoolean(isHistoryCurrent);
+    }
+
+    private static Inspection decode(ByteReader reader) {
+      return new Inspection(reader.readMap(InspectedTable::decode), reader.readBoolean());
     }
   }
 

@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.script.MigrationScript;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class SchemaReplay {
   private final ReplayedDatabases databases;
   private final IndirectDdl indirectDdl = new IndirectDdl();
+  private final StorageTracker storage = new StorageTracker();
   private final boolean skipsCalls;
   private final Consumer<List<TableChange>> listener;
   private final @Nullable DdlRules preferredRules;
@@ -92,6 +94,10 @@ public final class SchemaReplay {
     return schema.getTables();
   }
 
+  public StorageTracker getStorage() {
+    return storage;
+  }
+
   private void applyOtherStatement(ScriptStatement statement) {
     switch (statement.name().replace("SCHEMA", "DATABASE")) {
       case "USE" -> databases.applyUse(statement.sql());
@@ -107,6 +113,7 @@ public final class SchemaReplay {
                       table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
                   .toList());
           schema = new InMemorySchema(Map.of());
+          storage.getTables().clear();
         }
       }
       default -> {
@@ -135,6 +142,7 @@ public final class SchemaReplay {
     List<TableChange> changes = resolveStatement(statement, visible);
     target.applyChanges(changes);
     if (!isTemporary) {
+      storage.applyStatement(statement, !changes.isEmpty());
       listener.accept(changes);
     }
   }

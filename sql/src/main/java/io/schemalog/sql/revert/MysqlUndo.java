@@ -1,12 +1,14 @@
 package io.schemalog.sql.revert;
 
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.ConstraintListBuilder;
 import io.schemalog.sql.ddl.render.AlterClauses;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.ddl.render.InexactText;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
@@ -73,11 +75,16 @@ final class MysqlUndo {
   }
 
   /** Returns why the statements for {@code undos} may not restore a former definition, or null. */
-  static @Nullable String findInexactText(List<TableUndo> undos) {
+  static @Nullable String findInexactText(List<TableUndo> undos, HistoryErrors errors) {
     for (TableUndo undo : undos) {
       TableDefinition target = undo.targetDefinition();
       String problem =
           target == null ? null : InexactText.findProblem(findSourceDefinition(undo), target);
+      if (problem == null && target != null) {
+        problem =
+            errors.findProblem(
+                requireNonNull(undo.targetName()), findSourceDefinition(undo), target);
+      }
       if (problem != null) {
         return "table %s cannot be restored exactly: %s".formatted(undo.targetName(), problem);
       }

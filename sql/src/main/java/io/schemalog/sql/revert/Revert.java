@@ -5,6 +5,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +52,17 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
       Map<String, TableVersion> tables,
       DdlRules rules,
       Instant now) {
-    return new RevertPlanner(history, tables, rules).planRevert(rolloutId, now);
+    return plan(rolloutId, history, tables, rules, HistoryErrors.NONE, now);
+  }
+
+  /** Like the other overload, with a conflict for each of {@code errors} that it would restore. */
+  public static Revert plan(
+      String rolloutId,
+      List<SavedChange> history,
+      Map<String, TableVersion> tables,
+      DdlRules rules,
+      HistoryErrors errors,
+      Instant now) {
+    return new RevertPlanner(history, tables, rules, errors).planRevert(rolloutId, now);
   }
 }

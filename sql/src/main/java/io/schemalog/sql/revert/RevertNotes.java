@@ -6,12 +6,51 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 
 /** Names the data that undoing a change cannot bring back, or that it discards. */
-final class RevertNotes {
+public final class RevertNotes {
+  /** The first words of the storage clauses that leave partitions and options as they are. */
+  private static final Set<String> TRANSIENT_OPTIONS =
+      Set.of(
+          "ALGORITHM",
+          "ANALYZE",
+          "CHECK",
+          "EXCHANGE",
+          "FORCE",
+          "LOCK",
+          "OPTIMIZE",
+          "ORDER",
+          "REBUILD",
+          "REPAIR",
+          "TRUNCATE");
+
   private RevertNotes() {}
+
+  /** Returns the effect of a MySQL {@code clause} that no definition shows and no revert undoes. */
+  public static Optional<String> describeClause(String table, TableClause clause) {
+    return switch (clause) {
+      case TableClause.ReplaceRows replace ->
+          Optional.of(
+              "the rows of table %s that were removed or replaced by %s cannot be restored"
+                  .formatted(table, replace.operation()));
+      case TableClause.StorageOption option when !TRANSIENT_OPTIONS.contains(option.name()) ->
+          Optional.of(
+              "the partitions and storage options of table %s are not restored".formatted(table));
+      case TableClause.SetAutoIncrement _ ->
+          Optional.of("the AUTO_INCREMENT value of table %s is not restored".formatted(table));
+      case TableClause.SetEngine(String engine)
+          when engine.matches("(?i)BLACKHOLE|MERGE|MRG_MYISAM") ->
+          Optional.of(
+              "the rows of table %s that ENGINE=%s discarded cannot be restored"
+                  .formatted(table, engine));
+      default -> Optional.empty();
+    };
+  }
 
   static List<String> listNotes(TableTimeline.Step step) {
     if (step.before() == null) {

@@ -14,6 +14,7 @@ import io.schemalog.sql.ddl.RenameSequence;
 import io.schemalog.sql.ddl.TableNamespace;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -42,10 +43,16 @@ final class RevertPlanner {
   private final List<SavedChange> history;
   private final Map<String, TableVersion> tables;
   private final DdlRules rules;
+  private final HistoryErrors errors;
   private final Set<String> notes = new LinkedHashSet<>();
   private final List<String> conflicts = new ArrayList<>();
 
-  RevertPlanner(List<SavedChange> history, Map<String, TableVersion> tables, DdlRules rules) {
+  RevertPlanner(
+      List<SavedChange> history,
+      Map<String, TableVersion> tables,
+      DdlRules rules,
+      HistoryErrors errors) {
+    this.errors = errors;
     this.history = history;
     this.tables = tables;
     this.rules = rules;
@@ -72,7 +79,8 @@ final class RevertPlanner {
       for (Group group : MysqlUndo.orderByForeignKeys(groups, Group::undos)) {
         Revert.Change change = resolveGroup(group, schema.getTables(), now);
         schema.applyChanges(change.tables());
-        String inexactText = rules.isOffline() ? MysqlUndo.findInexactText(group.undos()) : null;
+        String inexactText =
+            rules.isOffline() ? MysqlUndo.findInexactText(group.undos(), errors) : null;
         if (inexactText != null) {
           conflicts.add(
               inexactText
@@ -133,18 +141,6 @@ final class RevertPlanner {
     List<TableUndo> undos = new ArrayList<>();
     for (TableTimeline timeline : timelines) {
       timeline.listOwnSteps().forEach(step -> notes.addAll(RevertNotes.listNotes(step)));
-      for (TableTimeline.Step step : timeline.listOwnSteps()) {
-        if (rules.isOffline()
-            && step.before() != null
-            && step.after() != null
-            && !step.isTruncation()
-            && step.before().name().equals(step.after().name())
-            && step.before().definition().equals(step.after().definition())) {
-          notes.add(
-              "the partitions and storage options of table %s are not restored"
-                  .formatted(step.before().name()));
-        }
-      }
       try {
         TableUndo undo = TableUndo.of(timeline, tables, rules);
         if (undo.source() != null || undo.targetName() != null) {

@@ -123,8 +123,7 @@ public final class AlterClauses {
   }
 
   /** An added column would take over the indexes of the column that had its name. */
-  private static boolean isRetained(
-      IndexDefinition index, TableDefinition from, TableDefinition to) {
+  static boolean isRetained(IndexDefinition index, TableDefinition from, TableDefinition to) {
     IndexDefinition toggled = index.withVisible(!index.visible());
     return Stream.of(from, to)
             .allMatch(table -> table.indexes().contains(index) || table.indexes().contains(toggled))

@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Pairs the columns of two definitions, and finds the fewest that have to move. Immutable. */
-final class ColumnMapping {
+public final class ColumnMapping {
   private final TableDefinition from;
   private final TableDefinition to;
 
@@ -26,7 +26,7 @@ final class ColumnMapping {
   }
 
   /** For two versions of one table on one shard. */
-  static ColumnMapping matchById(TableDefinition from, TableDefinition to) {
+  public static ColumnMapping matchById(TableDefinition from, TableDefinition to) {
     return new ColumnMapping(
         from, to, to.columns().stream().mapToInt(column -> from.findOrdinalById(column.id())));
   }
@@ -60,7 +60,7 @@ final class ColumnMapping {
     return sourceOrdinals[ordinal] < 0 ? null : from.columns().get(sourceOrdinals[ordinal]);
   }
 
-  boolean isMoved(int ordinal) {
+  public boolean isMoved(int ordinal) {
     return !unmoved.get(ordinal);
   }
 

@@ -6,6 +6,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import java.math.BigInteger;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -100,6 +101,19 @@ public sealed interface TableClause {
       this(name.value().toUpperCase(Locale.ROOT), value.value().toUpperCase(Locale.ROOT));
     }
   }
+
+  /**
+   * The details of a {@link StorageOption} that changes the partitions.
+   *
+   * @param scheme null unless it replaces all partitions
+   * @param unnamedCount the added partitions that have no names; negative for {@code COALESCE}
+   */
+  record ChangePartitions(
+      @Nullable PartitionScheme scheme,
+      List<String> removedNames,
+      List<String> addedNames,
+      int unnamedCount)
+      implements TableClause {}
 
   /** A feature that a cluster refuses. Another clause has its effect on the definition, if any. */
   record Unenforceable(String feature) implements TableClause {}

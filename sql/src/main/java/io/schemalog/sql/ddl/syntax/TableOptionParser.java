@@ -95,38 +95,14 @@ final class TableOptionParser {
     if (found) {
       clauses.add(new StorageOption(cursor.peekToken(0), cursor.peekToken(1)));
       if (cursor.accept("PARTITION", "BY")) {
-        readPartitionScheme(cursor);
+        clauses.add(PartitionParser.readScheme(cursor));
       } else {
+        clauses.add(PartitionParser.peekOperation(cursor));
         readPartitionOperation(cursor, clauses);
       }
       clauses.add(new Unenforceable("partitioning"));
     }
     return found;
-  }
-
-  private static void readPartitionScheme(TokenCursor cursor) {
-    readPartitionFunction(cursor, "PARTITIONS");
-    if (cursor.accept("SUBPARTITION", "BY")) {
-      readPartitionFunction(cursor, "SUBPARTITIONS");
-    }
-    if (cursor.isAt("(", "PARTITION")) {
-      cursor.readParenthesizedTokens();
-    }
-  }
-
-  private static void readPartitionFunction(TokenCursor cursor, String countKeyword) {
-    cursor.accept("LINEAR");
-    cursor.expectAny("HASH", "KEY", "RANGE", "LIST");
-    cursor.acceptAny("COLUMNS", "FIELDS");
-    if (cursor.accept("ALGORITHM", "=")) {
-      cursor.readToken();
-    }
-    if (!cursor.accept("(", ")")) {
-      cursor.readParenthesizedTokens();
-    }
-    if (cursor.accept(countKeyword)) {
-      cursor.readToken();
-    }
   }
 
   private static void readPartitionOperation(TokenCursor cursor, List<TableClause> clauses) {

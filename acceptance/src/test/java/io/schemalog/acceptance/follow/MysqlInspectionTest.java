@@ -1,0 +1,150 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rollouts and reverts ask the MySQL primary for what the history lacks. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class MysqlInspectionTest {
+  private static final String RANGES =
+      "PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10), PARTITION p1 VALUES LESS THAN (20))";
+
+  private FollowedShard shard;
+  private int blockerCount;
+
+  @BeforeAll
+  void startShard(@TempDir Path directory) throws Exception {
+    shard = new FollowedShard(directory, "--innodb-file-per-table=ON");
+    FollowedShard.grantRollouts(shard.mysql);
+    shard.startCluster();
+  }
+
+  @AfterAll
+  void stopShard() {
+    shard.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          s1 | COMMENT ''          | PARTITION BY HASH (ID) PARTITIONS 2 | REMOVE PARTITIONING  | the partitioning
+          s2 | PARTITION BY KEY () | ADD PARTITION PARTITIONS 2          | COALESCE PARTITION 2 | the partition count
+          s3 | COMMENT ''          | AUTO_INCREMENT = 1000               | AUTO_INCREMENT = 1   | the AUTO_INCREMENT value
+          s4 | COMMENT ''          | ROW_FORMAT = compact                | ROW_FORMAT = DEFAULT | the option ROW_FORMAT
+          """)
+  void auditFindsUndoneStorage(
+      String table, String options, String clause, String undo, String part) throws Exception {
+    createTable(table + " (id INT AUTO_INCREMENT PRIMARY KEY) " + options);
+    String alter = "ALTER TABLE " + table + " ";
+    String id = runUntilFailure(alter + clause);
+    shard.execute(alter + undo);
+
+    assertThat(shard.run("rollout", "resume", id, "--wait").errors())
+        .contains("other DDL has changed " + part + " of table " + table);
+    shard.execute(alter + clause);
+    shard.run("rollout", "resume", id, "--wait").requireSuccess();
+  }
+
+  @Test
+  void auditFindsAnUndoThatNoReplicaHasExecuted() throws Exception {
+    createTable("payment (id INT AUTO_INCREMENT PRIMARY KEY, code INT)");
+    String id = runUntilFailure("ALTER TABLE payment ADD KEY by_code (code), AUTO_INCREMENT = 9");
+    // The first audit fails, so that the later ones have no statement to save.
+    shard.execute("ALTER TABLE payment AUTO_INCREMENT = 1");
+    assertThat(shard.run("rollout", "resume", id, "--wait").exitStatus()).isOne();
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    try {
+      shard.execute("ALTER TABLE payment DROP KEY by_code, AUTO_INCREMENT = 9");
+      assertThat(shard.run("rollout", "resume", id, "--wait").errors())
+          .contains("other DDL has changed index by_code");
+      shard.execute("ALTER TABLE payment ADD KEY by_code (code), ADD unrelated INT");
+      shard.run("rollout", "resume", id, "--wait").requireSuccess();
+    } finally {
+      shard.executeOnReplicas("START REPLICA SQL_THREAD");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          h1 | FULLTEXT f (c)                   | DROP KEY f, ADD FULLTEXT f (c) WITH PARSER ngram, ALGORITHM = COPY | DROP KEY f | index f
+          h2 | g INT AS (NOT n BETWEEN 1 AND 5) | MODIFY g INT AS ((NOT n) BETWEEN 1 AND 5) | DROP g | column g
+          h3 | g DOUBLE AS (CAST(n AS REAL))    | MODIFY g DOUBLE AS (CAST(n AS FLOAT))     | DROP g | column g
+          """)
+  void revertWritesOnlyADefinitionThatMysqlHad(
+      String table, String element, String unlogged, String clause, String part) throws Exception {
+    createTable(table + " (n INT, c TEXT, " + element + ")");
+    String alter = "ALTER TABLE " + table + " ";
+    shard
+        .run("rollout", "revert", runRollout(alter + clause).requireSuccess().strip(), "--wait")
+        .requireSuccess();
+
+    // This leaves the history as release 0.4.0 recorded such a table.
+    shard.execute("SET sql_log_bin = 0", alter + unlogged);
+    CommandResult revert =
+        shard.run(
+            "rollout", "revert", runRollout(alter + clause).requireSuccess().strip(), "--wait");
+    assertThat(revert.errors())
+        .contains("cannot revert", "MySQL's definition of " + part + " differed");
+  }
+
+  @Test
+  void revertNamesTheRowsOfADroppedPartition() throws Exception {
+    createTable("sale (id INT) " + RANGES);
+    String id = runRollout("ALTER TABLE sale DROP PARTITION p0").requireSuccess().strip();
+    assertThat(shard.run("rollout", "revert", id).requireSuccess())
+        .contains("the rows of table sale", "DROP PARTITION")
+        .doesNotContain("no change on any shard");
+  }
+
+  @Test
+  void checkNamesTheCostOnAPartitionedTable() throws Exception {
+    createTable("event (id INT, n INT) " + RANGES);
+    assertThat(
+            shard
+                .run(
+                    "rollout",
+                    "start",
+                    "--dry-run",
+                    "--sql",
+                    "ALTER TABLE event ADD g INT AS (n * 2), ADD KEY (n)")
+                .requireSuccess())
+        .contains("blocking: ");
+  }
+
+  /** Saves {@code sql} in a rollout that then fails, and removes the cause of that failure. */
+  private String runUntilFailure(String sql) throws SQLException {
+    String blocker = "blocker" + blockerCount++;
+    createTable(blocker + " SELECT 1 AS n UNION ALL SELECT 1");
+    CommandResult result = runRollout(sql + "; ALTER TABLE " + blocker + " ADD UNIQUE (n)");
+    assertThat(result.errors()).contains("Duplicate entry");
+    shard.execute("DELETE FROM " + blocker);
+    return result.output().strip();
+  }
+
+  private CommandResult runRollout(String sql) {
+    return shard.run("rollout", "start", "--wait", "--allow-breaking", "--sql", sql);
+  }
+
+  private void createTable(String definition) throws SQLException {
+    shard.execute("CREATE TABLE " + definition);
+    shard.waitUntilSaved();
+  }
+}

@@ -1,0 +1,146 @@
+package io.schemalog.binlog.schema;
+
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+import static java.util.stream.Collectors.joining;
+
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.control.InspectedTable;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Compares recorded definitions with those of a MySQL server. Confined to one thread. */
+public final class TableInspector {
+  private static final int NO_SUCH_TABLE_ERROR = 1146;
+  private static final String ELEMENTS_END = "\n) ";
+
+  /** The server shows some of these characters as "?", or in another encoding. */
+  private static final Pattern UNRELIABLE_TEXT = Pattern.compile("[?\\P{ASCII}]+");
+
+  private final MysqlSession session;
+  private final String database;
+  private final LoggedDdl resolver;
+
+  public TableInspector(MysqlSession session, MysqlConnector connector, String database)
+      throws SQLException {
+    this.session = session;
+    this.database = database;
+    this.resolver = FirstDefinitions.createResolver(session, database, new ServerFacts(connector));
+  }
+
+  public InspectedTable inspectTable(String table, @Nullable TableDefinition recorded)
+      throws SQLException {
+    String quotedTable = quoteIdentifier(database) + "." + quoteIdentifier(table);
+    String sql = showTable(quotedTable);
+    if (sql == null) {
+      return new InspectedTable(
+          "", recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE));
+    }
+    TableDefinition shown = findDefinition(sql);
+    return new InspectedTable(
+        sql.substring(sql.lastIndexOf(ELEMENTS_END) + ELEMENTS_END.length()),
+        recorded == null || shown == null
+            ? List.of(DefinitionParts.WHOLE_TABLE)
+            : listDifferences(quotedTable, recorded, shown));
+  }
+
+  private List<String> listDifferences(
+      String quotedTable, TableDefinition recorded, TableDefinition shown) {
+    Map<String, String> recordedParts = DefinitionParts.mapSql(recorded);
+    Map<String, String> shownParts = DefinitionParts.mapSql(shown);
+    List<String> parts = new ArrayList<>();
+    recordedParts.forEach((part, sql) -> {
+      String shownSql = shownParts.remove(part);
+      if (shownSql == null
+          || !(isSameText(sql, shownSql)
+              || isSameText(
+                  normalizeExpressions(sql, quotedTable, recorded),
+                  normalizeExpressions(shownSql, quotedTable, shown)))) {
+        parts.add(part);
+      }
+    });
+    parts.addAll(shownParts.keySet());
+    if (!listCommonColumns(recorded, shown).equals(listCommonColumns(shown, recorded))) {
+      parts.add(DefinitionParts.COLUMN_ORDER);
+    }
+    return parts;
+  }
+
+  /** Gives the expressions in {@code partSql} MySQL's own spelling, which the history lacks. */
+  private String normalizeExpressions(String partSql, String quotedTable, TableDefinition table) {
+    String alternatives =
+        StoredExpression.listSql(table).stream()
+            .map(sql ->
+                sql.replaceFirst("(?s)^(?:GENERATED ALWAYS AS|CHECK) (\\(.*\\))[ A-Z]*$", "$1"))
+            .sorted(Comparator.comparingInt(String::length).reversed())
+            .map(Pattern::quote)
+            .collect(joining("|"));
+    return alternatives.isEmpty()
+        ? partSql
+        : Pattern.compile(alternatives)
+            .matcher(partSql)
+            .replaceAll(
+                match -> Matcher.quoteReplacement(explainExpression(match.group(), quotedTable)));
+  }
+
+  /** The last note of EXPLAIN is the query as MySQL has parsed it. */
+  private String explainExpression(String sql, String quotedTable) {
+    try {
+      session.execute(
+          "EXPLAIN FORMAT=TRADITIONAL SELECT %s AS e FROM %s WHERE FALSE"
+              .formatted(sql.replaceFirst(" array\\)$", ")"), quotedTable));
+      return session.queryRows("SHOW WARNINGS").stream()
+          .map(List::getLast)
+          .reduce(sql, (_, last) -> last);
+    } catch (SQLException _) {
+      return sql;
+    }
+  }
+
+  private @Nullable TableDefinition findDefinition(String shownSql) {
+    try {
+      return resolver.resolveShownTable(shownSql);
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
+  /** Returns null for a view too. */
+  private @Nullable String showTable(String quotedTable) throws SQLException {
+    try {
+      String sql = session.queryRows("SHOW CREATE TABLE " + quotedTable).getFirst().get(1);
+      return sql.startsWith("CREATE TABLE ") ? sql : null;
+    } catch (SQLException failure) {
+      if (failure.getErrorCode() == NO_SUCH_TABLE_ERROR) {
+        return null;
+      }
+      throw failure;
+    }
+  }
+
+  private static boolean isSameText(String first, String second) {
+    return UNRELIABLE_TEXT
+        .matcher(first)
+        .replaceAll("?")
+        .equals(UNRELIABLE_TEXT.matcher(second).replaceAll("?"));
+  }
+
+  private static List<String> listCommonColumns(TableDefinition table, TableDefinition other) {
+    return table.columns().stream()
+        .map(Column::name)
+        .filter(name -> other.findColumn(name) != null)
+        .toList();
+  }
+}

@@ -1,0 +1,86 @@
+package io.schemalog.rollout;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.InspectedTable;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.StorageTracker;
+import io.schemalog.sql.ddl.TableStorage;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Audits on a shard's MySQL primary what the history cannot show.
+ *
+ * @param tables the rollout's tables as the history has them
+ */
+record MysqlAudit(
+    MysqlInspection inspection, ParsedScript script, Map<String, TableVersion> tables) {
+  /** Names a partition, storage option or counter that is not as the script has left it. */
+  Optional<String> findUndoneStorage(List<ChangeOutcome> outcomes, MysqlBaseline baseline) {
+    StorageTracker tracker = new StorageTracker();
+    Map<TableStorage, Integer> initialCounts = new HashMap<>();
+    for (String table : ParsedScript.listTableNames(script.steps())) {
+      TableStorage storage = new TableStorage();
+      tracker.getTables().put(table, storage);
+      initialCounts.put(storage, baseline.getPartitionCount(inspection.shard(), table));
+    }
+    for (ParsedScript.Step step : script.steps()) {
+      if (step.resolver() instanceof DdlResolver ddl) {
+        tracker.applyStatement(
+            ddl.getStatement(), outcomes.get(step.index()) instanceof ChangeOutcome.Saved);
+      }
+    }
+    Map<String, TableStorage> expected = tracker.getTables();
+    expected.keySet().retainAll(tables.keySet());
+    expected.values().removeIf(TableStorage::isEmpty);
+    for (Map.Entry<String, InspectedTable> table :
+        inspection.inspectTables(expected.keySet()).entrySet()) {
+      TableStorage storage = requireNonNull(expected.get(table.getKey()));
+      if (requireNonNull(tables.get(table.getKey())).definition().columns().stream()
+          .noneMatch(Column::autoIncrement)) {
+        storage.resetAutoIncrement();
+      }
+      for (String part :
+          storage.listMissing(
+              TableStorage.parse(table.getValue().options()),
+              initialCounts.getOrDefault(storage, 0))) {
+        return Optional.of(part + " of table " + table.getKey());
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Names a part of {@code effects}, by table, that DDL which is not yet saved has changed. */
+  Optional<String> findUnsavedUndo(Map<String, TableEffect> effects) {
+    Set<String> names = new TreeSet<>(effects.keySet());
+    names.addAll(ParsedScript.listTableNames(script.steps()));
+    for (Map.Entry<String, InspectedTable> table : inspection.inspectTables(names).entrySet()) {
+      String name = table.getKey();
+      TableEffect effect = effects.get(name);
+      for (String part : table.getValue().differingParts()) {
+        if (part.equals(DefinitionParts.WHOLE_TABLE)) {
+          return Optional.of("table " + name);
+        } else if ((effect != null && effect.changesPart(part)) || hasClauseFor(name, part)) {
+          return Optional.of(part + " of table " + name);
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean hasClauseFor(String table, String part) {
+    return script.steps().stream()
+        .filter(step -> step.resolver().listTableNames().contains(table))
+        .flatMap(step -> step.listAlterClauses().stream())
+        .anyMatch(clause -> part.equalsIgnoreCase(ClauseAudit.findPartName(clause)));
+  }
+}

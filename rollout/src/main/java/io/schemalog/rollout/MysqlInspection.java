@@ -1,0 +1,59 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.InspectedTable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Gatherers;
+
+/**
+ * Asks a shard's MySQL primary about its tables. Every method throws an {@link
+ * UncheckedIOException} while the shard cannot reach that primary.
+ */
+record MysqlInspection(RolloutContext context, int shard) {
+  /** A request for this many tables ends well within its timeout. */
+  static final int MAX_REQUEST_TABLES = 200;
+
+  /** Waits briefly for the history. Returns false if MySQL has transactions that it lacks. */
+  boolean waitForHistory() {
+    return sendRequest(List.of(), true)
+        .map(ControlResponse.Inspection::isHistoryCurrent)
+        .orElse(true);
+  }
+
+  /** The result lacks the tables that a leader before release 0.4.1 was asked for. */
+  Map<String, InspectedTable> inspectTables(Collection<String> tables) {
+    Map<String, InspectedTable> inspected = new TreeMap<>();
+    tables.stream()
+        .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
+        .forEach(page ->
+            sendRequest(page, false).ifPresent(response -> inspected.putAll(response.tables())));
+    return inspected;
+  }
+
+  private Optional<ControlResponse.Inspection> sendRequest(
+      List<String> tables, boolean waitsForHistory) {
+    try {
+      return Optional.of(
+          context
+              .control()
+              .callPrimary(
+                  shard,
+                  new ControlRequest.InspectTables(tables, waitsForHistory),
+                  ControlResponse.Inspection.class));
+    } catch (SqlException e) {
+      if (e.error() == SqlError.NOT_SUPPORTED) {
+        return Optional.empty();
+      }
+      throw new UncheckedIOException("shard " + shard + ": " + e.getMessage(), new IOException(e));
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.schemalog.sql.ddl.render;
+
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
+import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.parser.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where recorded definitions differed from MySQL's own when a rollout started. Release 0.4.0
+ * misread some DDL, and DDL under {@code sql_log_bin=0} is not recorded at all.
+ *
+ * @param partsByTable names as in {@link DefinitionParts}
+ * @param isComplete false if a shard was not compared, as before release 0.4.1
+ */
+public record HistoryErrors(Map<String, List<String>> partsByTable, boolean isComplete) {
+  public static final HistoryErrors NONE = new HistoryErrors(Map.of(), true);
+  public static final HistoryErrors UNKNOWN = new HistoryErrors(Map.of(), false);
+
+  /**
+   * Returns why DDL from {@code from} to {@code to} may write such an error into MySQL, or null.
+   *
+   * @param from null if the DDL creates {@code table}
+   */
+  public @Nullable String findProblem(
+      String table, @Nullable TableDefinition from, TableDefinition to) {
+    Predicate<String> isWritten = part -> from == null || DefinitionParts.isWritten(part, from, to);
+    return Stream.concat(
+            partsByTable.getOrDefault(table, List.of()).stream()
+                .filter(isWritten)
+                .map(part -> "MySQL's definition of " + part + " differed from the recorded one"),
+            (isComplete ? List.<String>of() : listAmbiguousParts(to))
+                .stream()
+                    .filter(isWritten)
+                    .map(part ->
+                        "release 0.4.0 may have recorded "
+                            + part
+                            + " without its WITH PARSER or implicit ON UPDATE, or ignored its sql_mode"))
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** Returns the parts for which release 0.4.0 recorded different definitions alike. */
+  private static List<String> listAmbiguousParts(TableDefinition table) {
+    List<String> parts = new ArrayList<>();
+    table.indexes().stream()
+        .filter(index -> index.kind() == IndexDefinition.Kind.FULLTEXT && index.parser().isEmpty())
+        .forEach(index -> parts.add("index " + index.name()));
+    table.columns().stream()
+        .filter(column -> column.type().kind() == TypeKind.TIMESTAMP)
+        .limit(1)
+        .filter(column ->
+            !column.nullable()
+                && !column.onUpdateCurrentTimestamp()
+                && column.defaultValue().equals(ColumnDefault.NONE))
+        .forEach(column -> parts.add("column " + column.name()));
+    List<String> expressions =
+        StoredExpression.listSql(table).stream().filter(HistoryErrors::dependsOnSqlMode).toList();
+    DefinitionParts.mapSql(table)
+        .forEach((part, sql) -> {
+          if (expressions.stream().anyMatch(sql::contains)) {
+            parts.add(part);
+          }
+        });
+    return parts;
+  }
+
+  /** Finds {@code REAL}, and a {@code NOT} that is no part of another operator. */
+  private static boolean dependsOnSqlMode(String sql) {
+    TokenCursor cursor = new TokenCursor(sql);
+    while (!cursor.isAtEnd()) {
+      Token token = cursor.readToken();
+      if (token.matches("REAL")
+          || (token.matches("NOT")
+              && !cursor.isAtAny(
+                  "BETWEEN",
+                  "ENFORCED",
+                  "FALSE",
+                  "IN",
+                  "LIKE",
+                  "NULL",
+                  "REGEXP",
+                  "RLIKE",
+                  "TRUE",
+                  "UNKNOWN"))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,22 @@
+package io.schemalog.sql.ddl.syntax;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The function of {@code PARTITION BY}.
+ *
+ * @param method such as {@code RANGE} or {@code LINEAR KEY}
+ * @param columns the names that the function reads, in lower case; none for {@code KEY ()}
+ */
+public record PartitionScheme(
+    String method, List<String> columns, @Nullable PartitionScheme subpartitioning) {
+  public boolean isByKey() {
+    return method.endsWith("KEY");
+  }
+
+  /** Returns whether the count of partitions decides the partition of each row. */
+  public boolean isHashed() {
+    return isByKey() || method.endsWith("HASH");
+  }
+}
