@@ -17,12 +17,17 @@ cluster, and every connector of 0.4.0 would have stopped.
 
 For workers without them, a task that sees a gap of 5 s between its timer's ticks holds its records for 30 s, in which the worker stops a task that it has lost.
 A task that stays repeats its successor's changes in order. This cannot recall records that Connect already had at the pause, or buffered during a partition
-from the brokers; the connector has no access to the producer. Rewinding the successor when it sees a foreign offset was rejected by reasoning: a worker that is killed commits none.
+from the brokers; the connector has no access to the producer.
+
+Such records are repaired afterwards. An offset names its task and counts its rows. A task that sees another's count change restarts the shard at that offset.
+
+That misses a worker that is killed before it commits, and an offset that is overwritten within 200 ms. Connect gives a task neither the producer nor the brokers' addresses, so it
+can neither fence nor read the topics. A source partition for each task run would end the overwriting, but would break programs that read one offset for each shard.
 
 ## Test
 
-`KafkaPausedWorkerTest`, with and without transactions.
+`KafkaPausedWorkerTest`, with and without transactions; `StoredOffsetsTest`; `ShardPollerTest.changesAfterAForeignOffsetAreRepeated`.
 
 ## Cost
 
-Records wait 30 s after any pause of over 5 s. The throughput with transactions was not measured.
+A task reads its offsets five times a second. Records wait 30 s after any pause of over 5 s. The throughput with transactions was not measured.

@@ -30,8 +30,8 @@ An independent tester (a model) found ten faults in the first version. `DdlEffec
 | A cut-over can drop duplicates, replace NULL, or reuse a column's name, even in the key. | Unique keys, nullability and the copy's renames are compared. |
 | Deleting the offsets silently added the shard to the keys. | Refused until the property is explicit. |
 | A snapshot that could not start stalled the shard; one that was refused failed every restart. | Changes wait 2 s, doubling after each snapshot that came too late. Accepting or deselecting the table ends it. |
-| A table that was selected again kept its deleted rows. | The same glob fails the task. Another glob for the same table is not recognized. |
-| Offsets of 0.4.0 do not say which globs are new. The JDBC sink never widens a column. | Not fixed. |
+| A table that was selected again kept its deleted rows. | [It fails the task](kafka-table-selection.md). |
+| Offsets of 0.4.0 do not say which globs are new. The JDBC sink never widens a column. | See [the properties](kafka-former-properties.md) and [the sink's types](kafka-sink-types.md). |
 
 ## Test
 

@@ -24,8 +24,16 @@
     <dependency>
       <groupId>io.debezium</groupId>
       <artifactId>debezium-connector-jdbc</artifactId>
-      <version>3.2.0.Final</version>
+      <version>3.6.0.Final</version>
       <exclusions>
+        <exclusion>
+          <groupId>org.hibernate</groupId>
+          <artifactId>hibernate-agroal</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>com.ibm.db2</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
         <exclusion>
           <groupId>com.microsoft.sqlserver</groupId>
           <artifactId>*</artifactId>
@@ -40,11 +48,16 @@
         </exclusion>
       </exclusions>
     </dependency>
-    <!-- The sink's version, in place of the one that the parent manages. -->
+    <!-- The sink's minor version, in place of the one that the parent manages. -->
     <dependency>
       <groupId>org.hibernate.orm</groupId>
       <artifactId>hibernate-core</artifactId>
-      <version>6.4.8.Final</version>
+      <version>7.2.19.Final</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hibernate.orm</groupId>
+      <artifactId>hibernate-agroal</artifactId>
+      <version>7.2.19.Final</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -53,6 +66,18 @@
   </dependencies>
   <build>
     <plugins>
+      <!-- The class path is a wildcard, so it must have no jar of a former version. -->
+      <plugin>
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <phase>initialize</phase>
+            <goals>
+              <goal>clean</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>

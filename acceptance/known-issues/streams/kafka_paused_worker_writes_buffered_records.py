@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Without exactly.once.source.support, a paused Connect worker writes its buffered records after its successor's, so a deleted row returns.
+"""Without exactly.once.source.support, a paused Connect worker writes its buffered records after its successor's.
+If it is killed before it commits their offset, the successor does not notice them, and a deleted row returns.
 
 Needs KAFKA_LIB. linger.ms keeps the record of an UPDATE in the producer's buffer until the worker gets SIGSTOP.
 The mirror is the last record of each key. With --control that record is delivered before the pause.
@@ -48,9 +49,9 @@ def check_bug(environment):
     execute_sql(source, "DELETE FROM invoice WHERE id = 1")
     execute_sql(source, "INSERT INTO invoice VALUES (2, 0)")
     wait_until(lambda: update_mirror() == {2: 0}, 100, "the successor has delivered the DELETE")
-    # Without SIGTERM the worker rejoins its group, and the task may restart and repeat the DELETE.
-    owner.process.send_signal(signal.SIGTERM)
     owner.process.send_signal(signal.SIGCONT)
+    time.sleep(0.1)
+    owner.process.kill()
     time.sleep(2)
     execute_sql(source, "INSERT INTO invoice VALUES (3, 0)")
     wait_until(lambda: 3 in update_mirror(), 90, "a later INSERT is delivered")

@@ -45,7 +45,7 @@ final class ArchitectureTest {
                 "router",
                 "codec catalog plan protocol monitoring tracker sql rollout mysql client"),
             Map.entry("launcher", "codec protocol"),
-            Map.entry("kafka", "catalog protocol stream"),
+            Map.entry("kafka", "codec catalog protocol stream"),
             Map.entry("examples", "catalog protocol stream"));
     allowed.forEach((module, dependencies) -> {
       String names = (module + " " + dependencies).strip().replace(' ', '|');

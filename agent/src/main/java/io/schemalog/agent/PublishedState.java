@@ -7,6 +7,7 @@ import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.replication.ReplicatedLog;
@@ -103,6 +104,12 @@ record PublishedState(
   @Override
   public @Nullable TimeCoverage findTimeCoverage() {
     return backend.findTimeCoverage();
+  }
+
+  @Override
+  public @Nullable TableFilter findRecordedFilter(String name) {
+    var record = context.state().getSystemRecords().find(ReaderRecord.getKey(name));
+    return record == null ? null : ReaderRecord.fromRecord(record).filter();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.schemalog.kafka;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
 import io.schemalog.kafka.record.RecordOptions;
+import io.schemalog.kafka.shard.OffsetMigration;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterConfigException;
@@ -36,6 +37,7 @@ final class ConnectorSettings extends AbstractConfig {
   static final String ACCEPT_UNLOGGED = "accept.unlogged";
   static final String ACCEPT_KEY_CHANGES = "accept.key.changes";
   static final String ACCEPT_DDL_CHANGES = "accept.ddl.changes";
+  static final String ACCEPT_TYPE_CHANGES = "accept.type.changes";
   static final String ACCEPT_INVALID_DATES = "accept.invalid.dates";
   static final String KEY_INCLUDES_SHARD = "key.includes.shard";
   static final String TOMBSTONES = "tombstones.on.delete";
@@ -106,6 +108,13 @@ final class ConnectorSettings extends AbstractConfig {
               Importance.LOW,
               "Globs of tables whose sinks themselves apply what DDL does to existing rows.")
           .define(
+              ACCEPT_TYPE_CHANGES,
+              ConfigDef.Type.LIST,
+              "",
+              GLOB_VALIDATOR,
+              Importance.LOW,
+              "Globs of tables whose sinks hold the values of a column's new type without rounding.")
+          .define(
               ACCEPT_INVALID_DATES,
               ConfigDef.Type.LIST,
               "",
@@ -170,13 +179,28 @@ final class ConnectorSettings extends AbstractConfig {
         createMatcher(getList(TABLES)),
         createMatcher(getList(ACCEPT_KEY_CHANGES)),
         createMatcher(getList(ACCEPT_DDL_CHANGES)),
+        createMatcher(getList(ACCEPT_TYPE_CHANGES)),
         // Stand-in servers store no invalid date, so their date fields can keep a default.
         table -> !isMysql || acceptsInvalidDates.test(table));
   }
 
+  OffsetMigration.Target createMigrationTarget(RecordOptions options) {
+    return new OffsetMigration.Target(
+        getReaderName(),
+        getList(TABLES),
+        getList(ACCEPT_DDL_CHANGES),
+        getBoolean(NEW_NAMES),
+        options.acceptsKeyChange(),
+        options.acceptsDdlChange());
+  }
+
+  private String getReaderName() {
+    return "kafka-" + getString(TOPIC_PREFIX);
+  }
+
   /** Returns the options of the reader of one of a task's {@code shardCount} shards. */
   ReaderOptions createReaderOptions(int shardCount) {
-    return new ReaderOptions("kafka-" + getString(TOPIC_PREFIX))
+    return new ReaderOptions(getReaderName())
         .from(parseStart(getString(START)))
         .tables(getList(TABLES))
         .newNames(getBoolean(NEW_NAMES))

@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.kafka.record.RecordFactory;
 import io.schemalog.kafka.record.RecordOptions;
+import io.schemalog.kafka.shard.OffsetMigration;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.kafka.shard.ShardRun;
+import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -15,11 +18,11 @@ import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.stream.UnloggedChangeException;
 import java.time.Duration;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -38,10 +41,11 @@ public final class SchemalogSourceTask extends SourceTask {
   private static final int MAX_POLL_RECORDS = 2048;
 
   /** By shard, least recently polled first. */
-  private final SequencedMap<Integer, ShardPoller> pollers = new LinkedHashMap<>();
+  private final SequencedMap<Integer, ShardRun> runs = new LinkedHashMap<>();
 
   private @Nullable NettyEventLoop loop;
   private @Nullable RecordFactory recordFactory;
+  private @Nullable StoredOffsets storedOffsets;
   private Deadline nextCommitCheck = Deadline.after(Duration.ZERO);
   private final PauseDetector pauses = new PauseDetector();
   private volatile @Nullable Throwable loopFailure;
@@ -58,35 +62,42 @@ public final class SchemalogSourceTask extends SourceTask {
         Arrays.stream(requireNonNull(properties.get(ConnectorSettings.TASK_SHARDS)).split(","))
             .map(Integer::valueOf)
             .toList();
-    Map<Integer, ShardOffset> offsets =
-        readOffsets(IntStream.range(0, directory.config().shardCount()).boxed().toList());
+    String taskId = UUID.randomUUID().toString();
+    storedOffsets = new StoredOffsets(context.offsetStorageReader(), taskId);
+    List<Integer> allShards = IntStream.range(0, directory.config().shardCount()).boxed().toList();
+    Map<Integer, ShardOffset> offsets = storedOffsets.readInitialOffsets(allShards);
     RecordOptions options = settings.createRecordOptions(directory.config(), offsets.values());
-    recordFactory = new RecordFactory(options);
-    loop = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
+    recordFactory = new RecordFactory(options, taskId);
+    NettyEventLoop started = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
+    loop = started;
     loop.setFailureHandler(cause -> loopFailure = cause);
     pauses.start(loop);
+    OffsetMigration.Target target = settings.createMigrationTarget(options);
+    TopicState initial =
+        TopicState.createInitial(options.hasShardInKey())
+            .withNewNames(target.takesNewNames())
+            .withSelection(TableSelection.of(target.globs()));
     try {
       for (int shard : shards) {
-        ShardOffset stored = offsets.get(shard);
-        TopicState topics =
-            stored != null
-                ? stored.topics()
-                : new TopicState(options.hasShardInKey(), List.of(), List.of(), List.of());
-        pollers.put(
+        runs.put(
             shard,
-            new ShardPoller(
-                loop,
-                directory.config(),
-                shard,
-                () -> settings.createReaderOptions(shards.size()),
-                stored,
-                topics.withGlobs(
-                    settings.getList(ConnectorSettings.TABLES), options.acceptsDdlChange()),
-                Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL))));
+            new ShardRun(
+                offsets.get(shard),
+                offset -> new OffsetMigration(started, offset, target),
+                offset ->
+                    new ShardPoller(
+                        started,
+                        directory.config(),
+                        shard,
+                        () -> settings.createReaderOptions(shards.size()),
+                        offset,
+                        offset == null ? initial : offset.topics(),
+                        Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL)))));
       }
     } catch (StreamRefusedException e) {
       throw explainRefusal(e);
     }
+    storedOffsets.watchShards(shards, allShards);
   }
 
   @Override
@@ -96,7 +107,6 @@ public final class SchemalogSourceTask extends SourceTask {
     }
     RecordFactory records = requireNonNull(recordFactory);
     if (failure == null && !pauses.mayBeReplaced()) {
-      checkCommits();
       collectRecords(records);
     }
     if (records.getRecordCount() == 0 && failure != null) {
@@ -111,11 +121,18 @@ public final class SchemalogSourceTask extends SourceTask {
 
   private void collectRecords(RecordFactory records) throws InterruptedException {
     try {
-      for (int remaining = pollers.size();
+      checkCommits(records);
+      for (int remaining = runs.size();
           remaining > 0 && records.getRecordCount() < MAX_POLL_RECORDS;
           remaining--) {
-        Map.Entry<Integer, ShardPoller> next = pollers.firstEntry();
-        pollers.putLast(next.getKey(), next.getValue());
+        Map.Entry<Integer, ShardRun> next = runs.firstEntry();
+        runs.putLast(next.getKey(), next.getValue());
+        ShardOffset foreign = requireNonNull(storedOffsets).pollForeignOffset(next.getKey());
+        if (foreign != null && next.getValue().rewindTo(foreign)) {
+          LOGGER.warn(
+              "A replaced task has written records of shard {}; repeating the later ones",
+              next.getKey());
+        }
         next.getValue().poll(records);
       }
     } catch (StreamRefusedException e) {
@@ -127,7 +144,10 @@ public final class SchemalogSourceTask extends SourceTask {
 
   @Override
   public void stop() {
-    pollers.values().forEach(ShardPoller::close);
+    runs.values().forEach(ShardRun::close);
+    if (storedOffsets != null) {
+      storedOffsets.close();
+    }
     if (loop != null) {
       loop.close();
     }
@@ -138,36 +158,23 @@ public final class SchemalogSourceTask extends SourceTask {
     return SchemalogSourceConnector.VERSION;
   }
 
-  private void checkCommits() {
+  private void checkCommits(RecordFactory records) throws StreamRefusedException {
     if (!nextCommitCheck.hasPassed()) {
       return;
     }
+    var fills = requireNonNull(storedOffsets).getFills();
+    runs.values().forEach(run -> run.updateTopics(state -> records.reconcileFills(state, fills)));
     List<Integer> shards =
-        pollers.keySet().stream()
-            .filter(shard -> requireNonNull(pollers.get(shard)).isAwaitingCommit())
+        runs.keySet().stream()
+            .filter(shard -> requireNonNull(runs.get(shard)).isAwaitingCommit())
             .toList();
     if (!shards.isEmpty()) {
       LOGGER.info("The snapshots of shards {} wait for the worker's next offset commit", shards);
-      readOffsets(shards)
-          .forEach((shard, offset) -> requireNonNull(pollers.get(shard)).onCommitted(offset));
-    }
-    nextCommitCheck = Deadline.after(COMMIT_CHECK_INTERVAL);
-  }
-
-  /** Returns the committed offsets of those of {@code shards} that have one. */
-  private Map<Integer, ShardOffset> readOffsets(List<Integer> shards) {
-    Map<Map<String, String>, Map<String, Object>> stored =
-        context
-            .offsetStorageReader()
-            .offsets(shards.stream().map(RecordFactory::createPartition).toList());
-    Map<Integer, ShardOffset> offsets = new HashMap<>();
-    for (int shard : shards) {
-      Map<String, Object> offset = stored.get(RecordFactory.createPartition(shard));
-      if (offset != null) {
-        offsets.put(shard, ShardOffset.parse(shard, offset));
+      for (var committed : requireNonNull(storedOffsets).readOffsets(shards).entrySet()) {
+        requireNonNull(runs.get(committed.getKey())).onCommitted(committed.getValue());
       }
     }
-    return offsets;
+    nextCommitCheck = Deadline.after(COMMIT_CHECK_INTERVAL);
   }
 
   private static ConnectException explainRefusal(StreamRefusedException refusal) {

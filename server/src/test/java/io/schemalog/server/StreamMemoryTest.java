@@ -65,6 +65,25 @@ class StreamMemoryTest {
   }
 
   @Test
+  void readerThatFetchesADefinitionBehindALargeBatchIsNotSilent() {
+    SlowReader reader = new SlowReader();
+    server.runUntilIdle();
+    new RouterFixture(server).write("INSERT INTO page VALUES (1, '" + "x".repeat(ROW_BYTES) + "')");
+    server.loop.runFor(Duration.ofSeconds(1));
+
+    reader.sendRequest(new StreamMessage.FetchDefinitions(List.of()));
+    for (int count = 0; count < 4; count++) {
+      server.loop.runFor(StreamMessage.Credit.INTERVAL);
+      reader.sendRequest(new StreamMessage.Credit(Long.MAX_VALUE, 0, 0));
+    }
+
+    assertThat(server.context.memory().getReservedBytes()).isGreaterThan(ROW_BYTES);
+    reader.sendRequest(new StreamMessage.FetchDefinitions(List.of()));
+    assertThat(reader.isRead).as("a second unsent reply stops the reading").isFalse();
+    reader.drain();
+  }
+
+  @Test
   void readersWithDistinctFiltersDoNotHoldOneCopyEach() {
     List<WeakReference<byte[]>> copies = new ArrayList<>();
     List<Long> retainedCounts = new ArrayList<>();
@@ -94,6 +113,7 @@ class StreamMemoryTest {
     private int largeBatchCount;
     private boolean mayClose;
     private boolean writable = true;
+    private boolean isRead = true;
 
     private Consumer<byte[]> batchListener = _ -> {};
 
@@ -113,6 +133,12 @@ class StreamMemoryTest {
               Long.MAX_VALUE,
               true,
               false));
+    }
+
+    void sendRequest(StreamMessage request) {
+      if (isRead) {
+        handler.onMessage(this, request);
+      }
     }
 
     void drain() {
@@ -135,7 +161,9 @@ class StreamMemoryTest {
     }
 
     @Override
-    public void setReading(boolean reading) {}
+    public void setReading(boolean reading) {
+      isRead = reading;
+    }
 
     @Override
     public void close() {

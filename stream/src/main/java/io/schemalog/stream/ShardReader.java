@@ -175,7 +175,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());
-        case Request _ -> throw new MalformedDataException("a server sent " + message.getClass());
+        case Request _, StreamMessage.ReaderDescription _ ->
+            throw new MalformedDataException("a server sent " + message.getClass());
       }
     } catch (MalformedDataException e) {
       moveToNextServer(e.toString());

@@ -31,14 +31,15 @@ final class MysqlKafkaTest {
       CREATE TABLE invoice (id INT PRIMARY KEY, a TINYINT, b SMALLINT UNSIGNED, c INT UNSIGNED,
         d BIGINT, e BIGINT UNSIGNED, f DECIMAL(30,10), g FLOAT, h DOUBLE, i BIT(1), j CHAR(3),
         k MEDIUMTEXT, l VARBINARY(9), m JSON, n ENUM('x','y'), o SET('x','y'), p YEAR, q DATE,
-        r TIME(3), s DATETIME(3), t DATETIME(6), u TIMESTAMP(6) NULL, v INT DEFAULT 7)
+        r TIME(3), s DATETIME(3), t DATETIME(6), u TIMESTAMP(6) NULL, v INT DEFAULT 7,
+        w BIT(16), x BIT(64))
       """;
   private static final String INSERT =
       """
       INSERT invoice VALUES (%d, -128, 65535, 4294967295, -9223372036854775808,
         18446744073709551615, -12345678901234567890.0123456789, 1.5, -2.25e100, 1, 'EUR', '漢字', 'ab',
         '{"a": [1]}', 'y', 'x,y', 2027, '1969-12-31', '23:59:58.123', '1960-01-02 03:04:05.678',
-        '2027-01-07 12:00:00.123456', '2027-01-07 12:00:00.000001', NULL)
+        '2027-01-07 12:00:00.123456', '2027-01-07 12:00:00.000001', NULL, 1, 18446744073709551614)
       """;
   private static final String QUERY = "SELECT * FROM invoice ORDER BY id";
 

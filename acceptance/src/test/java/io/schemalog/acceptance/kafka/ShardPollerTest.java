@@ -4,14 +4,18 @@ import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.kafka.shard.OffsetMigration;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
+import io.schemalog.kafka.shard.ShardRun;
+import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
+import io.schemalog.stream.StreamRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,6 +98,77 @@ final class ShardPollerTest {
     }
   }
 
+  @Test
+  void firstAcceptedReplacementDeletesTheRowsSentSinceItsAcceptance() throws Exception {
+    ShardOffset stored = sendSnapshot("truncated");
+    cluster.execute(
+        "orders",
+        "INSERT INTO truncated VALUES (4)",
+        "TRUNCATE truncated",
+        "INSERT INTO truncated VALUES (5)",
+        "TRUNCATE truncated",
+        "INSERT INTO truncated VALUES (6)");
+    TopicState accepted =
+        stored.topics().withAcceptedGlobs(List.of("trunc*"), stored.checkpoint().findPosition(0));
+
+    try (Run run = new Run("truncated", stored.withTopics(accepted))) {
+      run.pollUntil(() -> run.events.contains("INSERT 6"));
+      assertThat(run.events)
+          .containsExactly("INSERT 4", "DELETE 4", "DDL", "INSERT 5", "DDL", "INSERT 6");
+    }
+  }
+
+  @Test
+  void changesAfterAForeignOffsetAreRepeated() throws Exception {
+    List<String> globs = List.of("rewound");
+    ShardOffset stored = sendSnapshot("rewound").withSelection(TableSelection.of(globs));
+    var target =
+        new OffsetMigration.Target("test", globs, List.of(), false, _ -> false, _ -> false);
+    cluster.execute("orders", "INSERT INTO rewound VALUES (4)", "DELETE FROM rewound WHERE id = 4");
+
+    try (Run output = new Run("absent", null);
+        var run =
+            new ShardRun(
+                stored,
+                offset -> new OffsetMigration(loop, offset, target),
+                offset -> openPoller("rewound", offset))) {
+      for (int count : List.of(2, 3)) {
+        waitUntil(
+            count + " events are polled",
+            () -> {
+              run.poll(output);
+              return output.events.size() == count;
+            });
+        assertThat(run.rewindTo(output.rowOffsets.getLast())).isFalse();
+        assertThat(run.rewindTo(output.rowOffsets.getFirst())).isTrue();
+      }
+      assertThat(output.events).containsExactly("INSERT 4", "DELETE 4", "DELETE 4");
+    }
+  }
+
+  /** Creates {@code table}, and returns the offset after its snapshot. */
+  private static ShardOffset sendSnapshot(String table) throws Exception {
+    createTable(table);
+    try (Run run = new Run(table, null)) {
+      run.commitSnapshotPosition();
+      run.pollUntil(() -> !run.offsets.getLast().needsSnapshot());
+      return run.offsets.getLast();
+    }
+  }
+
+  private static ShardPoller openPoller(String table, ShardOffset stored)
+      throws StreamRefusedException {
+    ShardOffset parsed = stored == null ? null : ShardOffset.parse(0, stored.toMap());
+    return new ShardPoller(
+        loop,
+        cluster.getDirectory().config(),
+        0,
+        () -> new ReaderOptions("test").from(StartPoint.SNAPSHOT).tables(List.of(table)),
+        parsed,
+        parsed == null ? TopicState.EMPTY : parsed.topics(),
+        Duration.ofMillis(1));
+  }
+
   private static void createTable(String name) throws Exception {
     cluster.execute(
         "orders",
@@ -109,15 +184,7 @@ final class ShardPollerTest {
     private final ShardPoller poller;
 
     Run(String table, ShardOffset stored) throws Exception {
-      poller =
-          new ShardPoller(
-              loop,
-              cluster.getDirectory().config(),
-              0,
-              () -> new ReaderOptions("test").from(StartPoint.SNAPSHOT).tables(List.of(table)),
-              stored == null ? null : ShardOffset.parse(0, stored.toMap()),
-              TopicState.EMPTY,
-              Duration.ofMillis(1));
+      poller = openPoller(table, stored);
     }
 
     /** Also checks that no row precedes the commit. */
@@ -145,10 +212,17 @@ final class ShardPollerTest {
 
     @Override
     public void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next) {
-      ChangeEvent.RowChanged row = (ChangeEvent.RowChanged) event;
-      events.add(row.operation() + " " + row.latestImage().get("id"));
+      events.add(
+          event instanceof ChangeEvent.RowChanged row
+              ? row.operation() + " " + row.latestImage().get("id")
+              : "DDL");
       rowOffsets.add(next);
       offsets.add(next);
+    }
+
+    @Override
+    public List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
+      return List.of(change.tables().getFirst().name());
     }
 
     @Override

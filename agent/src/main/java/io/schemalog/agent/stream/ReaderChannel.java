@@ -22,6 +22,7 @@ final class ReaderChannel {
   private long creditLimit;
   private long sentCost;
   private int idleTicks;
+  private int queuedReplyCount;
   private boolean closed;
 
   ReaderChannel(Connection<StreamMessage> connection, SendBuffers buffers) {
@@ -83,15 +84,19 @@ final class ReaderChannel {
     connection.send(response);
   }
 
-  /** Sends a response that needs no credit, and takes no more requests until it has drained. */
+  /**
+   * Sends a response that needs no credit. A reader awaits one at a time, and its credits must be
+   * read meanwhile. After a second one, no more requests are taken until the queue has drained.
+   */
   void reply(Response response) {
     send(response);
-    if (!connection.isWritable()) {
+    if (!connection.isWritable() && ++queuedReplyCount > 1) {
       connection.setReading(false);
     }
   }
 
   void onWritable() {
+    queuedReplyCount = 0;
     connection.setReading(true);
     releaseIfDrained();
   }

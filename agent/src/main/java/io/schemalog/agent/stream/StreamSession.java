@@ -90,6 +90,10 @@ final class StreamSession {
         requested = true;
         confirmLeadership(() -> locate(timeMillis, /* usesCommitTimes= */ true));
       }
+      case StreamMessage.DescribeReader request when !requested -> {
+        requested = true;
+        confirmLeadership(() -> describeReader(request));
+      }
       case Subscribe request when !requested -> {
         requested = true;
         channel.raiseCreditLimit(request.creditLimit());
@@ -162,6 +166,32 @@ final class StreamSession {
     } else {
       decline("the server is not the primary");
     }
+  }
+
+  /** A reader at an index that is not retained is refused when it subscribes. */
+  private void describeReader(StreamMessage.DescribeReader request) {
+    long index =
+        Math.clamp(
+            request.index(), source.getPruneFloor().index(), source.getAppliedPosition().index());
+    List<String> tables = new ArrayList<>();
+    List<String> keyTables = new ArrayList<>();
+    source
+        .getHistory()
+        .advanceTo(index)
+        .getVersionsAt(index)
+        .forEach((name, version) -> {
+          TableDefinition table = version.definition();
+          if (table.hasAliases()) {
+            tables.add(name);
+            if (table.primaryKeyOrdinals().stream()
+                .anyMatch(ordinal -> table.columns().get(ordinal).alias() != null)) {
+              keyTables.add(name);
+            }
+          }
+        });
+    channel.finish(
+        new StreamMessage.ReaderDescription(
+            source.findRecordedFilter(request.name()), tables, keyTables));
   }
 
   private void locate(@Nullable Long timeMillis, boolean usesCommitTimes) {

@@ -65,6 +65,11 @@ public interface StreamSource {
     return null;
   }
 
+  /** Returns the filter in the stored record of the reader {@code name}, or null. */
+  default @Nullable TableFilter findRecordedFilter(String name) {
+    return null;
+  }
+
   /** Returns whether a table can have a foreign key. */
   default boolean hasForeignKeys() {
     return false;

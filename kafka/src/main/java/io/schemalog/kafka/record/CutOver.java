@@ -2,20 +2,22 @@ package io.schemalog.kafka.record;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnLineage;
-import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.stream.ChangeEvent;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The replacement of a table by the altered copy of gh-ost or pt-online-schema-change. The copy's
- * column ids are unrelated, and INSERT IGNORE has filled it.
+ * The replacement of a table by the altered copy of gh-ost or pt-online-schema-change. The copy
+ * began with the original's columns, under their ids or numbered from 1, and INSERT IGNORE has
+ * filled it.
  */
 record CutOver(TableDefinition before, TableDefinition after) {
   private static final Pattern TOOL_TABLE = Pattern.compile("_+(.+)_(gho|new|ghc|del|old)");
+  private static final Pattern QUOTED_NAME = Pattern.compile("`([^`]+)`");
 
   /** Returns whether those tools create and drop {@code table} in every migration. */
   static boolean isToolTable(String table) {
@@ -34,40 +36,62 @@ record CutOver(TableDefinition before, TableDefinition after) {
     Column old = before.findColumn(column.name());
     List<ColumnLineage.Name> formerNames = column.lineage().formerNames();
     return old == null
-        ? !formerNames.isEmpty()
+        ? !formerNames.isEmpty() || findRenamedBack(column) != null
         : !formerNames.equals(old.lineage().formerNames())
-            && (!formerNames.isEmpty() || old.id() != column.id());
+            && (!formerNames.isEmpty() || findRenamedBack(column) != null);
   }
 
-  /** Returns whether the copy has a unique key that rows of the original may violate. */
-  boolean mayDropRows() {
-    return after.indexes().stream()
-        .filter(IndexDefinition::isUnique)
-        .anyMatch(index ->
-            before.indexes().stream()
-                .filter(IndexDefinition::isUnique)
-                .noneMatch(old -> impliesUniqueness(old, index)));
+  /**
+   * Returns whether {@code column} can have been added to the copy. The ids cannot prove otherwise
+   * if the original's have gaps.
+   */
+  boolean mayBeAdded(Column column) {
+    return column.id() > before.columns().size();
   }
 
-  private boolean impliesUniqueness(IndexDefinition old, IndexDefinition index) {
-    return old.parts().stream()
-        .allMatch(oldPart -> index.parts().stream().anyMatch(part -> comparesAlike(oldPart, part)));
+  /**
+   * Returns whether {@code column} was added to the copy, perhaps under a dropped column's name.
+   */
+  boolean isAdded(Column column) {
+    Column old = findNamesake(column);
+    return old == null || (mayBeAdded(column) && old.id() != column.id());
   }
 
-  private boolean comparesAlike(IndexDefinition.KeyPart oldPart, IndexDefinition.KeyPart part) {
-    Column old = before.findColumnById(oldPart.columnId());
-    Column column = after.findColumnById(part.columnId());
-    if (old == null || column == null) {
-      return Objects.equals(oldPart.expression(), part.expression());
+  /** Returns the column of the original from which {@code column} was filled, or null. */
+  @Nullable Column findSource(Column column) {
+    return isAdded(column) ? null : findNamesake(column);
+  }
+
+  /** Replaces each quoted name of a column in {@code sql} with that of its source. */
+  String restoreColumnNames(String sql) {
+    return QUOTED_NAME
+        .matcher(sql)
+        .replaceAll(match -> {
+          Column column = after.findColumn(match.group(1));
+          Column old = column == null ? null : findSource(column);
+          return Matcher.quoteReplacement(old == null ? match.group() : "`" + old.name() + "`");
+        });
+  }
+
+  private @Nullable Column findNamesake(Column column) {
+    if (!isRenamed(column)) {
+      return before.findColumn(column.name());
     }
-    boolean isSameColumn =
-        isRenamed(column)
-            ? column.lineage().formerNames().stream().anyMatch(name -> old.hasName(name.text()))
-            : old.hasName(column.name());
-    return isSameColumn
-        && oldPart.prefixLength() == part.prefixLength()
-        && (column.nullable() || !old.nullable())
-        && Objects.equals(old.type().collation(), column.type().collation())
-        && DdlEffects.keepsValues(old, column);
+    List<ColumnLineage.Name> formerNames = column.lineage().formerNames();
+    return formerNames.reversed().stream()
+        .map(name -> before.findColumn(name.text()))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElseGet(() -> findRenamedBack(column));
+  }
+
+  /** A rename back to a column's previous name shortens its lineage. */
+  private @Nullable Column findRenamedBack(Column column) {
+    Column old = before.findColumnById(column.id());
+    return old != null
+            && !old.hasName(column.name())
+            && old.lineage().formerNames().stream().anyMatch(name -> column.hasName(name.text()))
+        ? old
+        : null;
   }
 }

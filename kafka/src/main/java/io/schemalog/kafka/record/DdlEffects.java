@@ -1,13 +1,14 @@
 package io.schemalog.kafka.record;
 
+import static io.schemalog.kafka.record.SinkColumns.isFilledBySink;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TypeKind;
-import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.kafka.shard.ColumnFills;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -21,37 +22,141 @@ import org.jspecify.annotations.Nullable;
  * new values are sent again. Rows that vanish or change their key cannot be, so the task fails.
  */
 record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, TableSchema> schemas) {
+  /** What a statement does to the rows under one table name. */
+  private enum Effect {
+    NONE,
+    /** They keep their keys, but have other values. */
+    CHANGED,
+    /** The name had no rows, and has those of another. */
+    ARRIVED,
+    /** Some may be gone. */
+    REPLACED
+  }
+
   /** Returns the state after {@code change}, or throws {@link ConnectException}. */
   TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState initial) {
     TopicState state = initial;
     long index = change.position().index();
-    for (ChangeEvent.ChangedTable table : change.tables()) {
-      boolean isTemporary = CutOver.isToolTable(table.name());
-      TableDefinition before = table.before();
+    List<String> staleTables = new ArrayList<>();
+    List<String> unsentTables = new ArrayList<>();
+    for (ChangeEvent.ChangedTable logged : change.tables()) {
+      String name = logged.name();
+      TopicState.Removal removal = findRemoval(logged, initial, index);
+      ChangeEvent.ChangedTable table = restoreOriginal(logged, initial, index);
       TableDefinition after = table.after();
       if (after != null) {
-        TopicState.Removal removal = before == null ? state.findRemoval(table.name(), index) : null;
         checkKeys(change, table, after, removal);
-        if (!isTemporary && decideRefresh(change, table, after, removal != null, state)) {
-          state = state.withStaleGlobs(List.of(table.name()));
+        boolean isAccepted = options.acceptsDdlChange().test(name);
+        Effect effect = findEffect(logged, initial, index);
+        if (effect == Effect.REPLACED && !isAccepted) {
+          throw new ConnectException(
+              ("The statement at position %s replaces the rows of table %s without events, so sinks would keep those that it had on shard %d: %s."
+                      + " Delete those rows from the sinks, and restart the task with the table in accept.ddl.changes; or mirror the table again from a snapshot under a new topic.prefix.")
+                  .formatted(change.position(), name, change.position().shard(), change.ddl()));
+        }
+        if (!isAccepted) {
+          checkTypes(change, table, after);
+        }
+        // No sink can derive rows that it has been emptied of, or has never received.
+        if (table.rowSource() != null
+            && (effect == Effect.REPLACED
+                || (effect == Effect.ARRIVED && !options.isSelected().test(table.rowSource())))) {
+          unsentTables.add(name);
+        } else if (effect != Effect.NONE && !isAccepted) {
+          staleTables.add(name);
         }
       }
-      if (before != null && after == null && !isTemporary) {
-        state =
-            state.withRemoval(
-                table.name(), new TopicState.Removal(index, digestKey(table.name(), before)));
-      } else if (before != null && after != null) {
-        for (Column column : subtractColumns(before, after)) {
-          state = state.withRemoval(getRemovalName(column), new TopicState.Removal(index, ""));
+      state = rememberNames(table, state, index);
+    }
+    return state.withSelection(
+        state.selection().withStaleTables(staleTables).withUnsentGlobs(unsentTables));
+  }
+
+  static List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
+    return change.tables().stream()
+        .filter(table -> findEffect(table, state, change.position().index()) == Effect.REPLACED)
+        .map(ChangeEvent.ChangedTable::name)
+        .toList();
+  }
+
+  private static TopicState.@Nullable Removal findRemoval(
+      ChangeEvent.ChangedTable table, TopicState state, long index) {
+    return table.before() == null ? state.findRemoval(table.name(), index) : null;
+  }
+
+  /** A cut-over in two statements first drops the original, or renames it. */
+  private static ChangeEvent.ChangedTable restoreOriginal(
+      ChangeEvent.ChangedTable table, TopicState state, long index) {
+    return CutOver.isCutOver(table) && findRemoval(table, state, index) != null
+        ? new ChangeEvent.ChangedTable(
+            table.name(),
+            state.findFormerDefinition(table.name()),
+            table.after(),
+            table.rowSource())
+        : table;
+  }
+
+  private static ColumnFills.Fill createFill(String table, Column column) {
+    return new ColumnFills.Fill(
+        TopicState.computeDigest(getRemovalName(column)),
+        column.defaultValue() instanceof ColumnDefault.Literal literal
+            ? TopicState.computeDigest(literal.value().toString())
+            : "",
+        table);
+  }
+
+  private TopicState rememberNames(ChangeEvent.ChangedTable table, TopicState initial, long index) {
+    TopicState state = initial;
+    String name = table.name();
+    TableDefinition before = table.before();
+    TableDefinition after = table.after();
+    if (before != null && after == null && !CutOver.isToolTable(name)) {
+      state =
+          state
+              .withRemoval(name, new TopicState.Removal(index, digestKey(name, before)))
+              .withFormerDefinition(name, before);
+    } else if (before != null && after != null) {
+      for (Column column : subtractColumns(before, after)) {
+        state = state.withRemoval(getRemovalName(column), new TopicState.Removal(index, ""));
+      }
+      for (Column column : after.columns()) {
+        Column old = findColumn(before, column.name());
+        if (isFilledBySink(column)
+            && (old == null || !old.defaultValue().equals(column.defaultValue()))) {
+          state = state.withFill(createFill(name, column));
         }
-        for (Column column : subtractColumns(after, before)) {
-          if (!column.nullable() && isFilledBySink(column)) {
-            state = state.withRemoval(getAdditionName(column), new TopicState.Removal(index, ""));
-          }
+      }
+      for (Column column : subtractColumns(after, before)) {
+        if (!column.nullable() && isFilledBySink(column)) {
+          state = state.withRemoval(getAdditionName(column), new TopicState.Removal(index, ""));
         }
       }
     }
     return state;
+  }
+
+  private void checkTypes(
+      ChangeEvent.SchemaChanged change, ChangeEvent.ChangedTable table, TableDefinition after) {
+    String name = table.name();
+    TableDefinition before = table.before();
+    if (before == null || CutOver.isToolTable(name) || options.acceptsTypeChange().test(name)) {
+      return;
+    }
+    for (Column column : after.columns()) {
+      Column old = before.findColumn(column.name());
+      if (old != null && SinkColumns.roundsValues(old.type(), column.type())) {
+        throw new ConnectException(
+            ("The statement at position %s changes column %s of table %s from %s to %s, so a sink that keeps the former type would round its values: %s."
+                    + " Alter the column in the sinks, and restart the task with the table in accept.type.changes.")
+                .formatted(
+                    change.position(),
+                    column.name(),
+                    name,
+                    old.type().toSql(),
+                    column.type().toSql(),
+                    change.ddl()));
+      }
+    }
   }
 
   /** Kafka orders and compacts by the serialized key, so neither would span a change of it. */
@@ -75,110 +180,68 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     }
   }
 
-  /** An operator who accepts a refused statement has emptied the sinks, which need the new rows. */
-  private boolean decideRefresh(
-      ChangeEvent.SchemaChanged change,
-      ChangeEvent.ChangedTable table,
-      TableDefinition after,
-      boolean reusesName,
-      TopicState state) {
-    boolean isAccepted = options.acceptsDdlChange().test(table.name());
-    try {
-      return needsRefresh(change, table, after, reusesName, state) && !isAccepted;
-    } catch (ConnectException e) {
-      if (!isAccepted) {
-        throw e;
-      }
-      return table.rowSource() != null;
+  private static Effect findEffect(ChangeEvent.ChangedTable logged, TopicState state, long index) {
+    ChangeEvent.ChangedTable table = restoreOriginal(logged, state, index);
+    TableDefinition before = table.before();
+    TableDefinition after = table.after();
+    if (after == null || CutOver.isToolTable(table.name())) {
+      return Effect.NONE;
+    } else if (before == null) {
+      return findRemoval(table, state, index) != null
+          ? Effect.REPLACED
+          : table.rowSource() == null ? Effect.NONE : Effect.ARRIVED;
     }
+    CutOver cutOver = CutOver.isCutOver(table) ? new CutOver(before, after) : null;
+    if (cutOver == null
+        ? !table.name().equals(table.rowSource())
+        : new CopyRejections(cutOver).mayDropRows()) {
+      return Effect.REPLACED;
+    }
+    Predicate<String> isRemembered = name -> state.findRemoval(name, index) != null;
+    return after.columns().stream()
+            .anyMatch(column -> changesValues(before, column, cutOver, isRemembered))
+        ? Effect.CHANGED
+        : Effect.NONE;
   }
 
-  private static boolean needsRefresh(
-      ChangeEvent.SchemaChanged change,
-      ChangeEvent.ChangedTable table,
-      TableDefinition after,
-      boolean reusesName,
-      TopicState state) {
-    TableDefinition before = table.before();
-    boolean isAltered = table.name().equals(table.rowSource());
-    boolean isCutOver =
-        CutOver.isCutOver(table) && (before == null || !new CutOver(before, after).mayDropRows());
-    if (before != null && (isAltered || isCutOver)) {
-      Predicate<String> isRemembered =
-          name -> state.findRemoval(name, change.position().index()) != null;
-      return after.columns().stream()
-          .anyMatch(column -> {
-            Column old = findColumn(before, column.name());
-            if (isAltered
-                ? isRenamedOrReplaced(before, column)
-                : new CutOver(before, after).isRenamed(column)) {
-              return true;
-            }
-            if (old == null) {
-              return isRemembered.test(getRemovalName(column))
-                  || !isFilledBySink(column)
-                  || (isCutOver && !subtractColumns(before, after).isEmpty());
-            }
-            // A sink adds a column with the default of the first record that has it.
-            boolean changesDefault =
-                old.nullable() != column.nullable()
-                    || !old.defaultValue().equals(column.defaultValue())
-                    || isFilledBySink(old) != isFilledBySink(column);
-            return !keepsValues(old, column)
-                || (changesDefault && isRemembered.test(getAdditionName(column)))
-                || (isCutOver && old.nullable() && !column.nullable());
-          });
+  private static boolean changesValues(
+      TableDefinition before,
+      Column column,
+      @Nullable CutOver cutOver,
+      Predicate<String> isRemembered) {
+    if (cutOver == null ? isRenamedOrReplaced(before, column) : cutOver.isRenamed(column)) {
+      return true;
     }
-    if ((before != null || reusesName) && !isCutOver) {
-      throw new ConnectException(
-          ("The statement at position %s replaces the rows of table %s without events, so sinks would keep those that it had on shard %d: %s."
-                  + " Delete those rows from the sinks, and restart the task with the table in accept.ddl.changes; or mirror the table again from a snapshot under a new topic.prefix.")
-              .formatted(change.position(), table.name(), change.position().shard(), change.ddl()));
+    Column old = findColumn(before, column.name());
+    if (old == null) {
+      return isRemembered.test(getRemovalName(column))
+          || !isFilledBySink(column)
+          || (cutOver != null && !subtractColumns(before, cutOver.after()).isEmpty());
     }
-    return table.rowSource() != null;
+    // A sink adds a column with the default of the first record that has it.
+    boolean changesDefault =
+        old.nullable() != column.nullable()
+            || !old.defaultValue().equals(column.defaultValue())
+            || isFilledBySink(old) != isFilledBySink(column);
+    return !SinkColumns.keepsValues(old, column)
+        || (changesDefault && isRemembered.test(getAdditionName(column)))
+        || (cutOver != null
+            && (cutOver.mayBeAdded(column) || (old.nullable() && !column.nullable())));
   }
 
   private static boolean keepsKeyColumns(
       ChangeEvent.ChangedTable table, TableDefinition before, TableDefinition after) {
+    CutOver cutOver = new CutOver(before, after);
     return table.name().equals(table.rowSource())
         ? listKeyIds(before).equals(listKeyIds(after))
         : !CutOver.isCutOver(table)
             || after.primaryKeyOrdinals().stream()
                 .map(after.columns()::get)
-                .noneMatch(new CutOver(before, after)::isRenamed);
+                .noneMatch(column -> cutOver.isRenamed(column) || cutOver.isAdded(column));
   }
 
   private static boolean isRenamedOrReplaced(TableDefinition before, Column column) {
     return !Objects.equals(findColumn(before, column.name()), before.findColumnById(column.id()));
-  }
-
-  /** The text of a SET value follows the order of the labels. */
-  static boolean keepsValues(Column old, Column column) {
-    return (old.type().equals(column.type())
-            || (old.type().kind() == TypeKind.SET
-                ? TypeConversion.preservesEncoding(old.type(), column.type())
-                : TypeConversion.isWidening(old.type(), column.type())))
-        && Objects.equals(old.generation(), column.generation());
-  }
-
-  /**
-   * A sink that adds a column gives its rows NULL, or an integer or short text default that needs
-   * no escaping.
-   */
-  private static boolean isFilledBySink(Column column) {
-    if (column.generation() != null || column.autoIncrement()) {
-      return false;
-    }
-    ColumnType type = column.type();
-    return column.nullable()
-        ? column.defaultValue().equals(ColumnDefault.NULL)
-            || column.defaultValue().equals(ColumnDefault.NONE)
-        : column.defaultValue() instanceof ColumnDefault.Literal literal
-            && literal.value().toString().matches("[\\w .,:/@+-]*")
-            && (type.kind() == TypeKind.CHAR
-                || type.kind() == TypeKind.VARCHAR
-                || (type.family() == TypeKind.Family.INTEGER
-                    && type.magnitudeBitCount() < Long.SIZE));
   }
 
   /** The table is left out, so that one change of thousands of tables is remembered once. */

@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.kafka.shard.ColumnFills;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.kafka.shard.TopicState;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the events of a task's shards to records, and collects them. Not thread-safe. */
 public final class RecordFactory implements ShardPoller.Listener {
+  /**
+   * The field of an offset that names its task, and how many rows of the shard that has written.
+   */
+  public static final String WRITER_FIELD = "writer";
+
   static final Schema SOURCE =
       SchemaBuilder.struct()
           .name("io.schemalog.kafka.Source")
@@ -67,6 +74,8 @@ public final class RecordFactory implements ShardPoller.Listener {
   private final RecordOptions options;
   private final String topicPrefix;
   private final String database;
+  private final String taskId;
+  private final Map<Integer, Long> rowCountsByShard = new HashMap<>();
   private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
   private List<SourceRecord> records = new ArrayList<>();
 
@@ -77,7 +86,8 @@ public final class RecordFactory implements ShardPoller.Listener {
   private TopicState lastTopics = TopicState.EMPTY;
   private Map<String, Object> lastTopicsMap = lastTopics.toMap();
 
-  public RecordFactory(RecordOptions options) {
+  public RecordFactory(RecordOptions options, String taskId) {
+    this.taskId = taskId;
     this.options = options;
     topicPrefix = options.topicPrefix();
     database = options.database();
@@ -103,7 +113,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   public void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next) {
     switch (event) {
       case ChangeEvent.RowChanged row -> addRow(row, previous, next);
-      case ChangeEvent.SchemaChanged change -> addSchemaChange(change, next);
+      case ChangeEvent.SchemaChanged change -> addSchemaChange(change, previous, next);
       default -> throw new IllegalArgumentException("event has no record format: " + event);
     }
   }
@@ -111,6 +121,16 @@ public final class RecordFactory implements ShardPoller.Listener {
   @Override
   public TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
     return new DdlEffects(options, this::getSchema).applyChange(change, state);
+  }
+
+  @Override
+  public List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
+    return DdlEffects.listReplacedTables(change, state);
+  }
+
+  /** Returns {@code state} once other shards have added columns with {@code fills}. */
+  public TopicState reconcileFills(TopicState state, Set<ColumnFills.Fill> fills) {
+    return state.reconcileFills(fills, options.acceptsDdlChange());
   }
 
   @Override
@@ -132,6 +152,7 @@ public final class RecordFactory implements ShardPoller.Listener {
     Struct after = row.after() == null ? null : table.convertRow(row.after());
     Struct key =
         table.extractKey(after == null ? requireNonNull(before) : after, row.position().shard());
+    rowCountsByShard.merge(row.position().shard(), 1L, Long::sum);
     boolean hasTombstone = options.emitsTombstones() && after == null && key != null;
     addRecord(
         hasTombstone ? previous : next,
@@ -171,15 +192,22 @@ public final class RecordFactory implements ShardPoller.Listener {
                 .put("last", row.lastInTransaction()));
   }
 
-  private void addSchemaChange(ChangeEvent.SchemaChanged change, ShardOffset offset) {
-
-    String tables = change.operations().stream().map(TableOperation::name).collect(joining(","));
-    Struct source = createSource(change, change.timestampMillis(), tables, change.gtid());
-    addRecord(
-        offset,
-        topicPrefix,
-        new Struct(SCHEMA_CHANGE_KEY).put("databaseName", database),
-        SchemaChangeValue.create(change, database, source));
+  private void addSchemaChange(
+      ChangeEvent.SchemaChanged change, ShardOffset previous, ShardOffset next) {
+    List<SchemaChangeValue.Part> parts = SchemaChangeValue.splitChange(change);
+    for (int index = 0; index < parts.size(); index++) {
+      SchemaChangeValue.Part part = parts.get(index);
+      String tables = part.operations().stream().map(TableOperation::name).collect(joining(","));
+      Struct source = createSource(change, change.timestampMillis(), tables, change.gtid());
+      if (parts.size() > 1) {
+        source.put("row", (long) index);
+      }
+      addRecord(
+          index == parts.size() - 1 ? next : previous,
+          topicPrefix,
+          new Struct(SCHEMA_CHANGE_KEY).put("databaseName", database),
+          SchemaChangeValue.create(part, change.rolloutId(), database, source));
+    }
   }
 
   private Struct createSource(
@@ -206,10 +234,13 @@ public final class RecordFactory implements ShardPoller.Listener {
       }
       lastOffsetMap = offset.toMap(lastTopicsMap);
     }
+    int shard = offset.checkpoint().shards().firstKey();
+    Map<String, Object> offsetMap = new HashMap<>(lastOffsetMap);
+    offsetMap.put(WRITER_FIELD, taskId + ":" + rowCountsByShard.getOrDefault(shard, 0L));
     records.add(
         new SourceRecord(
-            createPartition(offset.checkpoint().shards().firstKey()),
-            lastOffsetMap,
+            createPartition(shard),
+            offsetMap,
             topic,
             key == null ? null : key.schema(),
             key,

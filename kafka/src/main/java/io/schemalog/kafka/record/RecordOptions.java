@@ -8,6 +8,7 @@ import java.util.function.Predicate;
  * @param isSelected whether the table has a topic
  * @param acceptsKeyChange whether its record keys may change
  * @param acceptsDdlChange whether its sinks themselves apply what DDL does to existing rows
+ * @param acceptsTypeChange whether its sinks hold the values of a column's new type exactly
  * @param replacesInvalidDates whether any date that no calendar has may become null or 1970-01-01
  */
 public record RecordOptions(
@@ -18,4 +19,5 @@ public record RecordOptions(
     Predicate<String> isSelected,
     Predicate<String> acceptsKeyChange,
     Predicate<String> acceptsDdlChange,
+    Predicate<String> acceptsTypeChange,
     Predicate<String> replacesInvalidDates) {}

@@ -10,6 +10,7 @@ import java.util.Locale;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
 import org.apache.kafka.connect.data.Struct;
+import org.jspecify.annotations.Nullable;
 
 /** The value of a record in the schema change topic. */
 final class SchemaChangeValue {
@@ -48,18 +49,76 @@ final class SchemaChangeValue {
           .field("tableChanges", SchemaBuilder.array(CHANGE).build())
           .build();
 
+  /** Kafka's default limit is 1 MiB, and a converter adds the schema. */
+  private static final long MAX_VALUE_BYTES = 1_000_000;
+
+  /** JSON can escape a character as six bytes. */
+  private static final int MAX_DDL_PIECE_LENGTH = 150_000;
+
+  /** Covers the JSON field names and punctuation of a column, or of a table with its database. */
+  private static final int COLUMN_OVERHEAD_BYTES = 120;
+
+  private static final int TABLE_OVERHEAD_BYTES = 300;
+
+  /** What one record holds of a statement. */
+  record Part(String ddl, List<TableOperation> operations) {}
+
   private SchemaChangeValue() {}
 
-  static Struct create(ChangeEvent.SchemaChanged change, String database, Struct source) {
+  /** Returns the parts, whose texts and tables in order are those of {@code change}. */
+  static List<Part> splitChange(ChangeEvent.SchemaChanged change) {
+    List<Part> parts = new ArrayList<>();
+    String ddl = change.ddl();
+    int start = 0;
+    long byteCount = measureText(ddl);
+    while (byteCount > MAX_VALUE_BYTES) {
+      int end = ddl.offsetByCodePoints(start + MAX_DDL_PIECE_LENGTH, 1);
+      parts.add(new Part(ddl.substring(start, end), List.of()));
+      byteCount -= measureText(parts.getLast().ddl());
+      start = end;
+    }
+    parts.add(new Part(ddl.substring(start), new ArrayList<>()));
+    for (TableOperation table : change.operations()) {
+      long tableBytes = measureTable(table);
+      if (byteCount + tableBytes > MAX_VALUE_BYTES) {
+        parts.add(new Part("", new ArrayList<>()));
+        byteCount = 0;
+      }
+      parts.getLast().operations().add(table);
+      byteCount += tableBytes;
+    }
+    return parts;
+  }
+
+  private static long measureTable(TableOperation table) {
+    long byteCount = TABLE_OVERHEAD_BYTES + 2 * measureText(quoteName(table.name()));
+    TableDefinition after = table.after();
+    for (Column column : after == null ? List.<Column>of() : after.columns()) {
+      byteCount += COLUMN_OVERHEAD_BYTES + measureText(column.name() + column.type().toSql());
+    }
+    return byteCount + (after == null ? 0 : measureText(listKeyNames(after).toString()));
+  }
+
+  /** Returns an upper bound of the size of {@code text} in JSON. */
+  private static long measureText(String text) {
+    return text.chars()
+        .mapToLong(unit ->
+            unit < ' ' || Character.isSurrogate((char) unit)
+                ? 6
+                : unit > '~' ? 3 : unit == '"' || unit == '\\' ? 2 : 1)
+        .sum();
+  }
+
+  static Struct create(Part part, @Nullable String rolloutId, String database, Struct source) {
     return new Struct(SCHEMA)
         .put("source", source)
         .put("ts_ms", System.currentTimeMillis())
         .put("databaseName", database)
-        .put("ddl", change.ddl())
-        .put("rollout", change.rolloutId())
+        .put("ddl", part.ddl())
+        .put("rollout", rolloutId)
         .put(
             "tableChanges",
-            change.operations().stream().map(table -> convertChange(table, database)).toList());
+            part.operations().stream().map(table -> convertChange(table, database)).toList());
   }
 
   private static Struct convertChange(TableOperation table, String database) {
@@ -88,10 +147,14 @@ final class SchemaChangeValue {
               .put("optional", column.nullable())
               .put("autoIncremented", column.autoIncrement()));
     }
-    List<String> keyNames =
-        table.primaryKeyOrdinals().stream()
-            .map(index -> table.columns().get(index).name())
-            .toList();
-    return new Struct(TABLE).put("primaryKeyColumnNames", keyNames).put("columns", columns);
+    return new Struct(TABLE)
+        .put("primaryKeyColumnNames", listKeyNames(table))
+        .put("columns", columns);
+  }
+
+  private static List<String> listKeyNames(TableDefinition table) {
+    return table.primaryKeyOrdinals().stream()
+        .map(index -> table.columns().get(index).name())
+        .toList();
   }
 }

@@ -19,6 +19,10 @@ public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot, TopicSta
     return new ShardOffset(checkpoint, needsSnapshot, state);
   }
 
+  public ShardOffset withSelection(TableSelection selection) {
+    return withTopics(topics.withSelection(selection));
+  }
+
   /** Returns the offset in the form that Connect stores. */
   public Map<String, Object> toMap() {
     return toMap(topics.toMap());

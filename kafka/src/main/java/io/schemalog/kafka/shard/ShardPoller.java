@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +47,11 @@ public final class ShardPoller implements AutoCloseable {
     default TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
       return state;
     }
+
+    /** Returns the tables of which {@code change} can remove rows. */
+    default List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
+      return List.of();
+    }
   }
 
   private static final int MAX_REFRESH_LAG_ENTRIES = 10_000;
@@ -66,6 +72,10 @@ public final class ShardPoller implements AutoCloseable {
   private boolean awaitingCommit;
   private @Nullable Replay replay;
   private @Nullable TableRefresh refresh;
+  private @Nullable RowRetraction retraction;
+
+  /** The log index of the last statement whose retraction has started. */
+  private long retractedIndex;
 
   /** No delivered event is later than this log index. */
   private long deliveredIndex;
@@ -114,7 +124,7 @@ public final class ShardPoller implements AutoCloseable {
       return;
     }
     pollThrough(Long.MAX_VALUE, listener);
-    List<String> staleGlobs = offset.topics().staleGlobs();
+    List<String> staleGlobs = offset.topics().selection().listRefreshGlobs();
     // A snapshot is at the end of the log, and would be held open until the reader got there.
     if (!staleGlobs.isEmpty() && !offset.needsSnapshot() && getPolledIndex() > 0 && isNearEnd()) {
       refresh = new TableRefresh(loop, cluster, shard, options, staleGlobs);
@@ -148,7 +158,9 @@ public final class ShardPoller implements AutoCloseable {
       if (running.pollRows(row -> listener.onEvent(row, offset, offset))) {
         running.close();
         refresh = null;
-        offset = offset.withTopics(offset.topics().withoutStaleGlobs(running.getGlobs()));
+        offset =
+            offset.withSelection(
+                offset.topics().selection().withoutRefreshGlobs(running.getGlobs()));
         sendHeartbeat(listener);
       }
     }
@@ -174,7 +186,8 @@ public final class ShardPoller implements AutoCloseable {
     while (!pendingEvents.isEmpty()
         && replay == null
         && !awaitingCommit
-        && pendingEvents.element().position().index() <= lastIndex) {
+        && pendingEvents.element().position().index() <= lastIndex
+        && retractRows(pendingEvents.element(), listener)) {
       ChangeEvent event = pendingEvents.remove();
       ShardOffset previous = offset;
       tracker.acknowledge(++eventCount);
@@ -183,7 +196,7 @@ public final class ShardPoller implements AutoCloseable {
         case ChangeEvent.SnapshotStarted started -> startSnapshot(started.position());
         case ChangeEvent.SnapshotCompleted _, ChangeEvent.ChangePassed _ -> {}
         case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {
-          updateTopics(event, listener);
+          applyEvent(event, listener);
           listener.onEvent(event, previous, offset);
           deliveredIndex = event.position().index();
           deliveredOffset = offset;
@@ -201,6 +214,12 @@ public final class ShardPoller implements AutoCloseable {
     return awaitingCommit;
   }
 
+  /** Returns whether a delivered record can be newer than those through {@code other}. */
+  boolean mayHavePassed(ShardOffset other) {
+    LogPosition position = other.checkpoint().findPosition(shard);
+    return position == null || offset.needsSnapshot() || deliveredIndex > position.index();
+  }
+
   /** Reports the offset that a restart would now resume from. */
   public void onCommitted(ShardOffset committed) {
     awaitingCommit &= !committed.equals(offset);
@@ -212,12 +231,43 @@ public final class ShardPoller implements AutoCloseable {
     if (refresh != null) {
       refresh.close();
     }
+    if (retraction != null) {
+      retraction.close();
+    }
     if (replay != null) {
       replay.reader().close();
     }
   }
 
-  private void updateTopics(ChangeEvent event, Listener listener) {
+  void updateTopics(UnaryOperator<TopicState> update) {
+    if (!awaitingCommit) {
+      offset = offset.withTopics(update.apply(offset.topics()));
+    }
+  }
+
+  /** Delivers deletes that must precede {@code event}, and returns whether none remains. */
+  private boolean retractRows(ChangeEvent event, Listener listener)
+      throws StreamRefusedException, InterruptedException {
+    long index = event.position().index();
+    if (index > retractedIndex && event instanceof ChangeEvent.SchemaChanged change) {
+      retractedIndex = index;
+      TopicState state = offset.topics();
+      Map<String, LogPosition> starts =
+          RowRetraction.findStarts(listener.listReplacedTables(change, state), state, index);
+      if (!starts.isEmpty()) {
+        retraction = new RowRetraction(loop, cluster, options.get(), change, starts);
+      }
+    }
+    if (retraction != null
+        && retraction.pollDeletes(row -> listener.onEvent(row, offset, offset))) {
+      offset = offset.withTopics(retraction.recordCompletion(offset.topics()));
+      retraction.close();
+      retraction = null;
+    }
+    return retraction == null;
+  }
+
+  private void applyEvent(ChangeEvent event, Listener listener) {
     if (event instanceof ChangeEvent.SchemaChanged change) {
       offset = offset.withTopics(listener.applyChange(change, offset.topics()));
     }
@@ -245,7 +295,7 @@ public final class ShardPoller implements AutoCloseable {
     for (ChangeEvent event : running.reader().poll(Duration.ZERO)) {
       if (event.position().index() <= running.end().index()
           && !(event instanceof ChangeEvent.ChangePassed)) {
-        updateTopics(event, listener);
+        applyEvent(event, listener);
         listener.onEvent(event, offset, offset);
       }
     }
@@ -253,6 +303,7 @@ public final class ShardPoller implements AutoCloseable {
       running.reader().close();
       replay = null;
       offset = createSnapshotOffset(running.end());
+      deliveredIndex = running.end().index();
     }
   }
 

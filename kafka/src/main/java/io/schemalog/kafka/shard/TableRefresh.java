@@ -22,6 +22,9 @@ final class TableRefresh implements AutoCloseable {
   static final long NOT_STARTED = -1;
   private static final long MAX_START_TIMEOUT_SECONDS = 32;
 
+  /** A snapshot that has lost its server may be unable to start again. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
+
   private final EventLoop loop;
   private final ClusterConfig cluster;
   private final ReaderOptions options;
@@ -31,6 +34,8 @@ final class TableRefresh implements AutoCloseable {
   private long snapshotIndex = NOT_STARTED;
   private Duration startTimeout = Duration.ofSeconds(2);
   private Deadline startDeadline = Deadline.after(startTimeout);
+  private Duration progressTimeout = PROGRESS_TIMEOUT;
+  private Deadline progressDeadline = Deadline.after(progressTimeout);
 
   TableRefresh(
       EventLoop loop,
@@ -44,7 +49,13 @@ final class TableRefresh implements AutoCloseable {
     this.globs = globs;
     // Under the connector's name, it would replace the recorded position and tables of that reader.
     this.options =
-        options.get().unnamed().from(StartPoint.SNAPSHOT).shards(List.of(shard)).tables(globs);
+        options
+            .get()
+            .unnamed()
+            .from(StartPoint.SNAPSHOT)
+            .shards(List.of(shard))
+            .tables(globs)
+            .snapshotDefinitions(true);
     reader = ChangeStreamReader.open(loop, cluster, this.options);
   }
 
@@ -64,6 +75,13 @@ final class TableRefresh implements AutoCloseable {
     if (events.isEmpty()) {
       events.addAll(reader.poll(Duration.ZERO));
     }
+    if (!events.isEmpty()) {
+      progressDeadline = Deadline.after(progressTimeout);
+    } else if (snapshotIndex != NOT_STARTED && progressDeadline.hasPassed()) {
+      // A snapshot that is merely slow gets longer at each attempt.
+      progressTimeout = progressTimeout.multipliedBy(2);
+      restartSnapshot();
+    }
     if (events.peek() instanceof ChangeEvent.SnapshotStarted) {
       snapshotIndex = events.remove().position().index();
       if (snapshotIndex < minimumIndex) {
@@ -71,13 +89,17 @@ final class TableRefresh implements AutoCloseable {
         startTimeout =
             Duration.ofSeconds(Math.min(2 * startTimeout.toSeconds(), MAX_START_TIMEOUT_SECONDS));
         startDeadline = Deadline.after(startTimeout);
-        snapshotIndex = NOT_STARTED;
-        events.clear();
-        reader.close();
-        reader = ChangeStreamReader.open(loop, cluster, options);
+        restartSnapshot();
       }
     }
     return snapshotIndex;
+  }
+
+  private void restartSnapshot() throws StreamRefusedException {
+    snapshotIndex = NOT_STARTED;
+    events.clear();
+    reader.close();
+    reader = ChangeStreamReader.open(loop, cluster, options);
   }
 
   /**

@@ -1,148 +1,227 @@
 package io.schemalog.kafka.shard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.Fingerprint;
-import io.schemalog.protocol.stream.TableFilter;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard's records have left in the topics, which its offset carries across restarts.
  *
  * @param hasShardInKey whether record keys include the shard
- * @param globDigests identify the globs of the property tables; empty in an offset of release 0.4.0
- * @param staleGlobs select the tables whose rows must be sent again
- * @param removals the latest {@link Removal}s of table names, column names and globs, encoded,
- *     oldest first
+ * @param takesNewNames the property new.names
+ * @param removals the latest {@link Removal}s of table and column names, encoded, oldest first
+ * @param formerDefinitions those of the latest removed table names, encoded, oldest first
  */
 public record TopicState(
     boolean hasShardInKey,
-    List<String> globDigests,
-    List<String> staleGlobs,
-    List<String> removals) {
-  public static final TopicState EMPTY = new TopicState(false, List.of(), List.of(), List.of());
+    boolean takesNewNames,
+    TableSelection selection,
+    List<String> removals,
+    List<String> formerDefinitions,
+    ColumnFills fills,
+    List<Acceptance> acceptances) {
+  public static final TopicState EMPTY = createInitial(false);
 
-  /** Bounds an offset, which Connect rewrites at every commit. */
+  // These bound an offset, which Connect rewrites at every commit.
   private static final int MAX_REMOVAL_COUNT = 1000;
+  private static final int MAX_DEFINITION_COUNT = 8;
+  private static final int MAX_DEFINITION_CHARACTERS = 64 << 10;
 
   private static final int DIGEST_LENGTH = 12;
 
   /** A name ended at log entry {@code index}; that of a table had keys with {@code keyDigest}. */
   public record Removal(long index, String keyDigest) {}
 
+  public static TopicState createInitial(boolean hasShardInKey) {
+    return new TopicState(
+        hasShardInKey,
+        false,
+        TableSelection.EMPTY,
+        List.of(),
+        List.of(),
+        ColumnFills.EMPTY,
+        List.of());
+  }
+
   public static String computeDigest(String text) {
     return Fingerprint.digest(text.getBytes(UTF_8)).toString().substring(0, DIGEST_LENGTH);
   }
 
+  public TopicState withNewNames(boolean newNames) {
+    return new TopicState(
+        hasShardInKey, newNames, selection, removals, formerDefinitions, fills, acceptances);
+  }
+
+  public TopicState withSelection(TableSelection newSelection) {
+    return new TopicState(
+        hasShardInKey,
+        takesNewNames,
+        newSelection,
+        removals,
+        formerDefinitions,
+        fills,
+        acceptances);
+  }
+
+  /** Those of {@code globs} that are new count as accepted since {@code position}. */
+  public TopicState withAcceptedGlobs(List<String> globs, @Nullable LogPosition position) {
+    Map<String, Acceptance> known = new HashMap<>();
+    acceptances.forEach(acceptance -> known.put(acceptance.glob(), acceptance));
+    List<Acceptance> updated =
+        globs.stream()
+            .map(glob -> known.getOrDefault(glob, new Acceptance(glob, position)))
+            .toList();
+    return new TopicState(
+        hasShardInKey, takesNewNames, selection, removals, formerDefinitions, fills, updated);
+  }
+
+  public TopicState withFill(ColumnFills.Fill fill) {
+    return new TopicState(
+        hasShardInKey,
+        takesNewNames,
+        selection,
+        removals,
+        formerDefinitions,
+        fills.withFill(fill),
+        acceptances);
+  }
+
   /**
-   * Returns the state for the selection {@code globs}, whose additions have no rows in Kafka.
-   *
-   * @param isAccepted whether the sinks of a table or glob themselves keep its existing rows
-   *     current
-   * @throws IllegalArgumentException if a glob returns, since its deletes meanwhile are unknown
+   * Marks the tables as stale, once, in which a sink may have applied one of {@code otherFills}.
    */
-  public TopicState withGlobs(List<String> globs, Predicate<String> isAccepted) {
-    List<String> digests = globs.stream().map(TopicState::computeDigest).toList();
-    Set<String> known = Set.copyOf(globDigests);
-    String all = computeDigest("*");
-    List<String> added =
-        known.isEmpty() || known.contains(all)
-            ? List.of()
-            : globs.stream()
-                .filter(glob -> !known.contains(computeDigest(glob)) && !isAccepted.test(glob))
-                .toList();
-    for (String glob : added) {
-      if (Stream.of(all, computeDigest(glob)).anyMatch(digest -> findRemoval(digest, 1) != null)) {
-        throw new IllegalArgumentException(
-            "tables selects '%s' again, so its sinks may have rows that were deleted meanwhile. Mirror it under a new topic.prefix, or add it to accept.ddl.changes"
-                .formatted(glob));
-      }
+  public TopicState reconcileFills(
+      Collection<ColumnFills.Fill> otherFills, Predicate<String> isAccepted) {
+    TopicState state = this;
+    for (ColumnFills.Fill conflict : fills.listConflicts(otherFills)) {
+      TableSelection stale = state.selection.withStaleTables(List.of(conflict.table()));
+      state = state.withFill(conflict).withSelection(stale.withGlobs(stale.globs(), isAccepted));
     }
-    TableFilter selection = new TableFilter(globs);
-    TopicState state =
-        new TopicState(
-            hasShardInKey,
-            digests,
-            staleGlobs.stream()
-                .filter(glob -> selection.matches(glob) && !isAccepted.test(glob))
-                .toList(),
-            removals);
-    for (String digest :
-        globDigests.stream().filter(Predicate.not(Set.copyOf(digests)::contains)).toList()) {
-      state = state.withRemoval(digest, new Removal(0, ""));
-    }
-    return state.withStaleGlobs(added);
-  }
-
-  public TopicState withStaleGlobs(List<String> added) {
-    return new TopicState(
-        hasShardInKey,
-        globDigests,
-        Stream.concat(staleGlobs.stream(), added.stream()).distinct().toList(),
-        removals);
-  }
-
-  TopicState withoutStaleGlobs(List<String> sent) {
-    return new TopicState(
-        hasShardInKey,
-        globDigests,
-        staleGlobs.stream().filter(Predicate.not(Set.copyOf(sent)::contains)).toList(),
-        removals);
+    return state;
   }
 
   public TopicState withRemoval(String name, Removal removal) {
-    String prefix = computeDigest(name) + ":";
-    List<String> updated = new ArrayList<>(removals);
-    updated.removeIf(entry -> entry.startsWith(prefix));
-    updated.add(prefix + removal.index() + ":" + removal.keyDigest());
+    String value = removal.index() + ":" + removal.keyDigest();
     return new TopicState(
         hasShardInKey,
-        globDigests,
-        staleGlobs,
-        List.copyOf(
-            updated.subList(Math.max(0, updated.size() - MAX_REMOVAL_COUNT), updated.size())));
+        takesNewNames,
+        selection,
+        putEntry(removals, name, value, MAX_REMOVAL_COUNT),
+        formerDefinitions,
+        fills,
+        acceptances);
   }
 
   /** Ignores a removal at or after {@code beforeIndex}, which a restart is about to repeat. */
   public @Nullable Removal findRemoval(String name, long beforeIndex) {
-    String prefix = computeDigest(name) + ":";
-    return removals.stream()
-        .filter(entry -> entry.startsWith(prefix))
-        .map(entry -> entry.split(":", -1))
-        .map(fields -> new Removal(Long.parseLong(fields[1]), fields[2]))
-        .filter(removal -> removal.index() < beforeIndex)
-        .findFirst()
-        .orElse(null);
+    String value = findEntry(removals, name);
+    if (value == null) {
+      return null;
+    }
+    String[] fields = value.split(":", -1);
+    Removal removal = new Removal(Long.parseLong(fields[0]), fields[1]);
+    return removal.index() < beforeIndex ? removal : null;
+  }
+
+  public TopicState withFormerDefinition(String table, TableDefinition definition) {
+    ByteWriter writer = new ByteWriter();
+    definition.encode(writer);
+    String value = Base64.getEncoder().encodeToString(writer.toByteArray());
+    List<String> updated = putEntry(formerDefinitions, table, value, MAX_DEFINITION_COUNT);
+    while (updated.stream().mapToInt(String::length).sum() > MAX_DEFINITION_CHARACTERS) {
+      updated = updated.subList(1, updated.size());
+    }
+    return new TopicState(
+        hasShardInKey, takesNewNames, selection, removals, updated, fills, acceptances);
+  }
+
+  public @Nullable TableDefinition findFormerDefinition(String table) {
+    String value = findEntry(formerDefinitions, table);
+    return value == null
+        ? null
+        : TableDefinition.decode(new ByteReader(Base64.getDecoder().decode(value)));
   }
 
   /** Connect stores only primitive values. */
   public Map<String, Object> toMap() {
     return Map.of(
-        "shard_in_key", hasShardInKey,
-        "tables", String.join(",", globDigests),
+        "shard_in_key",
+        hasShardInKey,
+        "new_names",
+        takesNewNames,
+        "globs",
+        encodeNames(selection.globs()),
+        "former_globs",
+        encodeNames(selection.formerGlobs()),
+        "unsent",
+        encodeNames(selection.unsentGlobs()),
         "stale",
-            String.join(
-                ",", staleGlobs.stream().map(glob -> URLEncoder.encode(glob, UTF_8)).toList()),
-        "removed", String.join(",", removals));
+        encodeNames(selection.staleTables()),
+        "removed",
+        String.join(",", removals),
+        "former_definitions",
+        String.join(",", formerDefinitions),
+        "fills",
+        encodeNames(fills.entries().stream().map(ColumnFills.Fill::format).toList()),
+        "accepted",
+        encodeNames(acceptances.stream().map(Acceptance::format).toList()));
   }
 
-  static TopicState parse(Map<String, ?> stored) {
+  public static TopicState parse(Map<String, ?> stored) {
     return new TopicState(
         Objects.equals(stored.get("shard_in_key"), true),
-        splitList(stored.get("tables")),
-        splitList(stored.get("stale")).stream()
-            .map(glob -> URLDecoder.decode(glob, UTF_8))
-            .toList(),
-        splitList(stored.get("removed")));
+        Objects.equals(stored.get("new_names"), true),
+        new TableSelection(
+            decodeNames(stored.get("globs")),
+            decodeNames(stored.get("former_globs")),
+            decodeNames(stored.get("unsent")),
+            decodeNames(stored.get("stale"))),
+        splitList(stored.get("removed")),
+        splitList(stored.get("former_definitions")),
+        new ColumnFills(
+            decodeNames(stored.get("fills")).stream().map(ColumnFills.Fill::parse).toList()),
+        decodeNames(stored.get("accepted")).stream().map(Acceptance::parse).toList());
+  }
+
+  private static List<String> putEntry(
+      List<String> entries, String name, String value, int maxCount) {
+    String prefix = computeDigest(name) + ":";
+    List<String> updated = new ArrayList<>(entries);
+    updated.removeIf(entry -> entry.startsWith(prefix));
+    updated.add(prefix + value);
+    return List.copyOf(updated.subList(Math.max(0, updated.size() - maxCount), updated.size()));
+  }
+
+  private static @Nullable String findEntry(List<String> entries, String name) {
+    String prefix = computeDigest(name) + ":";
+    return entries.stream()
+        .filter(entry -> entry.startsWith(prefix))
+        .map(entry -> entry.substring(prefix.length()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static String encodeNames(List<String> names) {
+    return names.stream().map(name -> URLEncoder.encode(name, UTF_8)).collect(joining(","));
+  }
+
+  private static List<String> decodeNames(@Nullable Object value) {
+    return splitList(value).stream().map(name -> URLDecoder.decode(name, UTF_8)).toList();
   }
 
   private static List<String> splitList(@Nullable Object value) {

@@ -3,17 +3,24 @@ package io.schemalog.kafka.record;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
 import java.util.List;
+import org.apache.kafka.connect.errors.ConnectException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class DdlEffectsTest {
   private static final Column ID = Column.of(1, "id", ColumnType.INT, false);
@@ -26,7 +33,16 @@ final class DdlEffectsTest {
   private final RecordFactory factory =
       new RecordFactory(
           new RecordOptions(
-              "market", "orders", true, false, _ -> true, _ -> false, _ -> false, _ -> false));
+              "market",
+              "orders",
+              true,
+              false,
+              _ -> true,
+              _ -> false,
+              _ -> false,
+              _ -> false,
+              _ -> false),
+          "task");
   private TopicState state = TopicState.EMPTY;
   private long index;
 
@@ -39,6 +55,22 @@ final class DdlEffectsTest {
                 createTable(ID, AMOUNT, STATUS),
                 createTable(ID, AMOUNT, STATUS.withDefault(ColumnDefault.NONE))))
         .containsExactly("t");
+  }
+
+  @Test
+  void otherDefaultOnAnotherShardSendsTheRowsAgainOnce() {
+    applyChange("t", TABLE, createTable(ID, AMOUNT, STATUS));
+    var canaryFills = state.fills().entries();
+    assertThat(state.reconcileFills(canaryFills, _ -> false)).isEqualTo(state);
+
+    state = TopicState.EMPTY.withSelection(TableSelection.of(List.of("*")));
+    Column corrected = STATUS.withDefault(new ColumnDefault.Literal("open"));
+    assertThat(applyChange("t", TABLE, createTable(ID, AMOUNT, corrected))).isEmpty();
+    TopicState reconciled = TopicState.parse(state.toMap()).reconcileFills(canaryFills, _ -> false);
+
+    assertThat(reconciled.selection().listRefreshGlobs()).containsExactly("t");
+    TopicState sent = reconciled.withSelection(state.selection());
+    assertThat(sent.reconcileFills(canaryFills, _ -> false)).isEqualTo(sent);
   }
 
   @Test
@@ -65,12 +97,7 @@ final class DdlEffectsTest {
 
   @Test
   void cutOverThatCanDropRowsOrReplacesTheKeyFails() {
-    TableDefinition unique =
-        TableDefinition.of(
-            TABLE.columns(),
-            List.of(
-                IndexDefinition.primaryKey(1),
-                IndexDefinition.of("u", IndexDefinition.Kind.UNIQUE, 2)));
+    TableDefinition unique = createUniqueTable(AMOUNT);
     assertThatThrownBy(() -> applyChange("_t_gho", TABLE, unique))
         .hasMessageContaining("replaces the rows");
     TableDefinition rekeyed =
@@ -80,16 +107,104 @@ final class DdlEffectsTest {
   }
 
   @Test
+  void cutOverThatAddsADroppedColumnAgainSendsTheRowsAgain() {
+    assertThat(applyChange("_t_gho", TABLE, createTable(ID, AMOUNT.withId(3))))
+        .containsExactly("t");
+    assertThatThrownBy(() -> applyChange("_t_gho", TABLE, createTable(ID.withId(3), AMOUNT)))
+        .hasMessageContaining("changes the record keys");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CHECK       | CHECK ((`amount` > 0))                         | true
+          CHECK       | CHECK ((`amount` > 0)) NOT ENFORCED            | false
+          CHECK       | CHECK ((`added` > 0))                          | false
+          FOREIGN_KEY | FOREIGN KEY (`amount`) REFERENCES `p` (`id`)   | true
+          FOREIGN_KEY | FOREIGN KEY (`added`) REFERENCES `p` (`amount`) | false
+          """)
+  void cutOverFailsOnlyForANewConstraintThatCanRejectARow(
+      Constraint.Kind kind, String sql, boolean canRejectRow) {
+    TableDefinition copy =
+        createTable(ID, AMOUNT, Column.of(3, "added", ColumnType.INT, true))
+            .withConstraints(List.of(new Constraint("_c", kind, sql)));
+
+    assertThat(isCutOverRefused(TABLE, copy)).isEqualTo(canRejectRow);
+    assertThat(
+            isCutOverRefused(copy.withConstraints(List.of(new Constraint("c", kind, sql))), copy))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "utf8mb3_bin, utf8mb4_bin, false",
+    "utf8mb3_general_ci, utf8mb4_general_ci, false",
+    "latin1_swedish_ci, utf8mb4_bin, false",
+    "utf8mb4_0900_ai_ci, utf8mb4_0900_as_cs, false",
+    "utf8mb4_0900_ai_ci, utf8mb4_0900_bin, false",
+    "utf8mb4_0900_ai_ci, utf8mb4_bin, true",
+    "utf8mb3_general_ci, utf8mb4_0900_ai_ci, true",
+    "utf8mb4_0900_as_cs, utf8mb4_0900_ai_ci, true"
+  })
+  void cutOverFailsOnlyForACollationThatCanMakeUniqueValuesEqual(
+      String before, String after, boolean canMakeEqual) {
+    assertThat(isCutOverRefused(createUniqueText(before), createUniqueText(after)))
+        .isEqualTo(canMakeEqual);
+  }
+
+  @Test
+  void cutOverMayAddAUniqueColumnOfNulls() {
+    assertThat(applyChange("_t_gho", createTable(ID), createUniqueTable(AMOUNT))).isEmpty();
+  }
+
+  @Test
+  void cutOverInTwoStatementsIsCheckedLikeOne() {
+    applyChange(null, TABLE, null);
+
+    assertThat(isCutOverRefused(null, createUniqueTable(AMOUNT))).isTrue();
+    assertThat(isCutOverRefused(null, createTable(ID, AMOUNT, STATUS))).isFalse();
+  }
+
+  @Test
+  void typeThatASinksColumnWouldRoundFails() {
+    TableDefinition cents =
+        createTable(ID, AMOUNT.withType(ColumnType.of(TypeKind.DECIMAL, 10, 2)));
+    for (ColumnType type :
+        List.of(ColumnType.of(TypeKind.DECIMAL, 12, 4), ColumnType.of(TypeKind.DOUBLE, 0, 0))) {
+      assertThatThrownBy(() -> applyChange("t", cents, createTable(ID, AMOUNT.withType(type))))
+          .hasMessageContaining("accept.type.changes");
+    }
+    assertThat(applyChange("t", TABLE, createTable(ID, AMOUNT.withType(ColumnType.BIGINT))))
+        .isEmpty();
+  }
+
+  @Test
   void acceptedReplacementSendsItsRows() {
     var accepting =
         new RecordFactory(
             new RecordOptions(
-                "market", "orders", true, false, _ -> true, _ -> false, _ -> true, _ -> false));
+                "market",
+                "orders",
+                true,
+                false,
+                _ -> true,
+                _ -> false,
+                _ -> true,
+                _ -> false,
+                _ -> false),
+            "task");
     var table = new ChangeEvent.ChangedTable("t", TABLE, TABLE, "spare");
     var change =
         new ChangeEvent.SchemaChanged(
             new LogPosition(0, 1, 1), 5, "c", "DDL", null, List.of(table), List.of());
-    assertThat(accepting.applyChange(change, state).staleGlobs()).containsExactly("t");
+    TableSelection restarted =
+        accepting
+            .applyChange(change, state.withSelection(TableSelection.of(List.of("t"))))
+            .selection()
+            .withGlobs(List.of("t"), _ -> true);
+    assertThat(restarted.listRefreshGlobs()).containsExactly("t");
   }
 
   /** Returns the stale globs after table t has got the rows of {@code rowSource}. */
@@ -100,8 +215,31 @@ final class DdlEffectsTest {
         factory.applyChange(
             new ChangeEvent.SchemaChanged(
                 new LogPosition(0, 1, ++index), 5, "c", "DDL", null, List.of(table), List.of()),
-            state);
-    return state.staleGlobs();
+            TopicState.parse(state.toMap()));
+    return state.selection().listRefreshGlobs();
+  }
+
+  private boolean isCutOverRefused(TableDefinition before, TableDefinition after) {
+    try {
+      applyChange("_t_gho", before, after);
+      return false;
+    } catch (ConnectException e) {
+      assertThat(e).hasMessageContaining("replaces the rows");
+      return true;
+    }
+  }
+
+  private static TableDefinition createUniqueText(String collation) {
+    return createUniqueTable(
+        AMOUNT.withType(ColumnType.varchar(9).withCollation(new Collation(collation))));
+  }
+
+  private static TableDefinition createUniqueTable(Column column) {
+    return TableDefinition.of(
+        List.of(ID, column),
+        List.of(
+            IndexDefinition.primaryKey(1),
+            IndexDefinition.of("u", IndexDefinition.Kind.UNIQUE, column.id())));
   }
 
   private static Column renameColumn(Column column, String name) {

@@ -1,5 +1,6 @@
 package io.schemalog.kafka.record;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -19,6 +20,7 @@ import io.schemalog.stream.StartPoint;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.connect.data.Struct;
 import org.apache.kafka.connect.errors.ConnectException;
@@ -43,7 +45,9 @@ final class RecordFactoryTest {
               _ -> true,
               "accepted"::equals,
               _ -> false,
-              _ -> false));
+              _ -> false,
+              _ -> false),
+          "task");
 
   @Test
   void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
@@ -64,7 +68,7 @@ final class RecordFactoryTest {
         .satisfies(record -> {
           assertThat(record.topic()).isEqualTo("market.orders.a_u002e_u6f22_u0024");
           assertThat(record.key()).isNull();
-          assertThat(record.sourceOffset()).isEqualTo(NEXT.toMap());
+          assertThat(ShardOffset.parse(3, record.sourceOffset())).isEqualTo(NEXT);
         });
   }
 
@@ -83,6 +87,30 @@ final class RecordFactoryTest {
     assertThat(value.toString())
         .contains("type=CREATE,id=\"orders\".\"invoice\"", "primaryKeyColumnNames=[id]")
         .contains("typeName=BIGINT", "rollout=r1", "position=3:1:9");
+  }
+
+  @Test
+  void largeStatementIsSplitAndOnlyItsLastRecordAdvancesTheOffset() {
+    List<ChangeEvent.ChangedTable> tables =
+        IntStream.range(0, 10_000)
+            .mapToObj(index -> new ChangeEvent.ChangedTable("t" + index, null, KEYED, null))
+            .toList();
+    String ddl = "a😀".repeat(500_000);
+    factory.onEvent(
+        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", ddl, null, tables), PREVIOUS, NEXT);
+
+    List<SourceRecord> records = factory.drainRecords();
+    List<Struct> values = records.stream().map(record -> (Struct) record.value()).toList();
+    assertThat(values.stream().map(value -> value.toString().getBytes(UTF_8).length))
+        .allMatch(size -> size < 1 << 20);
+    List<String> pieces = values.stream().map(value -> value.getString("ddl")).toList();
+    assertThat(pieces).allMatch(UTF_8.newEncoder()::canEncode);
+    assertThat(String.join("", pieces)).isEqualTo(ddl);
+    assertThat(values.stream().flatMap(value -> value.getArray("tableChanges").stream()))
+        .hasSameSizeAs(tables);
+    assertThat(records.stream().map(record -> ShardOffset.parse(3, record.sourceOffset())))
+        .containsOnlyOnce(NEXT)
+        .endsWith(NEXT);
   }
 
   @Test

@@ -54,6 +54,8 @@ public sealed interface StreamMessage {
               LocateCommit.class,
               (message, writer) -> writer.writeLong(message.timeMillis()),
               reader -> new LocateCommit(reader.readLong()))
+          .add(90, DescribeReader.class, DescribeReader::encode, DescribeReader::decode)
+          .add(91, ReaderDescription.class, ReaderDescription::encode, ReaderDescription::decode)
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -94,6 +96,43 @@ public sealed interface StreamMessage {
    * the protocol.
    */
   record LocateCommit(long timeMillis) implements Request {}
+
+  /**
+   * Asks the primary what a change of options means for the reader {@code name}, which has consumed
+   * the log through {@code index}. From revision 2 of the protocol.
+   */
+  record DescribeReader(String name, long index) implements Request {
+    private void encode(ByteWriter writer) {
+      writer.writeString(name);
+      writer.writeVarLong(index);
+    }
+
+    private static DescribeReader decode(ByteReader reader) {
+      return new DescribeReader(reader.readString(), reader.readVarLong());
+    }
+  }
+
+  /**
+   * Answers {@link DescribeReader}.
+   *
+   * @param filter that of the reader's stored record, or null without one
+   * @param aliasedTables the tables in which a column has two names at the index
+   * @param aliasedKeyTables those in which it is a column of the primary key
+   */
+  record ReaderDescription(
+      @Nullable TableFilter filter, List<String> aliasedTables, List<String> aliasedKeyTables)
+      implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeNullable(filter, TableFilter::encode);
+      writer.writeStrings(aliasedTables);
+      writer.writeStrings(aliasedKeyTables);
+    }
+
+    private static ReaderDescription decode(ByteReader reader) {
+      return new ReaderDescription(
+          reader.readNullable(TableFilter::decode), reader.readStrings(), reader.readStrings());
+    }
+  }
 
   /** Where a subscription starts. */
   enum Origin {

@@ -73,6 +73,10 @@ public final class TableFilter {
     return globs.stream().mapToLong(glob -> GLOB_OVERHEAD_BYTES + glob.length()).sum();
   }
 
+  public List<String> listGlobs() {
+    return withNewNames(false).globs.stream().sorted().toList();
+  }
+
   public boolean selectsAll() {
     return globs.contains("*");
   }

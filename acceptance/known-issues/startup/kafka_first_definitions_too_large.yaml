@@ -1,2 +1,0 @@
-issue: 'Kafka''s `start=earliest` fails on 1,000 MySQL tables.'
-failure: 'RecordTooLargeException'

@@ -1,0 +1,84 @@
+package io.schemalog.acceptance.kafka;
+
+import static io.schemalog.acceptance.TestCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.kafka.shard.OffsetMigration;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.TableSelection;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Changes of the connector's properties that need an answer from a real shard. */
+final class OffsetMigrationTest {
+  @AutoClose private final TestCluster cluster = TestCluster.start(1, 1);
+
+  @AutoClose
+  private final NettyEventLoop loop =
+      NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "test");
+
+  @Test
+  void offsetWithoutGlobsIsComparedWithTheShardsRecordOfTheReader() throws Exception {
+    ShardOffset stored = readToEnd("recorded", "a");
+
+    assertThat(listRefreshGlobs(stored, "unknown", false, "a", "b")).containsExactly("a", "b");
+    waitUntil(
+        "the reader is recorded", () -> listRefreshGlobs(stored, "recorded", false, "a").isEmpty());
+    assertThat(listRefreshGlobs(stored, "recorded", false, "a", "b")).containsExactly("b");
+  }
+
+  @Test
+  void switchToNewNamesSendsRenamedColumnsAndRefusesARenamedKey() throws Exception {
+    for (String table : List.of("a", "b", "c")) {
+      cluster.execute("orders", "CREATE TABLE " + table + " (id INT PRIMARY KEY, amount INT)");
+    }
+    cluster
+        .runCommand(
+            "rollout",
+            "start",
+            "--keep-old-names",
+            "--duration=0s",
+            "--wait",
+            "--sql=ALTER TABLE a RENAME COLUMN amount TO total; ALTER TABLE c RENAME COLUMN id TO code")
+        .requireSuccess();
+    ShardOffset stored = readToEnd("test", "*").withSelection(TableSelection.of(List.of("*")));
+
+    assertThat(listRefreshGlobs(stored, "test", false, "*")).isEmpty();
+    assertThat(listRefreshGlobs(stored, "test", true, "a", "b")).containsExactly("a");
+    assertThatThrownBy(() -> listRefreshGlobs(stored, "test", true, "*"))
+        .hasStackTraceContaining("changes the record keys of [c]");
+  }
+
+  private ShardOffset readToEnd(String readerName, String glob) throws Exception {
+    ReaderOptions options =
+        new ReaderOptions(readerName)
+            .from(StartPoint.EARLIEST)
+            .tables(List.of(glob))
+            .untilNow(true);
+    try (var reader = ChangeStreamReader.open(loop, cluster.getDirectory().config(), options)) {
+      while (!reader.isFinished()) {
+        var _ = reader.poll(Duration.ofSeconds(1));
+      }
+      return new ShardOffset(reader.getCheckpoint(), false);
+    }
+  }
+
+  private List<String> listRefreshGlobs(
+      ShardOffset stored, String readerName, boolean newNames, String... globs) {
+    var target =
+        new OffsetMigration.Target(
+            readerName, List.of(globs), List.of(), newNames, _ -> false, _ -> false);
+    var migration = new OffsetMigration(loop, stored, target);
+    waitUntil("the shard answers", () -> migration.pollOffset() != null);
+    return migration.pollOffset().topics().selection().listRefreshGlobs();
+  }
+}

@@ -1,0 +1,23 @@
+# Values that the JDBC sink altered
+
+Found by an independent tester (a model).
+
+## How it showed
+
+The sink reversed the bytes of a `BIT(16)`, and rounded the values of a widened `DECIMAL`.
+
+## Cause
+
+The records were right. Debezium's sink 3.2 binds the little-endian bytes unchanged, and the sink never alters a column.
+
+## Fix
+
+The manual and the tests use the sink 3.6, which converts `BIT`. A type change that the former column would round fails the task, unless `accept.type.changes` names the table.
+
+## Test
+
+`MysqlKafkaTest.sinkStoresTheSameValuesFromASnapshotAndFromTheBinaryLog` and `DdlEffectsTest.typeThatASinksColumnWouldRoundFails`.
+
+## Cost
+
+Such DDL stops the task until an operator accepts it, also if no sink would round.

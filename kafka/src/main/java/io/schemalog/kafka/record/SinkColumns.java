@@ -1,0 +1,72 @@
+package io.schemalog.kafka.record;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.TypeConversion;
+import java.util.Objects;
+
+/** What a sink's column holds after DDL, if the sink adds columns but never alters one. */
+final class SinkColumns {
+  private SinkColumns() {}
+
+  /** The text of a SET value follows the order of the labels. */
+  static boolean keepsValues(Column old, Column column) {
+    return (old.type().equals(column.type())
+            || (old.type().kind() == TypeKind.SET
+                ? TypeConversion.preservesEncoding(old.type(), column.type())
+                : TypeConversion.isWidening(old.type(), column.type())))
+        && Objects.equals(old.generation(), column.generation());
+  }
+
+  /**
+   * Returns whether a column of type {@code old} stores some value of {@code type} as another,
+   * without an error. A value that is merely too long or too large fails the sink.
+   */
+  static boolean roundsValues(ColumnType old, ColumnType type) {
+    boolean isExact =
+        switch (type.family()) {
+          case INTEGER, DECIMAL, YEAR, BIT -> true;
+          default -> false;
+        };
+    return switch (old.family()) {
+      case INTEGER, DECIMAL -> !isExact || type.scale() > old.scale();
+      case DOUBLE -> type.family() != old.family() && type.family() != TypeKind.Family.FLOAT;
+      case FLOAT, DATE, YEAR -> type.family() != old.family();
+      case TIME, DATETIME ->
+          type.family() == old.family()
+              ? type.scale() > old.scale()
+              : type.family() != TypeKind.Family.DATE;
+      case BIT, STRING, BYTES, ENUM, SET, JSON -> false;
+    };
+  }
+
+  /** Returns whether existing rows get NULL when {@code column} is added. */
+  static boolean isFilledWithNull(Column column) {
+    return column.nullable()
+        && column.generation() == null
+        && !column.autoIncrement()
+        && (column.defaultValue().equals(ColumnDefault.NULL)
+            || column.defaultValue().equals(ColumnDefault.NONE));
+  }
+
+  /**
+   * A sink that adds a column gives its rows NULL, or an integer or short text default that needs
+   * no escaping.
+   */
+  static boolean isFilledBySink(Column column) {
+    if (column.generation() != null || column.autoIncrement()) {
+      return false;
+    }
+    ColumnType type = column.type();
+    return column.nullable()
+        ? isFilledWithNull(column)
+        : column.defaultValue() instanceof ColumnDefault.Literal literal
+            && literal.value().toString().matches("[\\w .,:/@+-]*")
+            && (type.kind() == TypeKind.CHAR
+                || type.kind() == TypeKind.VARCHAR
+                || (type.family() == TypeKind.Family.INTEGER
+                    && type.magnitudeBitCount() < Long.SIZE));
+  }
+}

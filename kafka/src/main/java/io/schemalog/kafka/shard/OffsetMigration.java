@@ -1,0 +1,110 @@
+package io.schemalog.kafka.shard;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.stream.StreamMessage.DescribeReader;
+import io.schemalog.protocol.stream.StreamMessage.ReaderDescription;
+import io.schemalog.protocol.stream.TableFilter;
+import io.schemalog.protocol.transport.EventLoop;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Adapts a shard's stored offset to the connector's current properties. An offset of release 0.4.0
+ * does not record the former ones, but the shard's record of the reader does.
+ */
+public final class OffsetMigration {
+  /** The connector's current properties. Each predicate tests a table's name. */
+  public record Target(
+      String readerName,
+      List<String> globs,
+      List<String> acceptedGlobs,
+      boolean takesNewNames,
+      Predicate<String> acceptsKeyChange,
+      Predicate<String> acceptsDdlChange) {}
+
+  private final ShardOffset stored;
+  private final Target target;
+  private final @Nullable LogPosition position;
+  private final CompletableFuture<Optional<ReaderDescription>> lookup;
+
+  public OffsetMigration(EventLoop loop, ShardOffset stored, Target target) {
+    this.stored = stored;
+    this.target = target;
+    int shard = stored.checkpoint().shards().firstKey();
+    position = stored.checkpoint().findPosition(shard);
+    lookup =
+        isLegacy() || stored.topics().takesNewNames() != target.takesNewNames()
+            ? ReaderLookup.start(
+                loop,
+                shard,
+                new DescribeReader(target.readerName(), position == null ? 0 : position.index()))
+            : CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  /**
+   * Returns the adapted offset, or null until the shard has answered.
+   *
+   * @throws IllegalArgumentException if sinks cannot follow the change of properties
+   */
+  public @Nullable ShardOffset pollOffset() {
+    return lookup.isDone() ? stored.withTopics(migrateTopics(lookup.join().orElse(null))) : null;
+  }
+
+  /**
+   * Returns whether {@code offset} must be committed before a reader replaces the shard's record.
+   */
+  public boolean needsCommit(ShardOffset offset) {
+    return isLegacy() && !offset.topics().selection().equals(TableSelection.of(target.globs()));
+  }
+
+  private boolean isLegacy() {
+    return stored.topics().selection().globs().isEmpty();
+  }
+
+  private TopicState migrateTopics(@Nullable ReaderDescription description) {
+    TopicState state = isLegacy() ? restoreProperties(description) : stored.topics();
+    TableSelection selection = state.selection();
+    if (state.takesNewNames() != target.takesNewNames()) {
+      if (description == null) {
+        throw new IllegalArgumentException(
+            "new.names can change only once all servers run release 0.4.1 or later");
+      }
+      checkKeys(description.aliasedKeyTables(), selection);
+      selection = selection.withStaleTables(description.aliasedTables());
+    }
+    return state
+        .withNewNames(target.takesNewNames())
+        .withAcceptedGlobs(target.acceptedGlobs(), isLegacy() ? null : position)
+        .withSelection(selection.withGlobs(target.globs(), target.acceptsDdlChange()));
+  }
+
+  private TopicState restoreProperties(@Nullable ReaderDescription description) {
+    TableFilter recorded = description == null ? null : description.filter();
+    TopicState state =
+        stored
+            .topics()
+            .withNewNames(recorded == null ? target.takesNewNames() : recorded.takesNewNames());
+    // A shard records a long list of globs as *. Any table may be new then.
+    return state.withSelection(
+        recorded == null || (recorded.selectsAll() && !target.globs().contains("*"))
+            ? TableSelection.of(target.globs()).withStaleTables(target.globs())
+            : TableSelection.of(recorded.listGlobs()));
+  }
+
+  private void checkKeys(List<String> tables, TableSelection selection) {
+    List<String> refused =
+        tables.stream()
+            .filter(new TableFilter(selection.globs())::matches)
+            .filter(new TableFilter(target.globs())::matches)
+            .filter(target.acceptsKeyChange().negate())
+            .toList();
+    if (!refused.isEmpty()) {
+      throw new IllegalArgumentException(
+          "new.names=%s changes the record keys of %s, whose key column is being renamed. Mirror them again under a new topic.prefix; or, if their topics have one partition and are not compacted, add them to accept.key.changes"
+              .formatted(target.takesNewNames(), refused));
+    }
+  }
+}

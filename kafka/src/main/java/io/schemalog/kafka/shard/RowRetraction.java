@@ -1,0 +1,130 @@
+package io.schemalog.kafka.shard;
+
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.value.WildcardSyntax;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.PositionPrunedException;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import io.schemalog.stream.StreamRefusedException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Deletes the rows that a shard has sent between the acceptance of a replacement, such as TRUNCATE,
+ * and the statement. The operator emptied the sinks before they arrived. Not thread-safe.
+ */
+final class RowRetraction implements AutoCloseable {
+  private final EventLoop loop;
+  private final ClusterConfig cluster;
+  private final ReaderOptions options;
+  private final ChangeEvent.SchemaChanged change;
+  private final Map<String, LogPosition> startsByTable;
+  private ChangeStreamReader reader;
+  private long rowCount;
+
+  RowRetraction(
+      EventLoop loop,
+      ClusterConfig cluster,
+      ReaderOptions options,
+      ChangeEvent.SchemaChanged change,
+      Map<String, LogPosition> startsByTable)
+      throws StreamRefusedException {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.change = change;
+    this.startsByTable = startsByTable;
+    this.options =
+        options
+            .unnamed()
+            .shards(List.of(change.position().shard()))
+            .tables(List.copyOf(startsByTable.keySet()));
+    LogPosition start =
+        Collections.min(startsByTable.values(), Comparator.comparingLong(LogPosition::index));
+    reader = ChangeStreamReader.open(loop, cluster, options.from(new StartPoint.After(start)));
+  }
+
+  /**
+   * Returns since when each of {@code tables} is accepted, if the replacement at {@code index} is
+   * its first since then. A sink applies any later one by itself.
+   */
+  static Map<String, LogPosition> findStarts(List<String> tables, TopicState state, long index) {
+    Map<String, LogPosition> starts = new HashMap<>();
+    for (String table : tables) {
+      TopicState.Removal previous = state.findRemoval(getRemovalName(table), index);
+      for (Acceptance acceptance : state.acceptances()) {
+        LogPosition since = acceptance.since();
+        if (since != null
+            && since.index() < index
+            && (previous == null || previous.index() <= since.index())
+            && WildcardSyntax.GLOB.matches(acceptance.glob(), table)) {
+          starts.putIfAbsent(table, since);
+        }
+      }
+    }
+    return starts;
+  }
+
+  /** Passes on the deletes of the rows that have arrived, and returns whether they are the last. */
+  boolean pollDeletes(Consumer<ChangeEvent> listener)
+      throws StreamRefusedException, InterruptedException {
+    for (ChangeEvent event : pollEvents()) {
+      if (event instanceof ChangeEvent.RowChanged row
+          && row.after() != null
+          && row.position().index() < change.position().index()
+          && startsByTable.containsKey(row.table())) {
+        listener.accept(
+            new ChangeEvent.RowChanged(
+                change.position(),
+                rowCount++,
+                true,
+                change.timestampMillis(),
+                row.table(),
+                ChangeEvent.Operation.DELETE,
+                row.after(),
+                null,
+                change.gtid()));
+      }
+    }
+    LogPosition polled = reader.getCheckpoint().findPosition(change.position().shard());
+    return polled != null && polled.index() >= change.position().index();
+  }
+
+  TopicState recordCompletion(TopicState initial) {
+    TopicState state = initial;
+    for (String table : startsByTable.keySet()) {
+      state =
+          state.withRemoval(
+              getRemovalName(table), new TopicState.Removal(change.position().index(), ""));
+    }
+    return state;
+  }
+
+  @Override
+  public void close() {
+    reader.close();
+  }
+
+  private List<ChangeEvent> pollEvents() throws StreamRefusedException, InterruptedException {
+    try {
+      return reader.poll(Duration.ZERO);
+    } catch (PositionPrunedException _) {
+      // An acceptance that has outlasted the log's retention is not part of a recovery.
+      reader.close();
+      reader = ChangeStreamReader.open(loop, cluster, options.from(StartPoint.EARLIEST));
+      return List.of();
+    }
+  }
+
+  private static String getRemovalName(String table) {
+    return table + "\0rows";
+  }
+}
