@@ -231,11 +231,15 @@ public final class TableDefinition {
       ByteWriter encoded = new ByteWriter();
       encode(encoded);
       long partCount = (long) columns.size() + indexes.size();
-      long labelCount = columnTypes.stream().mapToLong(type -> type.labels().size()).sum();
-      heapBytes =
-          partCount * COLUMN_OR_INDEX_BYTES + labelCount * LABEL_BYTES + 2L * encoded.size();
+      long labelBytes = columns.stream().mapToLong(TableDefinition::estimateLabelBytes).sum();
+      heapBytes = partCount * COLUMN_OR_INDEX_BYTES + labelBytes + 2L * encoded.size();
     }
     return heapBytes;
+  }
+
+  /** Returns the part of {@link #estimateHeapBytes} that definitions with {@code column} share. */
+  public static long estimateLabelBytes(Column column) {
+    return (long) LABEL_BYTES * column.type().labels().size();
   }
 
   /** Writes the canonical encoding, which the fingerprint covers. */

@@ -10,6 +10,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
@@ -84,7 +85,8 @@ final class Router {
         new RouterUsage(
             directory.getDataDirectory(name).resolve("usage"),
             Runtime.getRuntime().maxMemory(),
-            getQueryThreadCount(config));
+            getQueryThreadCount(config),
+            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow());
     RolloutService rollouts =
         new RolloutService(controlLoop, name, tracker.view(), usage::collectUsage);
 

@@ -35,6 +35,20 @@ final class RetainedDefinitionsTest {
   }
 
   @Test
+  void labelsThatDefinitionsShareAreCountedOnce() throws Exception {
+    try (TestCluster cluster = startCluster("1h")) {
+      for (int number = 0; number < 40; number++) {
+        cluster.execute(
+            "orders:0",
+            createTable(0).replace("item0", "item" + number),
+            "ALTER TABLE item%1$d ADD extra%1$d INT".formatted(number));
+      }
+      cluster.execute("orders:0", "INSERT INTO item0 (id) VALUES (1)");
+      assertAllNodesRun(cluster);
+    }
+  }
+
+  @Test
   void cachesReleaseTheDefinitionsOfDroppedTables() throws Exception {
     try (TestCluster cluster = startCluster("1s")) {
       for (int number = 0; number < DEFINITION_COUNT; number++) {

@@ -127,14 +127,18 @@ final class DriftPageTest extends PageFixture {
 
   @Test
   void manyFailedShardsAreFolded() throws SQLException {
-    runRollout("CREATE TABLE dense (id INT PRIMARY KEY, code VARCHAR(9))");
+    // Each shard fails on another column, since the page merges errors that differ only in a value.
+    runRollout(
+        "CREATE TABLE dense (id INT PRIMARY KEY, " + repeatForShards("code%d VARCHAR(9)") + ")");
     for (int shard = 0; shard < MANY_SHARDS; shard++) {
       cluster.execute(
           "orders",
-          "INSERT INTO dense VALUES (%d, 'x%d')"
+          "INSERT INTO dense (id, code%2$d) VALUES (%1$d, 'x%2$d')"
               .formatted(ShardKeys.findKeys(MANY_SHARDS, shard, 1)[0], shard));
     }
-    String id = runRollout("ALTER TABLE dense MODIFY code INT", "--allow-breaking");
+    String id =
+        runRollout(
+            "ALTER TABLE dense " + repeatForShards("MODIFY code%d VARCHAR(1)"), "--allow-breaking");
     while (cluster.getRollouts().getRollout(id).countShards(ShardProgress.State.FAILED)
         < MANY_SHARDS) {
       cluster.runCommand("rollout", "resume", id, "--wait");
@@ -205,5 +209,11 @@ final class DriftPageTest extends PageFixture {
       cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
       cluster.execute("orders", "DROP TABLE canary");
     }
+  }
+
+  private static String repeatForShards(String format) {
+    return IntStream.range(0, MANY_SHARDS)
+        .mapToObj(format::formatted)
+        .collect(Collectors.joining(", "));
   }
 }

@@ -18,6 +18,7 @@ class ResultMergerTest {
       quoteCharacter = '"',
       textBlock =
           """
+          TINYINT(1)      | 1            | TINYINT         | 3                     | tinyint       | 1;3
           INT             | -5           | BIGINT          | 5000000000            | bigint        | -5;5000000000
           INT             | -5           | INT UNSIGNED    | 4000000000            | bigint        | -5;4000000000
           BIGINT          | -5           | BIGINT UNSIGNED | 18446744073709551615  | decimal(20,0) | -5;18446744073709551615
@@ -41,6 +42,16 @@ class ResultMergerTest {
     assertThat(cluster.run("SELECT v FROM t ORDER BY v DESC").rows().reversed())
         .containsExactly(rows.split(";", -1));
     assertThat(cluster.getLastColumns().getFirst().type()).hasToString(mergedType);
+  }
+
+  @Test
+  void computedColumnIsNoBoolean() {
+    createShard(0, "TINYINT(1)", "1");
+    createShard(1, "TINYINT(1)", "3");
+    for (String item : new String[] {"MAX(v)", "COALESCE(v, v)"}) {
+      cluster.run("SELECT " + item + " FROM t");
+      assertThat(cluster.getLastColumns().getFirst().type()).hasToString("tinyint");
+    }
   }
 
   @Test

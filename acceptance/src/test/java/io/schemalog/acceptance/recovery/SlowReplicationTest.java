@@ -72,6 +72,15 @@ final class SlowReplicationTest {
   }
 
   @Test
+  void backlogOfLargeEntriesCostsThePrimaryItsRole() {
+    for (int count = 0; count < 8; count++) {
+      primary.propose(new byte[5_000_000]);
+    }
+    loop.runFor(Duration.ofSeconds(20));
+    assertThat(hosts).anyMatch(host -> host.log().canPropose() && !host.log().equals(primary));
+  }
+
+  @Test
   void longTransferCostsThePrimaryItsRoleAndItsRetryGetsMoreTime() {
     byte[] payload = new byte[20_000_000];
     primary.propose(payload);

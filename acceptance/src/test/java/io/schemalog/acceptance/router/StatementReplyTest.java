@@ -145,6 +145,17 @@ class StatementReplyTest {
         .contains("matched=2 changed=1");
   }
 
+  @Test
+  void shortenedVarcharThatOlderReleasesCannotConvertIsRefused() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE padded (id INT PRIMARY KEY, country VARCHAR(100))",
+        "INSERT INTO padded VALUES (1, 'DE ')");
+    assertThatThrownBy(
+            () -> cluster.execute("orders", "ALTER TABLE padded MODIFY country VARCHAR(2)"))
+        .hasMessageContaining("Data truncated");
+  }
+
   private static void createLines(String table) throws SQLException {
     cluster.execute(
         "orders",

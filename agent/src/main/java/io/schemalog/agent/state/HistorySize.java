@@ -1,5 +1,6 @@
 package io.schemalog.agent.state;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SchemaChange;
@@ -10,15 +11,18 @@ import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Estimates the heap that a schema history and its archive occupy. Equal definitions are stored
- * once.
+ * Estimates the heap that a schema history and its archive occupy. Equal definitions and columns
+ * are stored once.
  */
-public final class HistorySize {
+final class HistorySize {
   private static final int CHANGE_BYTES = 300;
 
   /** A version in the history, with its table's layout in the store. */
@@ -28,32 +32,36 @@ public final class HistorySize {
 
   /** Takes time in proportion to the history, so it does not run on the event loop. */
   static long estimateBytes(SchemaHistory history, RolloutArchive archive) {
+    Predicate<Column> isNewColumn = Collections.<Column>newSetFromMap(new IdentityHashMap<>())::add;
     Set<Fingerprint> counted = new HashSet<>();
     long byteCount = 0;
     for (TableVersion version : history.getVersionsAt(history.oldestIndex()).values()) {
-      byteCount += estimateVersion(version.definition(), counted.add(version.fingerprint()));
+      byteCount +=
+          estimateVersion(version.definition(), counted.add(version.fingerprint()), isNewColumn);
     }
     for (SavedChange change : history.getChangesAfter(history.oldestIndex())) {
-      byteCount += estimateChange(change, counted);
+      byteCount += estimateChange(change, counted, isNewColumn);
     }
     for (SavedChange change : archive.getChanges()) {
-      byteCount += estimateChange(change, counted);
+      byteCount += estimateChange(change, counted, isNewColumn);
       for (TableTransition table : change.tables()) {
         TableVersion before = table.before();
         if (before != null && counted.add(before.fingerprint())) {
-          byteCount += estimateVersion(before.definition(), true);
+          byteCount += estimateVersion(before.definition(), true, isNewColumn);
         }
       }
     }
     return byteCount;
   }
 
-  private static long estimateChange(SavedChange change, Set<Fingerprint> counted) {
+  private static long estimateChange(
+      SavedChange change, Set<Fingerprint> counted, Predicate<Column> isNewColumn) {
     long byteCount = (long) CHANGE_BYTES + change.ddl().length();
     for (TableTransition table : change.tables()) {
       TableVersion after = table.after();
       if (after != null) {
-        byteCount += estimateVersion(after.definition(), counted.add(after.fingerprint()));
+        byteCount +=
+            estimateVersion(after.definition(), counted.add(after.fingerprint()), isNewColumn);
         byteCount += estimateFillValues(table.fillValues());
       }
     }
@@ -61,7 +69,8 @@ public final class HistorySize {
   }
 
   /** Returns what applying {@code change} adds to {@code history}. */
-  public static long estimateGrowth(SchemaHistory history, SchemaChange change) {
+  static long estimateGrowth(
+      SchemaHistory history, SchemaChange change, Predicate<Column> isNewColumn) {
     Set<Fingerprint> counted = new HashSet<>();
     long byteCount = (long) CHANGE_BYTES + change.ddl().length();
     for (TableChange table : change.tables()) {
@@ -79,14 +88,24 @@ public final class HistorySize {
         byteCount +=
             estimateVersion(
                 definition,
-                history.findDefinition(fingerprint) == null && counted.add(fingerprint));
+                history.findDefinition(fingerprint) == null && counted.add(fingerprint),
+                isNewColumn);
       }
     }
     return byteCount;
   }
 
-  private static long estimateVersion(TableDefinition definition, boolean newDefinition) {
-    return VERSION_BYTES + (newDefinition ? definition.estimateHeapBytes() : 0);
+  private static long estimateVersion(
+      TableDefinition definition, boolean newDefinition, Predicate<Column> isNewColumn) {
+    if (!newDefinition) {
+      return VERSION_BYTES;
+    }
+    long byteCount = VERSION_BYTES + definition.estimateHeapBytes();
+    for (Column column : definition.columns()) {
+      long labelBytes = TableDefinition.estimateLabelBytes(column);
+      byteCount -= labelBytes == 0 || isNewColumn.test(column) ? 0 : labelBytes;
+    }
+    return byteCount;
   }
 
   /** A converter holds a second, encoded copy of each value. */

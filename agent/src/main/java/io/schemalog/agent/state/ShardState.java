@@ -2,13 +2,18 @@ package io.schemalog.agent.state;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.transport.EventLoop;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +29,10 @@ public final class ShardState {
   private static final int MAX_CHANGES_APPENDED_ON_LOOP = 64;
 
   private final int shard;
+
+  /** The columns whose labels the history's size includes. */
+  private final Set<Column> chargedColumns = Collections.newSetFromMap(new WeakHashMap<>());
+
   private final EventLoop loop;
   private final Executor background;
   private final MemoryLimits limits;
@@ -195,8 +204,15 @@ public final class ShardState {
     };
   }
 
+  /** Returns what applying {@code change} would add to {@link #getHistoryBytes}. */
+  public long estimateHistoryGrowth(SchemaChange change) {
+    Set<Column> added = Collections.newSetFromMap(new IdentityHashMap<>());
+    return HistorySize.estimateGrowth(
+        history, change, column -> !chargedColumns.contains(column) && added.add(column));
+  }
+
   private void applySchemaChange(SchemaChange change, LogPosition position, long timeMillis) {
-    addHistoryBytes(HistorySize.estimateGrowth(history, change));
+    addHistoryBytes(HistorySize.estimateGrowth(history, change, chargedColumns::add));
     if (history.findChangePosition(change.changeId()) != null) {
       // The primary has finished a pruning that forgets this id, and this server must decide alike.
       history = history.pruneThrough(pruneFloor.index());

@@ -6,6 +6,7 @@ import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.codec.ByteWriter;
 import java.util.Arrays;
@@ -24,8 +25,15 @@ public final class RowConverter {
   private static final byte[] NULL_FIELD = {0};
   private static final int FIELD_OR_STEP_BYTES = 48;
 
+  /** What a conversion must keep of a value. */
+  private enum Requirement {
+    NONE,
+    TRAILING_SPACES,
+    EXACT_VALUE
+  }
+
   /** One change of a column's type or nullability that can alter or refuse a value. */
-  private record Step(Column source, Column target, boolean mustBeExact) {
+  private record Step(Column source, Column target, Requirement requirement) {
     @Nullable Object apply(@Nullable Object value) {
       if (value != null) {
         return TypeConversion.preservesEncoding(source.type(), target.type())
@@ -42,7 +50,14 @@ public final class RowConverter {
 
     private Object convert(Object value) {
       Object converted = TypeConversion.convert(value, source.type(), target.type(), target.name());
-      if (mustBeExact
+      if (requirement != Requirement.NONE
+          && source.type().kind() == TypeKind.VARCHAR
+          && target.type().kind() == TypeKind.VARCHAR
+          && !converted.equals(value)) {
+        throw new SqlException(
+            SqlError.DATA_TRUNCATED, "Data truncated for column '" + target.name() + "'");
+      }
+      if (requirement == Requirement.EXACT_VALUE
           && !Objects.deepEquals(
               value,
               TypeConversion.convert(converted, target.type(), source.type(), target.name()))) {
@@ -98,7 +113,9 @@ public final class RowConverter {
           (column.nullable() || !before.nullable())
               && preservesFieldsAndKeys(before.type(), column.type());
       return new Field(
-          ordinal, null, unchanged ? List.of() : List.of(new Step(before, column, false)));
+          ordinal,
+          null,
+          unchanged ? List.of() : List.of(new Step(before, column, Requirement.NONE)));
     }
     for (FillValue fill : fillValues) {
       if (fill.columnId() == column.id()) {
@@ -107,7 +124,9 @@ public final class RowConverter {
       }
     }
     return new Field(
-        -1, NULL_FIELD, column.nullable() ? List.of() : List.of(new Step(column, column, false)));
+        -1,
+        NULL_FIELD,
+        column.nullable() ? List.of() : List.of(new Step(column, column, Requirement.NONE)));
   }
 
   /** Returns the converter that applies this one and then {@code next}. */
@@ -126,6 +145,18 @@ public final class RowConverter {
 
   /** Returns a converter that also refuses a value which it would round or otherwise change. */
   public RowConverter requireExactValues() {
+    return withRequirement(Requirement.EXACT_VALUE);
+  }
+
+  /**
+   * Returns a converter that also refuses to drop a VARCHAR's trailing spaces. Servers and readers
+   * of 0.4.0 fail on a logged change that does.
+   */
+  public RowConverter requireTrailingSpaces() {
+    return withRequirement(Requirement.TRAILING_SPACES);
+  }
+
+  private RowConverter withRequirement(Requirement requirement) {
     return new RowConverter(
         source,
         target,
@@ -135,7 +166,7 @@ public final class RowConverter {
                     field.ordinal(),
                     field.fill(),
                     field.steps().stream()
-                        .map(step -> new Step(step.source(), step.target(), true))
+                        .map(step -> new Step(step.source(), step.target(), requirement))
                         .toList()))
             .toArray(Field[]::new));
   }

@@ -143,6 +143,10 @@ public final class ClusterDirectory {
           if (config.findMysql() != null && parsed.findMysql() == null) {
             throw new ClusterConfigException(getClusterFile(path) + " has no mysql section");
           }
+          if (parsed.shardCount() != config.shardCount()) {
+            throw new ClusterConfigException(
+                getClusterFile(path) + " does not list " + config.shardCount() + " shards");
+          }
           config = parsed;
         }
       } catch (IOException | ClusterConfigException e) {

@@ -21,7 +21,10 @@ final class FailureDetector {
 
   private static final int MAX_EXTRA_PING_COUNT = 20;
 
-  /** Election timeouts for which one message may occupy the link. Statements time out sooner. */
+  /**
+   * Election timeouts for which large messages may continuously occupy the link. Statements time
+   * out sooner.
+   */
   private static final long TRANSFER_TIMEOUTS = 8;
 
   /** Election timeouts without a slow message, after which the transfer limit is reset. */
@@ -34,6 +37,7 @@ final class FailureDetector {
   private long partialMessageMillis;
   private long transferTimeouts = TRANSFER_TIMEOUTS;
   private boolean transferOverdue;
+  private boolean isLinkOccupied;
   private long pingMillis;
   private int unansweredPingCount;
   private long clientWaitEndMillis;
@@ -51,7 +55,10 @@ final class FailureDetector {
   }
 
   void onContact(long nowMillis) {
-    messageMillis = nowMillis;
+    isLinkOccupied &= nowMillis - partialMessageMillis <= timeoutMillis;
+    if (!isLinkOccupied) {
+      messageMillis = nowMillis;
+    }
     transferOverdue = false;
     endSilence(nowMillis);
   }
@@ -62,6 +69,7 @@ final class FailureDetector {
       transferTimeouts = TRANSFER_TIMEOUTS;
     }
     partialMessageMillis = nowMillis;
+    isLinkOccupied = true;
     transferOverdue = nowMillis - messageMillis > transferTimeouts * timeoutMillis;
     if (!transferOverdue) {
       endSilence(nowMillis);
@@ -70,6 +78,7 @@ final class FailureDetector {
 
   /** All links may be slow, so the retry of an abandoned message gets twice the time. */
   void onNewTerm() {
+    isLinkOccupied = false;
     if (transferOverdue) {
       transferTimeouts *= 2;
       transferOverdue = false;

@@ -19,8 +19,9 @@ import java.util.zip.CRC32C;
  *
  * @param isFinal whether the router saved it after its last query, so that no later use is missing
  * @param chunksByLoop for each query loop, results of {@link UsageRecorder#encodeTables}
+ * @param generation the lowest of all servers, which a restore raises; 0.4.0 wrote none
  */
-record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop) {
+record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop, int generation) {
   private static final int FORMAT_VERSION = 1;
 
   static UsageFile read(Path file) throws IOException {
@@ -33,7 +34,9 @@ record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop) {
       throw new IOException("it is damaged, or has another format");
     }
     return new UsageFile(
-        reader.readBoolean(), reader.readList(_ -> reader.readList(ByteReader::readBytes)));
+        reader.readBoolean(),
+        reader.readList(_ -> reader.readList(ByteReader::readBytes)),
+        reader.remaining() > Integer.BYTES ? reader.readVarInt() : 0);
   }
 
   /** Replaces {@code file} atomically and durably. */
@@ -44,6 +47,7 @@ record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop) {
     writer.writeList(
         chunksByLoop,
         (chunks, _) -> writer.writeList(chunks, (chunk, _) -> writer.writeBytes(chunk)));
+    writer.writeVarInt(generation);
     writer.writeInt(computeChecksum(writer.array(), writer.size()));
     Path directory = requireNonNull(file.getParent());
     Path temporary = directory.resolve(file.getFileName() + ".new");

@@ -77,11 +77,11 @@ final class UsageRecorderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stop", "crash", "damage"})
+  @ValueSource(strings = {"stop", "crash", "damage", "restore"})
   void recordsSurviveRestartAndAreCompleteOnlyAfterStop(String end, @TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("usage");
-    RouterUsage first = new RouterUsage(file, 1 << 30, 2);
+    RouterUsage first = new RouterUsage(file, 1 << 30, 2, 0);
     for (int index = 0; index < 200; index++) {
       if (index % 100 == 0) {
         recorder = first.createRecorder(Runnable::run);
@@ -97,13 +97,13 @@ final class UsageRecorderTest {
     RouterResponse.Usage before = first.collectUsage(subjects);
     first.close();
     if (end.equals("crash")) {
-      new RouterUsage(file, 1 << 30, 1).createRecorder(Runnable::run);
+      new RouterUsage(file, 1 << 30, 1, 0).createRecorder(Runnable::run);
     } else if (end.equals("damage")) {
       Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
     }
     Futures.sleep(Duration.ofMillis(5));
 
-    RouterUsage second = new RouterUsage(file, 1 << 30, 1);
+    RouterUsage second = new RouterUsage(file, 1 << 30, 1, end.equals("restore") ? 1 : 0);
     second.createRecorder(Runnable::run);
     RouterResponse.Usage after = second.collectUsage(subjects);
 

@@ -2,7 +2,6 @@ package io.schemalog.server.control;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.agent.state.HistorySize;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -58,7 +57,7 @@ record SpaceAdmission(StorageGrowth growth, @Nullable SqlException refusal, bool
       }
     }
 
-    long historyBytes = HistorySize.estimateGrowth(context.state().getHistory(), change);
+    long historyBytes = context.state().estimateHistoryGrowth(change);
     SqlException refusal = null;
     if (rowBytes > 0 && !budget.hasRoomForRewrite(rowBytes + historyBytes)) {
       refusal = budget.createFullError(change.tables().getFirst().name());

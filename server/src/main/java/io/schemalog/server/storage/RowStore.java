@@ -158,14 +158,14 @@ public final class RowStore {
   public @Nullable Validation startValidation(
       StoredTable table, TableChange.Alter alter, @Nullable DataLoss loss) {
     AlterPlan plan = planAlter(table, alter);
-    if (loss != null) {
-      plan =
-          new AlterPlan(
-              plan.source(),
-              plan.target(),
-              plan.converter().requireExactValues(),
-              plan.fillValues());
-    }
+    plan =
+        new AlterPlan(
+            plan.source(),
+            plan.target(),
+            loss != null
+                ? plan.converter().requireExactValues()
+                : plan.converter().requireTrailingSpaces(),
+            plan.fillValues());
     if (!Validation.isNeeded(table, plan, maxRowBytes) && (loss == null || !loss.dropsColumns())) {
       return null;
     }

@@ -18,7 +18,7 @@ final class CommonTypes {
   /** Returns the wider type if one is, else a third that covers both, else null. */
   static @Nullable ColumnType findCommonType(ColumnType first, ColumnType second) {
     if (TypeConversion.preservesEncoding(second, first)) {
-      return first;
+      return first.length() == second.length() ? first : removeBooleanWidth(first);
     }
     if (TypeConversion.preservesEncoding(first, second)) {
       return second;
@@ -40,6 +40,13 @@ final class CommonTypes {
       return ColumnType.of(TypeKind.LONGBLOB);
     }
     return null;
+  }
+
+  /** Drivers read a TINYINT(1) as a boolean. */
+  static ColumnType removeBooleanWidth(ColumnType type) {
+    return type.kind() == TypeKind.TINYINT && type.length() == 1
+        ? ColumnType.of(TypeKind.TINYINT).withUnsigned(type.unsigned())
+        : type;
   }
 
   static boolean isExactNumber(ColumnType type) {

@@ -10,12 +10,15 @@ final class ClientHandshake implements FrameReceiver {
   private final Channel channel;
   private final Hello hello;
   private final String secret;
+  private final int shardCount;
   private final NettyConnection<?> connection;
 
-  ClientHandshake(Channel channel, Hello hello, String secret, NettyConnection<?> connection) {
+  ClientHandshake(
+      Channel channel, Hello hello, String secret, int shardCount, NettyConnection<?> connection) {
     this.channel = channel;
     this.hello = hello;
     this.secret = secret;
+    this.shardCount = shardCount;
     this.connection = connection;
   }
 
@@ -36,13 +39,20 @@ final class ClientHandshake implements FrameReceiver {
       throw new HandshakeException(
           hello.serverName() + " holds a different " + hello.credential() + " secret");
     }
+    int revision = Hello.readRevision(frame);
+    int peerShardCount = frame.remaining() > 0 ? frame.readVarInt() : shardCount;
+    if (peerShardCount != shardCount) {
+      throw new HandshakeException(
+          "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
+              .formatted(hello.serverName(), peerShardCount, shardCount));
+    }
     Hello.sendFrame(
         channel,
         writer -> {
           writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce));
           writer.writeVarInt(Protocol.REVISION);
         });
-    connection.open(Hello.readRevision(frame));
+    connection.open(revision);
     return connection;
   }
 

@@ -204,7 +204,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                       new FrameDecoder(
                           this,
                           new ClientHandshake(
-                              channel, hello, directory.getSecret(credential), connection)));
+                              channel,
+                              hello,
+                              directory.getSecret(credential),
+                              directory.config().shardCount(),
+                              connection)));
             }))
         .connect(address)
         .addListener(connected -> {

@@ -86,6 +86,7 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeRaw(nonce);
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
           writer.writeVarInt(Protocol.REVISION);
+          writer.writeVarInt(loop.getDirectory().config().shardCount());
         });
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }

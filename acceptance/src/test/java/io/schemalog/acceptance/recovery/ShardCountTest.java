@@ -1,0 +1,31 @@
+package io.schemalog.acceptance.recovery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cluster file that lacks the last shard is valid by itself. */
+final class ShardCountTest {
+  @Test
+  void incompleteFileIsRefusedByCommandsAndIgnoredByRunningNodes(@TempDir Path temporary)
+      throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      Path file = ClusterDirectory.getClusterFile(cluster.getDirectory().path());
+      String complete = Files.readString(file);
+      Files.writeString(file, complete.replaceAll("(?m)^  shard1-.*\\n", ""));
+      try {
+        CommandResult backup = cluster.runCommand("backup", temporary.resolve("backup").toString());
+        assertThat(backup.errors()).contains("lists 2 shards", "lists 1");
+        assertThat(cluster.getDirectory().reloadConfig().shardCount()).isEqualTo(2);
+      } finally {
+        Files.writeString(file, complete);
+      }
+    }
+  }
+}
