@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""After a replication filter is removed without a rebuild, that replica's snapshots silently lack the filtered rows.
+"""If a replication filter is removed before the cluster first starts, that replica's snapshots silently lack the filtered rows.
 
 The other replica is stopped, so that the snapshot uses this one. With --control the filter names another table.
 """
@@ -9,7 +9,7 @@ from mysql_shard import run_check, wait_until
 def check_snapshot(environment, is_control):
     primary, replica, other_replica = environment.servers
     primary.execute("CREATE TABLE orders.invoice (id INT PRIMARY KEY)", "INSERT INTO orders.invoice VALUES (1)")
-    environment.start_cluster()
+    environment.wait_for_replicas()
 
     def set_filter(tables):
         replica.execute("STOP REPLICA", f"CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ({tables})", "START REPLICA")
@@ -17,8 +17,8 @@ def check_snapshot(environment, is_control):
     set_filter("archive.invoice" if is_control else "orders.invoice")
     primary.execute("INSERT INTO orders.invoice VALUES (2)")
     environment.wait_for_replicas()
-    environment.wait_for_saved()
     set_filter("")
+    environment.start_cluster()
     other_replica.stop()
     wait_until(lambda: "down" in [server["role"] for server in environment.get_source().get("servers", [])], 60, "a replica is down")
     status, events, error = environment.read_stream("--from", "snapshot", timeout=45)

@@ -13,7 +13,6 @@ import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.monitoring.OptimizerScheduler;
-import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.replication.LogEntry;
@@ -121,10 +120,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     if (record instanceof LogRecord.SchemaChanged) {
       FaultHooks.INSTANCE.onChangeCommitted();
     }
-    long timeMillis =
-        record instanceof LogRecord.Followed(SourceRecord source)
-            ? source.getCommitMillis(entry.timestampMillis())
-            : entry.timestampMillis();
+    long timeMillis = LogRecord.getCommitMillis(record, entry.timestampMillis());
     state.apply(entry.term(), entry.index(), timeMillis, record);
     backend.applyEntry(entry, record);
     if (record instanceof LogRecord.Attached attached && attached.followsGap()) {
@@ -236,9 +232,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
             }));
   }
 
-  /** Returns false while this server is delayed, or has been asked to give its role up. */
+  /**
+   * Returns false while this server is delayed, cannot lead, or has been asked to give its role up.
+   */
   public boolean mayRequestPrimaryRole() {
-    return applyDelay.isZero() && !handedOver;
+    return applyDelay.isZero() && !handedOver && backend.mayLead();
   }
 
   /** Keeps the floor's own entry, by which a reader that resumes there is verified. */

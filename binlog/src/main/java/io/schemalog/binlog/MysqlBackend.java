@@ -13,6 +13,7 @@ import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.binlog.change.ChangeExecutor;
 import io.schemalog.binlog.follow.AppliedSource;
+import io.schemalog.binlog.follow.LeaderTakeover;
 import io.schemalog.binlog.follow.Tailer;
 import io.schemalog.binlog.snapshot.ReplicaSnapshot;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
@@ -46,6 +47,7 @@ final class MysqlBackend implements ShardBackend {
   private final Path spoolDirectory;
   private final RowLimit rowLimit;
   private final SnapshotOpener snapshots;
+  private final LeaderTakeover takeover;
   private @Nullable Tailer tailer;
   private @Nullable ChangeExecutor executor;
 
@@ -63,6 +65,7 @@ final class MysqlBackend implements ShardBackend {
         RowLimit.forHeap(environment.directory().config().settings().get(Settings.SERVER_HEAP));
     this.history = context.state().getHistory();
     this.records = context.state().getSystemRecords();
+    this.takeover = new LeaderTakeover(context, shard, environment.name());
     this.snapshots = new SnapshotOpener(shard, rowLimit, captureEntry());
   }
 
@@ -88,6 +91,7 @@ final class MysqlBackend implements ShardBackend {
       executor = null;
     }
     if (term != null) {
+      takeover.recordLeadership();
       Tailer created =
           new Tailer(
               shard,
@@ -171,7 +175,13 @@ final class MysqlBackend implements ShardBackend {
     return new TimeCoverage(
         applied.attachedIndex(),
         applied.gaps(),
-        isCurrent ? Long.MAX_VALUE : applied.getSavedThroughMillis());
+        isCurrent ? Long.MAX_VALUE : applied.getSavedThroughMillis(),
+        applied.savingTimeIndex());
+  }
+
+  @Override
+  public boolean mayLead() {
+    return takeover.mayLead();
   }
 
   @Override
@@ -197,7 +207,7 @@ final class MysqlBackend implements ShardBackend {
     return () -> {
       history = context.state().getHistory();
       records = context.state().getSystemRecords();
-      applied = restored;
+      applied = restored.limitSavingTimes(context.state().getAppliedIndex());
       snapshots.recordEntry(captureEntry());
     };
   }
@@ -205,6 +215,7 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void registerServices(
       ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
+    takeover.start();
     metrics.addGauge(
         "mysql_source_state",
         "On a shard's leader, 1 for how it follows MySQL.",

@@ -30,11 +30,12 @@ public sealed interface ChangeEvent {
    * @param rowNumber identifies the row within {@code position}, whatever the table filter
    * @param lastInTransaction whether this is the transaction's last selected row; false in a
    *     snapshot
-   * @param timestampMillis when the primary logged the transaction, or the snapshot was taken
+   * @param timestampMillis when the primary committed the transaction, or the snapshot was taken
    * @param before null for an insert and a snapshot row
    * @param after null for a delete
    * @param gtid null unless the row is of a MySQL transaction. One above 1 MiB has several
    *     positions, and can span polls.
+   * @param savedMillis when the shard logged it, which on MySQL follows {@code timestampMillis}
    */
   record RowChanged(
       LogPosition position,
@@ -45,8 +46,33 @@ public sealed interface ChangeEvent {
       Operation operation,
       @Nullable Row before,
       @Nullable Row after,
-      @Nullable String gtid)
+      @Nullable String gtid,
+      long savedMillis)
       implements ChangeEvent {
+
+    /** Creates an event that was saved at {@code timestampMillis}. */
+    public RowChanged(
+        LogPosition position,
+        long rowNumber,
+        boolean lastInTransaction,
+        long timestampMillis,
+        String table,
+        Operation operation,
+        @Nullable Row before,
+        @Nullable Row after,
+        @Nullable String gtid) {
+      this(
+          position,
+          rowNumber,
+          lastInTransaction,
+          timestampMillis,
+          table,
+          operation,
+          before,
+          after,
+          gtid,
+          timestampMillis);
+    }
 
     /** Creates an event without a GTID. */
     public RowChanged(
@@ -87,6 +113,7 @@ public sealed interface ChangeEvent {
    * @param changeId the same on all shards if the statement is part of a rollout
    * @param tables the effect on each table name that the filter selects
    * @param operations the effect on each table that had or has such a name; a rename is one element
+   * @param savedMillis as in {@link RowChanged}
    */
   record SchemaChanged(
       LogPosition position,
@@ -95,8 +122,22 @@ public sealed interface ChangeEvent {
       String ddl,
       @Nullable String rolloutId,
       List<ChangedTable> tables,
-      List<TableOperation> operations)
+      List<TableOperation> operations,
+      long savedMillis)
       implements ChangeEvent {
+    /** Creates an event that was saved at {@code timestampMillis}. */
+    public SchemaChanged(
+        LogPosition position,
+        long timestampMillis,
+        String changeId,
+        String ddl,
+        @Nullable String rolloutId,
+        List<ChangedTable> tables,
+        List<TableOperation> operations) {
+      this(
+          position, timestampMillis, changeId, ddl, rolloutId, tables, operations, timestampMillis);
+    }
+
     /** Creates an event whose added columns are filled with NULL. */
     public SchemaChanged(
         LogPosition position,

@@ -5,6 +5,7 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
@@ -71,13 +72,27 @@ final class EventDecoder {
       List<ChangeEvent> events = new ArrayList<>(definitions.size());
       Iterator<TableDefinition> remaining = definitions.iterator();
       for (ByteReader reader = new ByteReader(records); reader.remaining() > 0; ) {
-        switch (StreamRecord.CODEC.decode(reader)) {
+        StreamRecord record = StreamRecord.CODEC.decode(reader);
+        long commitMillis =
+            record instanceof StreamRecord.Committed committed
+                ? committed.commitMillis()
+                : record.timestampMillis();
+        switch (StreamRecord.unwrapRecord(record)) {
           case StreamRecord.Rows rows ->
-              decodeRows(rows, snapshot, null, !snapshot, events, remaining);
+              decodeRows(rows, commitMillis, snapshot, null, !snapshot, events, remaining);
           case StreamRecord.MysqlRows part ->
               decodeRows(
-                  part.rows(), false, part.gtid(), part.laterTables().isEmpty(), events, remaining);
-          case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, remaining));
+                  part.rows(),
+                  commitMillis,
+                  false,
+                  part.gtid(),
+                  part.laterTables().isEmpty(),
+                  events,
+                  remaining);
+          case StreamRecord.Committed _ ->
+              throw new MalformedDataException(
+                  "the record at " + record.position() + " has two commit times");
+          case StreamRecord.Ddl ddl -> events.add(decodeDdl(ddl, commitMillis, remaining));
         }
       }
       return events;
@@ -109,6 +124,7 @@ final class EventDecoder {
 
   private static void decodeRows(
       StreamRecord.Rows record,
+      long commitMillis,
       boolean snapshot,
       @Nullable String gtid,
       boolean endsTransaction,
@@ -133,18 +149,20 @@ final class EventDecoder {
                 record.position(),
                 table.firstRowNumber() + index,
                 endsTransaction && tableIndex == tables.size() - 1 && index == rowCount - 1,
-                record.timestampMillis(),
+                commitMillis,
                 table.rows().table(),
                 operation,
                 before == null ? null : new Row(definition, before),
                 after == null ? null : new Row(definition, after),
-                gtid));
+                gtid,
+                record.timestampMillis()));
       }
       images.requireEnd();
     }
   }
 
-  private ChangeEvent decodeDdl(StreamRecord.Ddl ddl, Iterator<TableDefinition> definitions) {
+  private ChangeEvent decodeDdl(
+      StreamRecord.Ddl ddl, long commitMillis, Iterator<TableDefinition> definitions) {
     List<ChangedTable> tables = new ArrayList<>();
     Map<String, List<FillValue>> fillValues = new HashMap<>();
     for (StreamRecord.TableEffect table : ddl.tables()) {
@@ -158,11 +176,12 @@ final class EventDecoder {
     }
     return new ChangeEvent.SchemaChanged(
         ddl.position(),
-        ddl.timestampMillis(),
+        commitMillis,
         ddl.changeId(),
         ddl.sql(),
         ddl.rolloutId(),
         tables.stream().filter(table -> filter.matches(table.name())).toList(),
-        TableOperations.derive(tables, fillValues, filter::matches));
+        TableOperations.derive(tables, fillValues, filter::matches),
+        ddl.timestampMillis());
   }
 }

@@ -242,7 +242,10 @@ final class ShardCursor {
     LogMark mark = batch.mark();
     if (isInSnapshot()) {
       if (!options.snapshotDefinitions()) {
-        records = StreamRecord.filterAll(records, record -> !(record instanceof StreamRecord.Ddl));
+        records =
+            StreamRecord.filterAll(
+                records,
+                record -> !(StreamRecord.unwrapRecord(record) instanceof StreamRecord.Ddl));
       }
     } else if (options.untilNow() && mark.position().index() > getEndIndex()) {
       records =
@@ -303,7 +306,9 @@ final class ShardCursor {
         records,
         record -> {
           boolean skipped = record.timestampMillis() < time.toEpochMilli();
-          if (skipped && record instanceof StreamRecord.Ddl ddl && ddl.rolloutId() != null) {
+          if (skipped
+              && StreamRecord.unwrapRecord(record) instanceof StreamRecord.Ddl ddl
+              && ddl.rolloutId() != null) {
             changeIds.add(SchemaChange.getRequestedId(ddl.changeId()));
           }
           return !skipped;

@@ -27,10 +27,9 @@ public sealed interface StartPoint {
   static @Nullable After findAfter(ChangeEvent event) {
     return switch (event) {
       case ChangeEvent.RowChanged row when row.lastInTransaction() ->
-          new After(row.position(), LogMark.computePartialChecksum(row.timestampMillis()), null);
+          new After(row.position(), LogMark.computePartialChecksum(row.savedMillis()), null);
       case ChangeEvent.SchemaChanged change when !change.isSnapshot() ->
-          new After(
-              change.position(), LogMark.computePartialChecksum(change.timestampMillis()), null);
+          new After(change.position(), LogMark.computePartialChecksum(change.savedMillis()), null);
       default -> null;
     };
   }

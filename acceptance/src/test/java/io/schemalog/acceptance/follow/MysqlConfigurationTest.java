@@ -5,11 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.workload.mysql.ReplicaSet;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +24,32 @@ import org.junit.jupiter.api.io.TempDir;
 /** Wrong lists of MySQL servers, and semi-synchronous replication. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlConfigurationTest extends FollowedShardFixture {
+  @Test
+  void followerTakesOverFromALeaderThatCannotReachMysql() throws Exception {
+    shard.startCluster();
+    Path file = ClusterDirectory.getClusterFile(shard.cluster);
+    String text = Files.readString(file);
+    replaceFile(file, text.replace(":" + primary.getPort(), ":" + FreePorts.reservePorts(1)));
+    shard.waitForStatus(status -> status.state() == SourceStatus.State.WAITING);
+    // The modification time stays, so the leader keeps the wrong address.
+    replaceFile(file, text);
+    int leader = getServerStatuses().values().iterator().next().primaryMember();
+    NodeName follower = NodeName.server(0, (leader + 1) % NodeName.MEMBER_COUNT);
+    shard.getNodes().kill(follower);
+    shard.getNodes().start(follower);
+
+    shard.execute("ALTER TABLE item ADD note TEXT");
+
+    shard.waitUntilSaved();
+    assertThat(getServerStatuses().get(follower).primaryMember()).isNotEqualTo(leader);
+  }
+
+  private static void replaceFile(Path file, String text) throws IOException {
+    Path temporary = Files.writeString(file.resolveSibling("replacement"), text);
+    Files.setLastModifiedTime(temporary, FileTime.fromMillis(0));
+    Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
   @Test
   void clusterFileWithoutItsMysqlSectionIsIgnored() throws Exception {
     shard.startCluster();

@@ -16,6 +16,37 @@ import org.junit.jupiter.api.Test;
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlResumeTest extends FollowedShardFixture {
   @Test
+  void xaTransactionsContinueAfterTheirPrepareIsPurged() throws Exception {
+    shard.startCluster();
+    shard.execute(
+        "CREATE DATABASE ledger",
+        "CREATE TABLE ledger.entry (id INT PRIMARY KEY)",
+        "XA START 'other'",
+        "INSERT ledger.entry VALUES (1)",
+        "XA END 'other'",
+        "XA PREPARE 'other'",
+        "XA START 'undone'",
+        "INSERT item VALUES (1, 'one')",
+        "XA END 'undone'",
+        "XA PREPARE 'undone'");
+    shard.mysql.waitForReplicas();
+    shard.waitUntilSaved();
+    purgeBinaryLog(replica);
+    purgeBinaryLog(otherReplica);
+    shard.execute(
+        "XA START 'kept'", "INSERT item VALUES (2, 'two')", "XA END 'kept'", "XA PREPARE 'kept'");
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    purgeBinaryLog(primary);
+    shard.run("cluster", "up").requireSuccess();
+
+    shard.execute("XA COMMIT 'other'", "XA ROLLBACK 'undone'", "XA COMMIT 'kept'");
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+    assertThat(shard.readRows()).hasSize(2).first().asString().contains("two");
+  }
+
+  @Test
   void purgeDuringARestartOfAnIdlePrimaryIsNoFork() throws Exception {
     shard.startCluster();
     String last = shard.execute("INSERT item VALUES (1, 'one')");

@@ -6,18 +6,41 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 /** Times are those of MySQL's commits, and one that the log does not cover is refused. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlTimeTest extends FollowedShardFixture {
+
+  @Test
+  void eventsHaveCommitTimesAndRemainResumePoints() throws Exception {
+    shard.startCluster();
+    long commitMillis = Instant.now().minusSeconds(3_600).toEpochMilli();
+    String assignment = "SET original_commit_timestamp = " + commitMillis * 1_000;
+    shard.execute(assignment, "ALTER TABLE item DROP name", assignment, "INSERT item VALUES (1)");
+    shard.waitUntilSaved();
+
+    List<ChangeEvent> events = readEvents(StartPoint.EARLIEST);
+
+    assertThat(shard.runForJson("stream", "--from", "earliest", "--until", "now"))
+        .map(event -> event.path("source"))
+        .filteredOn(source -> source.hasNonNull("gtid"))
+        .map(source -> source.get("ts_ms").asLong())
+        .containsExactly(commitMillis, commitMillis);
+    assertThat(readEvents(StartPoint.findAfter(events.get(events.size() - 2)))).hasSize(1);
+    assertThat(readEvents(StartPoint.findAfter(events.getLast()))).isEmpty();
+  }
 
   @Test
   void changesDuringAnOutageKeepTheirCommitTimes() throws Exception {
@@ -111,6 +134,20 @@ final class MysqlTimeTest extends FollowedShardFixture {
         status -> status.servers().stream().anyMatch(server -> server.role().equals("primary")));
 
     assertThat(showTable(readTime()).exitStatus()).isEqualTo(3);
+  }
+
+  /** Returns the events after {@code start} that are resume points. */
+  private List<ChangeEvent> readEvents(StartPoint start) throws Exception {
+    List<ChangeEvent> events = new ArrayList<>();
+    try (ChangeStreamReader reader =
+        ChangeStreamReader.open(
+            shard.cluster, new ReaderOptions("times").from(start).untilNow(true))) {
+      while (!reader.isFinished()) {
+        events.addAll(reader.poll(Duration.ofSeconds(1)));
+      }
+    }
+    events.removeIf(event -> StartPoint.findAfter(event) == null);
+    return events;
   }
 
   private CommandResult showTable(String time) {

@@ -153,6 +153,11 @@ public interface ShardBackend {
   /** Ends the backend's own threads, without waiting for them. */
   default void close() {}
 
+  /** Returns false while this member may not reach an external database that the leader does. */
+  default boolean mayLead() {
+    return true;
+  }
+
   /** Returns the heap that rows and indexes occupy. */
   default long getStoredBytes() {
     return 0;

@@ -328,7 +328,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           TimeCoverage coverage = backend.findTimeCoverage();
           if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
             queryInBackground(
-                queries -> queries.getDefinitionAtTime(lookup, context.log().reader()), responder);
+                queries -> queries.getDefinitionAtTime(lookup, coverage, context.log().reader()),
+                responder);
           } else if (lookup.timeMillis() > coverage.throughMillis()
               && waitCount < MAX_COVERAGE_WAITS) {
             context

@@ -1,6 +1,8 @@
 package io.schemalog.agent.control;
 
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.ShardState;
+import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.agent.state.Timeline;
 import io.schemalog.catalog.LogPosition;
@@ -93,9 +95,22 @@ record HistoryQueries(
   }
 
   ControlResponse getDefinitionAtTime(
-      ControlRequest.GetDefinitionAtTime request, LogReader reader) {
+      ControlRequest.GetDefinitionAtTime request,
+      @Nullable TimeCoverage coverage,
+      LogReader reader) {
+    long savingTimeIndex = coverage == null ? 0 : coverage.savingTimeIndex();
+    if (coverage != null
+        && coverage.attachedIndex() > 0
+        && coverage.attachedIndex() <= savingTimeIndex
+        && request.timeMillis() < readEntryTime(reader, coverage.attachedIndex())) {
+      return new ControlResponse.PositionPruned(pruneFloor);
+    }
     return switch (timeline.findVersion(
-        history, request.table(), request.timeMillis(), index -> readEntryTime(reader, index))) {
+        history,
+        request.table(),
+        request.timeMillis(),
+        index -> readEntryTime(reader, index),
+        savingTimeIndex)) {
       case VersionLookup.Found(TableVersion version) ->
           new ControlResponse.Tables(appliedPosition, Map.of(request.table(), version));
       case VersionLookup.Absent _ -> new ControlResponse.Tables(appliedPosition, Map.of());
@@ -107,7 +122,11 @@ record HistoryQueries(
   private static long readEntryTime(LogReader reader, long index) {
     try {
       List<LogEntry> entries = reader.openCursor(index).read(index, 1);
-      return entries.isEmpty() ? Timeline.UNKNOWN_TIME : entries.getFirst().timestampMillis();
+      if (entries.isEmpty()) {
+        return Timeline.UNKNOWN_TIME;
+      }
+      LogEntry entry = entries.getFirst();
+      return LogRecord.getCommitMillis(LogRecord.decode(entry.payload()), entry.timestampMillis());
     } catch (LogReadException _) {
       return Timeline.UNKNOWN_TIME;
     }

@@ -71,6 +71,13 @@ public sealed interface LogRecord {
     return payload.length == 0 ? new NoOp() : CODEC.fromBytes(payload);
   }
 
+  /** Returns when {@code record}, which was logged at {@code savedMillis}, took effect. */
+  static long getCommitMillis(LogRecord record, long savedMillis) {
+    return record instanceof Followed(SourceRecord source)
+        ? source.getCommitMillis(savedMillis)
+        : savedMillis;
+  }
+
   /** Returns whether a reader that skips {@code record} misses rows or a schema change. */
   static boolean hasEvents(LogRecord record) {
     return switch (record) {

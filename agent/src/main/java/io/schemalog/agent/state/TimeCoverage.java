@@ -9,8 +9,11 @@ import java.util.List;
  *
  * @param attachedIndex the entry from which the log has all changes, or 0 if there is none yet
  * @param throughMillis after this time, the database may have changes that the log still lacks
+ * @param savingTimeIndex the last entry that a checkpoint of release 0.4.0 covered, or 0. Up to it,
+ *     the timeline has the times of saving and not of commits, and gaps are unknown.
  */
-public record TimeCoverage(long attachedIndex, List<Gap> gaps, long throughMillis) {
+public record TimeCoverage(
+    long attachedIndex, List<Gap> gaps, long throughMillis, long savingTimeIndex) {
 
   /** The log will never have the changes between these two times, both excluded. */
   public record Gap(long afterMillis, long beforeMillis) {

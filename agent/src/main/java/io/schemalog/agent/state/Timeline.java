@@ -156,6 +156,18 @@ public final class Timeline {
    */
   public VersionLookup findVersion(
       SchemaHistory history, String table, long timeMillis, LongUnaryOperator logTimes) {
+    return findVersion(history, table, timeMillis, logTimes, 0);
+  }
+
+  /**
+   * Does the same if the changes through {@code savingTimeIndex} may precede their stored times.
+   */
+  public VersionLookup findVersion(
+      SchemaHistory history,
+      String table,
+      long timeMillis,
+      LongUnaryOperator logTimes,
+      long savingTimeIndex) {
     boolean isCertain = timeMillis >= completeSinceMillis || lastEvicted == null;
     TableVersion version = history.findCurrent(table);
     for (TimedChange change : getChangesAfter(history, 0)) {
@@ -169,6 +181,13 @@ public final class Timeline {
         if (changeMillis == UNKNOWN_TIME) {
           isCertain = false;
           continue;
+        }
+      } else if (touched != null
+          && changeMillis > timeMillis
+          && change.position().index() <= savingTimeIndex) {
+        changeMillis = logTimes.applyAsLong(change.position().index());
+        if (changeMillis == UNKNOWN_TIME) {
+          return new VersionLookup.Pruned(floorIndex);
         }
       }
       if (changeMillis <= timeMillis) {

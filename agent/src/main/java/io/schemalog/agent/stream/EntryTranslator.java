@@ -54,19 +54,23 @@ final class EntryTranslator {
       return;
     }
     SavedChange change = history.findChange(position.index());
-    if (change != null) {
+    if (isFollowed) {
+      SourceRecord source = SourceRecord.decode(payload);
+      if (change != null || !source.batches().isEmpty()) {
+        StreamRecord content =
+            change != null
+                ? translateChange(change, timestampMillis)
+                : translateMysqlRows(position, timestampMillis, source, history);
+        StreamRecord.CODEC.encode(
+            new StreamRecord.Committed(content, source.getCommitMillis(timestampMillis)), writer);
+      }
+    } else if (change != null) {
       StreamRecord.CODEC.encode(translateChange(change, timestampMillis), writer);
-    } else if (isFollowed) {
-      translateMysqlRows(position, timestampMillis, SourceRecord.decode(payload), history, writer);
     }
   }
 
-  private void translateMysqlRows(
-      LogPosition position,
-      long timestampMillis,
-      SourceRecord source,
-      SchemaHistory history,
-      ByteWriter writer) {
+  private StreamRecord translateMysqlRows(
+      LogPosition position, long timestampMillis, SourceRecord source, SchemaHistory history) {
     List<StreamRecord.TableRows> tables = new ArrayList<>(source.batches().size());
     long rowNumber = source.firstRowNumber();
     for (RowBatch batch : source.batches()) {
@@ -77,11 +81,8 @@ final class EntryTranslator {
               versions.getVersion(header, position, history).fingerprint(), rowNumber, batch));
       rowNumber += batch.rowCount();
     }
-    if (!tables.isEmpty()) {
-      StreamRecord.Rows rows = new StreamRecord.Rows(position, timestampMillis, tables);
-      StreamRecord.CODEC.encode(
-          new StreamRecord.MysqlRows(rows, source.gtid().toString(), source.laterTables()), writer);
-    }
+    StreamRecord.Rows rows = new StreamRecord.Rows(position, timestampMillis, tables);
+    return new StreamRecord.MysqlRows(rows, source.gtid().toString(), source.laterTables());
   }
 
   private static StreamRecord translateChange(SavedChange change, long timestampMillis) {

@@ -39,6 +39,10 @@ final class ReaderChannel {
     return connection.getPeerRevision() >= 1;
   }
 
+  boolean supportsCommitTimes() {
+    return connection.getPeerRevision() >= 2;
+  }
+
   /** Returns whether an unsent batch holds some of the server's working memory. */
   boolean holdsWorkingMemory() {
     return reservedBytes > 0;

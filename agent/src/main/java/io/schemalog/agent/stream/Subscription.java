@@ -22,6 +22,7 @@ import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Subscribed;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
+import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
 import java.util.List;
@@ -216,8 +217,11 @@ final class Subscription {
 
   /** Without memory for {@code slice}, the reader rereads it from the log at the next tick. */
   boolean trySendSlice(Slice slice) {
-    Batch batch = new Batch(position.index(), slice.mark(), slice.records());
-    if (!channel.trySendBatch(batch, slice.compressed())) {
+    byte[] records =
+        channel.supportsCommitTimes() ? slice.records() : StreamRecord.unwrapAll(slice.records());
+    Batch batch = new Batch(position.index(), slice.mark(), records);
+    if (!channel.trySendBatch(
+        batch, records.length == slice.records().length ? slice.compressed() : null)) {
       waitsForMemory = true;
       live = false;
       logScan = null;

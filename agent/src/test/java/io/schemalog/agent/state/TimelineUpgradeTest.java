@@ -22,6 +22,19 @@ final class TimelineUpgradeTest {
           2);
 
   @Test
+  void replacesSavingTimesByCommitTimesOrRefuses() {
+    Timeline timeline = Timeline.EMPTY.addChange(1, 100).addChange(2, 900);
+    assertThat(timeline.findVersion(history, "item", 150, index -> 100 * index, 2))
+        .isEqualTo(history.findVersion("item", 1));
+    assertThat(timeline.findVersion(history, "item", 250, index -> 100 * index, 2))
+        .isEqualTo(history.findVersion("item", 2));
+    assertThat(timeline.findVersion(history, "item", 250, _ -> Timeline.UNKNOWN_TIME, 2))
+        .isInstanceOf(VersionLookup.Pruned.class);
+    assertThat(timeline.findVersion(history, "item", 900, _ -> Timeline.UNKNOWN_TIME, 2))
+        .isEqualTo(history.findVersion("item", 2));
+  }
+
+  @Test
   void readsTimesFromLogWhileItHasThem() {
     Timeline timeline = Timeline.createWithoutTimes(history).boundUnknownTimes(900);
     assertThat(timeline.findVersion(history, "item", 50, index -> 100 * index))

@@ -144,27 +144,64 @@ final class AnchorCheck {
   /** A server with the same transaction can stand in for the primary. */
   private void checkPurgedAnchor(SourceState state, Anchor last)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    Topology topology = guard.checkSource();
-    boolean isVerified = false;
-    for (int server = 0; server < topology.servers().size(); server++) {
-      ServerState other = topology.findState(server);
-      if (server != source
-          && other != null
-          && !other.isRefusedBySource()
-          && topology.servers().get(server).problem() == null
-          && other.executed().contains(last.gtid())
-          && !other.purged().contains(last.gtid())) {
-        checkAnchor(server, state, last);
-        isVerified = true;
-      }
+    List<Integer> servers = findOtherServers(last.gtid());
+    for (int server : servers) {
+      checkAnchor(server, state, last);
     }
-    if (!isVerified
+    if (servers.isEmpty()
         && !new PurgeCheck(context, source)
             .excludesRestore(last, !state.anchors().isLastRetained())) {
       throw new UnfollowableException(
           "the primary %s may have been restored, and has purged the binary log of the last saved transaction %s, which no other server can send either, so a fork cannot be excluded"
               .formatted(context.shard().getAddress(source), last.gtid()));
     }
+  }
+
+  /**
+   * Passes an {@code XA PREPARE} that the primary has purged to {@code translator}, from another
+   * server. If none has it, a later {@code XA COMMIT} stops the shard.
+   */
+  void readPreparedXa(Gtid gtid, BinlogTranslator translator)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    List<Integer> servers = findOtherServers(gtid);
+    if (!servers.isEmpty()) {
+      var _ =
+          readTransaction(
+              servers.getFirst(),
+              gtid,
+              (header, dump) -> {
+                // A transaction that is saved already has no result.
+                var _ = translator.acceptEvent(dump.getEvent());
+                while (translator.isInsideTransaction()) {
+                  if (dump.readEvent()) {
+                    var _ = translator.acceptEvent(dump.getEvent());
+                  }
+                }
+                dump.finishEvent();
+                return header;
+              });
+    }
+  }
+
+  /** Returns the servers besides the primary that can send {@code gtid}. */
+  private List<Integer> findOtherServers(Gtid gtid)
+      throws IOException, UnfollowableException, InterruptedException {
+    Topology topology = guard.checkSource();
+    List<Integer> servers = new ArrayList<>();
+    for (int server = 0; server < topology.servers().size(); server++) {
+      Topology.Observation observation = topology.servers().get(server);
+      ServerState other = observation.state();
+      if (server != source
+          && other != null
+          && !other.isRefusedBySource()
+          && observation.problem() == null
+          && !observation.record().filtered().contains(gtid)
+          && other.executed().contains(gtid)
+          && !other.purged().contains(gtid)) {
+        servers.add(server);
+      }
+    }
+    return servers;
   }
 
   /**

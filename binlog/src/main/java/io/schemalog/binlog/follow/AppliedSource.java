@@ -23,22 +23,29 @@ import org.jspecify.annotations.Nullable;
  * @param attachedIndex the entry with the definitions last read from MySQL, or 0 if there is none
  * @param stopReason null unless the shard is stopped
  * @param gaps the time before each reading of the definitions, in order
+ * @param savingTimeIndex see {@link TimeCoverage#savingTimeIndex}
  */
 public record AppliedSource(
     @Nullable SourceState state,
     long attachedIndex,
     @Nullable String stopReason,
     Attempts attempts,
-    List<TimeCoverage.Gap> gaps) {
+    List<TimeCoverage.Gap> gaps,
+    long savingTimeIndex) {
   public static final AppliedSource EMPTY =
-      new AppliedSource(null, 0, null, Attempts.EMPTY, List.of());
+      new AppliedSource(null, 0, null, Attempts.EMPTY, List.of(), 0);
 
   /** Returns the result of applying {@code record}, the content of {@code entry}. */
   public AppliedSource advance(LogEntry entry, LogRecord record) {
     return switch (record) {
       case LogRecord.Followed(SourceRecord source) ->
           new AppliedSource(
-              requireNonNull(state).advance(source), attachedIndex, null, attempts, gaps);
+              requireNonNull(state).advance(source),
+              attachedIndex,
+              null,
+              attempts,
+              gaps,
+              savingTimeIndex);
       case LogRecord.Attached attached ->
           new AppliedSource(
               SourceState.decode(new ByteReader(attached.sourceState())),
@@ -49,11 +56,13 @@ public record AppliedSource(
                       gaps.stream(),
                       Stream.of(
                           new TimeCoverage.Gap(getSavedThroughMillis(), entry.timestampMillis())))
-                  .toList());
+                  .toList(),
+              savingTimeIndex);
       case LogRecord.SourceStopped(String reason) ->
-          new AppliedSource(state, attachedIndex, reason, attempts, gaps);
+          new AppliedSource(state, attachedIndex, reason, attempts, gaps, savingTimeIndex);
       default ->
-          new AppliedSource(state, attachedIndex, stopReason, attempts.advance(record), gaps);
+          new AppliedSource(
+              state, attachedIndex, stopReason, attempts.advance(record), gaps, savingTimeIndex);
     };
   }
 
@@ -74,14 +83,30 @@ public record AppliedSource(
     writer.writeNullableString(stopReason);
     attempts.encode(writer);
     writer.writeList(gaps, TimeCoverage.Gap::encode);
+    writer.writeVarLong(savingTimeIndex);
+  }
+
+  /** Returns the state after a checkpoint at {@code index} that {@link #decode} has read. */
+  public AppliedSource limitSavingTimes(long index) {
+    return new AppliedSource(
+        state, attachedIndex, stopReason, attempts, gaps, Math.min(savingTimeIndex, index));
   }
 
   public static AppliedSource decode(ByteReader reader) {
+    SourceState state = reader.readNullable(SourceState::decode);
+    long attachedIndex = reader.readVarLong();
+    String stopReason = reader.readNullableString();
+    Attempts attempts = reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader);
+    if (reader.remaining() == 0) {
+      return new AppliedSource(
+          state, attachedIndex, stopReason, attempts, List.of(), Long.MAX_VALUE);
+    }
     return new AppliedSource(
-        reader.readNullable(SourceState::decode),
-        reader.readVarLong(),
-        reader.readNullableString(),
-        reader.remaining() == 0 ? Attempts.EMPTY : Attempts.decode(reader),
-        reader.remaining() == 0 ? List.of() : reader.readList(TimeCoverage.Gap::decode));
+        state,
+        attachedIndex,
+        stopReason,
+        attempts,
+        reader.readList(TimeCoverage.Gap::decode),
+        reader.remaining() == 0 ? 0 : reader.readVarLong());
   }
 }

@@ -43,7 +43,7 @@ final class ResumeCheck {
     if (!lost.isEmpty()) {
       throw createForkError(address, "lacks the saved transaction(s) " + lost);
     }
-    GtidSet unreadable = purged.subtract(state.getResumeSet());
+    GtidSet unreadable = purged.subtract(state.executed());
     if (!unreadable.isEmpty()) {
       throw new UnfollowableException(
           "the primary " + address + " has purged the binary log of " + unreadable);

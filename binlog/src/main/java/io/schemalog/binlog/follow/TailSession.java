@@ -81,8 +81,14 @@ final class TailSession {
       GtidSet purged = session.queryPurgedSet();
       anchor = ResumeCheck.checkSets(start, session.queryExecutedAndOwnedSet(), purged, address);
       guard.checkSource();
-      new AnchorCheck(context, source, guard).checkAnchors(start, purged);
-      GtidSet resumeSet = start.getResumeSet();
+      AnchorCheck check = new AnchorCheck(context, source, guard);
+      check.checkAnchors(start, purged);
+      for (Gtid prepared : start.context().preparedXa().values()) {
+        if (purged.contains(prepared) && !start.getResumeSet().contains(prepared)) {
+          check.readPreparedXa(prepared, translator);
+        }
+      }
+      GtidSet resumeSet = start.getResumeSet().addAll(purged);
       BinlogDump dump =
           new BinlogDump(session, anchor == null ? resumeSet : resumeSet.remove(anchor));
       if (anchor == null) {

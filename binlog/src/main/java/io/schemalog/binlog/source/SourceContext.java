@@ -1,12 +1,16 @@
 package io.schemalog.binlog.source;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Collation;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.Gtid;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,45 +18,51 @@ import org.jspecify.annotations.Nullable;
  *
  * @param databaseCollation the default for new tables
  * @param preparedXa by XA identifier, the {@code XA PREPARE} of each transaction that has not ended
+ * @param emptyXa the keys of {@code preparedXa} whose transactions have no rows of the database
  * @param attachedSet includes the end of each XA transaction that was prepared before the first
  *     definitions were read
  */
 public record SourceContext(
     Collation databaseCollation,
     Map<String, Gtid> preparedXa,
+    Set<String> emptyXa,
     GtidSet attachedSet,
     ScannedTables scannedTables) {
 
   public SourceContext(
       Collation databaseCollation, Map<String, Gtid> preparedXa, GtidSet attachedSet) {
-    this(databaseCollation, preparedXa, attachedSet, ScannedTables.EMPTY);
+    this(databaseCollation, preparedXa, Set.of(), attachedSet, ScannedTables.EMPTY);
   }
 
   public SourceContext withScannedTables(ScannedTables tables) {
     return tables.equals(scannedTables)
         ? this
-        : new SourceContext(databaseCollation, preparedXa, attachedSet, tables);
+        : new SourceContext(databaseCollation, preparedXa, emptyXa, attachedSet, tables);
   }
 
   public SourceContext withDatabaseCollation(Collation collation) {
-    return new SourceContext(collation, preparedXa, attachedSet, scannedTables);
+    return new SourceContext(collation, preparedXa, emptyXa, attachedSet, scannedTables);
   }
 
   /** Returns the context in which {@code xid} is prepared by {@code gtid}, or ended if null. */
-  public SourceContext withPreparedXa(String xid, @Nullable Gtid gtid) {
+  public SourceContext withPreparedXa(String xid, @Nullable Gtid gtid, boolean isEmpty) {
     Map<String, Gtid> prepared = new HashMap<>(preparedXa);
     prepared.compute(xid, (_, _) -> gtid);
-    return new SourceContext(databaseCollation, Map.copyOf(prepared), attachedSet, scannedTables);
+    Set<String> empty = new HashSet<>(emptyXa);
+    var _ = isEmpty ? empty.add(xid) : empty.remove(xid);
+    return new SourceContext(
+        databaseCollation, Map.copyOf(prepared), Set.copyOf(empty), attachedSet, scannedTables);
   }
 
   public byte[] toBytes() {
     ByteWriter writer = new ByteWriter();
     writer.writeString(databaseCollation.name());
+    // A second element marks a transaction as empty, and means nothing to release 0.4.0.
     writer.writeList(
-        new TreeMap<>(preparedXa).entrySet(),
-        (entry, _) -> {
-          writer.writeString(entry.getKey());
-          entry.getValue().encode(writer);
+        Stream.concat(preparedXa.keySet().stream(), emptyXa.stream()).sorted().toList(),
+        (xid, _) -> {
+          writer.writeString(xid);
+          requireNonNull(preparedXa.get(xid)).encode(writer);
         });
     writer.writeString(attachedSet.toString());
     scannedTables.encode(writer);
@@ -62,12 +72,17 @@ public record SourceContext(
   static SourceContext decode(ByteReader reader) {
     Collation collation = new Collation(reader.readString());
     Map<String, Gtid> prepared = new HashMap<>();
+    Set<String> empty = new HashSet<>();
     for (int count = reader.readLength(); count > 0; count--) {
-      prepared.put(reader.readString(), Gtid.decode(reader));
+      String xid = reader.readString();
+      if (prepared.put(xid, Gtid.decode(reader)) != null) {
+        empty.add(xid);
+      }
     }
     return new SourceContext(
         collation,
         Map.copyOf(prepared),
+        Set.copyOf(empty),
         GtidSet.parse(reader.readString()),
         reader.remaining() > 0 ? ScannedTables.decode(reader) : ScannedTables.EMPTY);
   }

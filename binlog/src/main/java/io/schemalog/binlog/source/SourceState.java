@@ -8,6 +8,7 @@ import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.SourceRecord;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,8 +82,10 @@ public record SourceState(
    */
   public GtidSet getResumeSet() {
     GtidSet resumeSet = executed;
-    for (Gtid prepared : context.preparedXa().values()) {
-      resumeSet = resumeSet.remove(prepared);
+    for (Map.Entry<String, Gtid> prepared : context.preparedXa().entrySet()) {
+      if (!context.emptyXa().contains(prepared.getKey())) {
+        resumeSet = resumeSet.remove(prepared.getValue());
+      }
     }
     return resumeSet;
   }

@@ -127,6 +127,10 @@ public final class BinlogTranslator implements Closeable {
     }
   }
 
+  public boolean isInsideTransaction() {
+    return group != null;
+  }
+
   @Override
   public void close() throws IOException {
     discardGroup();
@@ -243,13 +247,14 @@ public final class BinlogTranslator implements Closeable {
   private @Nullable SourceTransaction prepareXa(Group current)
       throws UnfollowableException, IOException {
     Gtid gtid = current.header.gtid();
+    boolean isEmpty = current.rows.isEmpty();
     preparedRows.put(current.xid, new PreparedRows(current.rows, history.get().catalog()));
     current.rows = new RowSpool(spoolDirectory);
     if (start.executed().contains(gtid)) {
       discardGroup();
       return null;
     }
-    context = context.withPreparedXa(current.xid, gtid);
+    context = context.withPreparedXa(current.xid, gtid, isEmpty);
     return finishGroup();
   }
 
@@ -257,9 +262,11 @@ public final class BinlogTranslator implements Closeable {
       throws UnfollowableException, IOException {
     PreparedRows prepared = preparedRows.remove(xid);
     if (prepared == null) {
-      if (isCommit && !context.attachedSet().contains(current.header.gtid())) {
+      if (isCommit
+          && !context.emptyXa().contains(xid)
+          && !context.attachedSet().contains(current.header.gtid())) {
         throw new UnfollowableException(
-            "it commits XA transaction " + xid + ", whose rows were not logged");
+            "it commits XA transaction " + xid + ", whose rows were not logged, or are purged");
       }
     } else if (isCommit) {
       current.rows.close();
@@ -272,7 +279,7 @@ public final class BinlogTranslator implements Closeable {
     } else {
       prepared.rows().close();
     }
-    context = context.withPreparedXa(xid, null);
+    context = context.withPreparedXa(xid, null, false);
     return finishGroup();
   }
 

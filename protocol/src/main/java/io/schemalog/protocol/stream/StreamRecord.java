@@ -29,11 +29,17 @@ public sealed interface StreamRecord {
           .add(ROWS_TAG, Rows.class, Rows::encode, Rows::decode)
           .add(2, Ddl.class, Ddl::encode, Ddl::decode)
           .add(3, MysqlRows.class, MysqlRows::encode, MysqlRows::decode)
+          .add(80, Committed.class, Committed::encode, Committed::decode)
           .build();
 
   LogPosition position();
 
   long timestampMillis();
+
+  /** Returns the content of a {@link Committed}, or else {@code record}. */
+  static StreamRecord unwrapRecord(StreamRecord record) {
+    return record instanceof Committed committed ? committed.content() : record;
+  }
 
   /** Returns the fingerprints that this record names, in the order of its encoding. */
   Stream<Fingerprint> streamFingerprints();
@@ -66,6 +72,17 @@ public sealed interface StreamRecord {
     return writer.finish();
   }
 
+  /** Returns the concatenated records in {@code bytes} for a reader without {@link Committed}. */
+  static byte[] unwrapAll(byte[] bytes) {
+    // Plain rows are of a stand-in server or a snapshot.
+    if (bytes.length == 0 || bytes[0] == ROWS_TAG) {
+      return bytes;
+    }
+    ByteWriter writer = new ByteWriter(bytes.length);
+    decodeAll(bytes).forEach(record -> CODEC.encode(unwrapRecord(record), writer));
+    return writer.finish();
+  }
+
   /** Visits the fingerprints of the concatenated records in order, without decoding their rows. */
   static void forEachFingerprint(
       byte[] bytes, Consumer<Fingerprint> visitor, Consumer<Ddl> ddlVisitor) {
@@ -82,7 +99,7 @@ public sealed interface StreamRecord {
       } else {
         StreamRecord record = CODEC.decode(reader);
         record.streamFingerprints().forEach(visitor);
-        if (record instanceof Ddl ddl) {
+        if (unwrapRecord(record) instanceof Ddl ddl) {
           ddlVisitor.accept(ddl);
         }
       }
@@ -174,6 +191,45 @@ public sealed interface StreamRecord {
 
     private static MysqlRows decode(ByteReader reader) {
       return new MysqlRows(Rows.decode(reader), reader.readString(), reader.readStrings());
+    }
+  }
+
+  /** A record of MySQL with its commit time. Needs protocol revision 2. */
+  record Committed(StreamRecord content, long commitMillis) implements StreamRecord {
+    @Override
+    public LogPosition position() {
+      return content.position();
+    }
+
+    @Override
+    public long timestampMillis() {
+      return content.timestampMillis();
+    }
+
+    @Override
+    public Stream<Fingerprint> streamFingerprints() {
+      return content.streamFingerprints();
+    }
+
+    @Override
+    public @Nullable Committed select(TableFilter filter) {
+      StreamRecord selected = content.select(filter);
+      return selected == null ? null : new Committed(selected, commitMillis);
+    }
+
+    /** Starts as every record does, for {@link #readFirstTimestampMillis}. */
+    private void encode(ByteWriter writer) {
+      position().encode(writer);
+      writer.writeVarLong(timestampMillis());
+      writer.writeVarLong(commitMillis);
+      CODEC.encode(content, writer);
+    }
+
+    private static Committed decode(ByteReader reader) {
+      var _ = LogPosition.decode(reader);
+      reader.readVarLong();
+      long commitMillis = reader.readVarLong();
+      return new Committed(CODEC.decode(reader), commitMillis);
     }
   }
 

@@ -1,2 +1,0 @@
-issue: 'A purged `XA PREPARE` of another database stops the shard.'
-failure: 'has purged the binary log'

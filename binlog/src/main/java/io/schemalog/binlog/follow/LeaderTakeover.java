@@ -1,0 +1,149 @@
+package io.schemalog.binlog.follow;
+
+import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.protocol.rpc.RpcClient;
+import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.Role;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks for the leader's role if this member reaches MySQL's primary and one of its replicas, and
+ * the leader does not. Owned by the event loop; connects to MySQL on other threads.
+ */
+public final class LeaderTakeover {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTakeover.class);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Gives the leader the time to connect to a server that has just started. */
+  private static final int REQUIRED_CHECK_COUNT = 3;
+
+  /** This member's access to MySQL, compared with the leader's. */
+  private enum Access {
+    WORSE,
+    EQUAL,
+    BETTER
+  }
+
+  private final AgentContext context;
+  private final MysqlShard shard;
+  private final NodeName name;
+  private final RpcClient<ControlRequest, ControlResponse> peers;
+  private int betterCheckCount;
+
+  /** Whether this member has led, and has not since reached all servers that the leader does. */
+  private boolean mayBeCutOff;
+
+  public LeaderTakeover(AgentContext context, MysqlShard shard, NodeName name) {
+    this.context = context;
+    this.shard = shard;
+    this.name = name;
+    this.peers = new RpcClient<>(context.loop(), ControlRequest.PROTOCOL);
+  }
+
+  public void start() {
+    context.loop().execute(this::checkLeader);
+  }
+
+  public void recordLeadership() {
+    mayBeCutOff = true;
+  }
+
+  public boolean mayLead() {
+    return !mayBeCutOff;
+  }
+
+  private void checkLeader() {
+    ReplicatedLog log = context.log();
+    if (log.role() != Role.REPLICA || log.leader() == ReplicatedLog.NO_MEMBER) {
+      betterCheckCount = 0;
+      context.loop().schedule(CHECK_INTERVAL, this::checkLeader);
+      return;
+    }
+    NodeName leader = NodeName.server(name.shard(), log.leader());
+    boolean checksOwnAccess = mayBeCutOff;
+    var _ =
+        peers
+            .call(leader, new ControlRequest.GetSourceStatus(), CALL_TIMEOUT)
+            .thenApplyAsync(
+                response ->
+                    compareAccess(((ControlResponse.Source) response).status(), checksOwnAccess),
+                task -> Thread.ofVirtual().name("mysql-access-check").start(task))
+            .whenCompleteAsync(
+                (access, failure) -> {
+                  mayBeCutOff &= failure != null || access == Access.WORSE;
+                  betterCheckCount = access == Access.BETTER ? betterCheckCount + 1 : 0;
+                  if (betterCheckCount == REQUIRED_CHECK_COUNT) {
+                    betterCheckCount = 0;
+                    LOG.warn("{} asks for the role of {}, which cannot reach MySQL", name, leader);
+                    var _ =
+                        peers.call(
+                            leader,
+                            new ControlRequest.TransferLeadership(name.member()),
+                            CALL_TIMEOUT);
+                  }
+                  context.loop().schedule(CHECK_INTERVAL, this::checkLeader);
+                },
+                context.loop());
+  }
+
+  private Access compareAccess(SourceStatus leader, boolean checksOwnAccess) {
+    List<ServerState> additional = queryStates(selectServers(leader, /* isDown= */ true));
+    if (additional.isEmpty() && !checksOwnAccess) {
+      return Access.EQUAL;
+    }
+    List<Integer> reachedByLeader = selectServers(leader, /* isDown= */ false);
+    List<ServerState> common = queryStates(reachedByLeader);
+    if (common.size() < reachedByLeader.size()) {
+      return Access.WORSE;
+    }
+    return !canSave(common) && canSave(Stream.concat(common.stream(), additional.stream()).toList())
+        ? Access.BETTER
+        : Access.EQUAL;
+  }
+
+  private static List<Integer> selectServers(SourceStatus status, boolean isDown) {
+    return IntStream.range(0, status.servers().size())
+        .filter(server -> status.servers().get(server).role().equals("down") == isDown)
+        .boxed()
+        .toList();
+  }
+
+  private static boolean canSave(List<ServerState> states) {
+    return states.stream()
+        .filter(ServerState::isWritable)
+        .anyMatch(primary ->
+            states.stream()
+                .anyMatch(replica ->
+                    primary.uuid().equals(replica.sourceUuid())
+                        && replica.isApplying()
+                        && replica.isUsableReplica()));
+  }
+
+  /** Returns the states of those of {@code servers} that answer. */
+  private List<ServerState> queryStates(List<Integer> servers) {
+    List<ServerState> states = new ArrayList<>();
+    for (int server : servers) {
+      try (MysqlSession session = new MysqlSession(shard.getConnector(server, CALL_TIMEOUT))) {
+        states.add(ServerState.query(session));
+      } catch (SQLException _) {
+        // The server's absence from the result reports this.
+      }
+    }
+    return states;
+  }
+}
