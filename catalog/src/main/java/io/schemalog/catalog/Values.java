@@ -144,4 +144,8 @@ public final class Values {
     }
     return Decoding.check(() -> new BigDecimal(new BigInteger(reader.readBytes()), (int) scale));
   }
+
+  public static long maxUnsigned(long first, long second) {
+    return Long.compareUnsigned(first, second) >= 0 ? first : second;
+  }
 }

@@ -68,10 +68,15 @@ public record Parameters(
   }
 
   public Parameters withValues(@Nullable Object[] newValues, List<@Nullable Object[]> newRows) {
+    return withValues(newValues, newRows, timestampMicros);
+  }
+
+  public Parameters withValues(
+      @Nullable Object[] newValues, List<@Nullable Object[]> newRows, long newTimestampMicros) {
     return new Parameters(
         newValues,
         newRows,
-        timestampMicros,
+        newTimestampMicros,
         connectionCollation,
         countFoundRows,
         storesZeroKey,

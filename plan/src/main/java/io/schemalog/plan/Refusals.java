@@ -26,4 +26,8 @@ public final class Refusals {
       default -> "a binary string";
     };
   }
+
+  public static SqlException createInterrupted() {
+    return new SqlException(SqlError.QUERY_INTERRUPTED, "Query execution was interrupted");
+  }
 }

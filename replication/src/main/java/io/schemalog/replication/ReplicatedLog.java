@@ -1,6 +1,7 @@
 package io.schemalog.replication;
 
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,6 +91,14 @@ public interface ReplicatedLog {
   /** If this member leads, makes its followers allow its next silence the election timeout. */
   void announcePause();
 
+  /**
+   * Sets what tells whether the state machine is rebuilding, so that it would decline some entries.
+   */
+  void setRebuildCheck(BooleanSupplier isRebuilding);
+
+  /** Returns whether a follower has reported such a rebuild within the election timeout. */
+  boolean isFollowerRebuilding();
+
   /** Offers the entry that {@link StateMachine#apply} declined again. */
   void resumeApply();
 
@@ -100,6 +109,8 @@ public interface ReplicatedLog {
    * Returns how stale the applied state may be: the age of the oldest committed entry that is not
    * applied, or the time without confirmed contact with a majority if that is longer. 0 when
    * current.
+   *
+   * <p>A primary may also have been deposed for up to {@link #getLeaseAgeMillis}.
    */
   long lagMillis();
 

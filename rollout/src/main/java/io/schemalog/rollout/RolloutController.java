@@ -11,6 +11,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.NodeName;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -96,8 +97,13 @@ final class RolloutController {
    * wait and its client disconnects, it never starts.
    */
   Rollout run(RolloutPlan plan, String description, BooleanSupplier isDisconnected) {
-    RolloutStore.Stored created =
-        createRollout(plan, description, null, /* mayQueue= */ true).stored();
+    RolloutStore.Stored created;
+    try {
+      created = createRollout(plan, description, null, /* mayQueue= */ true).stored();
+    } catch (UncheckedIOException e) {
+      // If it was stored after all, it has no driver, and a takeover rejects it.
+      throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+    }
     String id = created.rollout().id();
     disconnections.put(id, isDisconnected);
     try {
@@ -107,10 +113,17 @@ final class RolloutController {
       // After a command or a takeover, the rollout has another driver or none.
       while (!rollout.status().isFinal() && rollout.status() != RolloutStatus.FAILED) {
         scheduler.sleep(POLL_INTERVAL);
-        RolloutStore.Stored stored = store.get(id);
-        rollout = stored.rollout();
-        if (!rollout.started() && !rollout.status().isFinal() && isDisconnected.getAsBoolean()) {
-          reject(stored, "the client disconnected while its statement was queued");
+        try {
+          RolloutStore.Stored stored = store.get(id);
+          rollout = stored.rollout();
+          if (!rollout.started() && !rollout.status().isFinal() && isDisconnected.getAsBoolean()) {
+            reject(stored, "the client disconnected while its statement was queued");
+          }
+        } catch (UncheckedIOException e) {
+          // Another router may be continuing the change, so error 9005 would be premature.
+          if (isDisconnected.getAsBoolean()) {
+            throw e;
+          }
         }
       }
       return rollout;

@@ -331,6 +331,7 @@ final class ShardMigration implements ShardTask {
     }
     TableDefinition source = requireNonNull(tables.get(alter.sourceName())).definition();
     return !source.indexes().equals(alter.definition().indexes())
+        || alter.autoIncrementStart() != 0
         || RowConverter.between(source, alter.definition(), alter.fillValues()).canFail();
   }
 

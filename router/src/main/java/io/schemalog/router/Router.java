@@ -28,6 +28,7 @@ import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.routing.UnknownWrites;
 import io.schemalog.router.session.SessionContext;
+import io.schemalog.router.session.SessionRegistry;
 import io.schemalog.router.usage.RouterUsage;
 import io.schemalog.router.web.DriftMonitor;
 import io.schemalog.router.web.ShardMonitor;
@@ -96,6 +97,7 @@ final class Router {
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
     UnknownWrites unknownWrites = new UnknownWrites();
+    SessionRegistry sessionRegistry = new SessionRegistry();
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
         Executors.newSingleThreadExecutor(
@@ -130,7 +132,12 @@ final class Router {
           new ClientAcceptor.QueryLoop(
               loop.getThread(),
               new SessionContext(
-                  router, rollouts, metadata, usage.createRecorder(loop), followsMysql)));
+                  router,
+                  rollouts,
+                  metadata,
+                  usage.createRecorder(loop),
+                  sessionRegistry,
+                  followsMysql)));
     }
     CompletableFuture<Void> warmUp = new CompletableFuture<>();
     if (followsMysql) {

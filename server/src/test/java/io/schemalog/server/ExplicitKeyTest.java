@@ -7,11 +7,14 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.ShardHash;
 import io.schemalog.protocol.change.RowImages;
+import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableView;
 import java.io.IOException;
+import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +43,13 @@ class ExplicitKeyTest {
 
   @Test
   void refusesOnlyValuesThatAnotherShardCanGenerate() {
+    assertThat(router.call(createInsert(findValue(1, 50))))
+        .isInstanceOfSatisfying(
+            QueryResponse.UnconfirmedKeys.class,
+            response ->
+                assertThat(response.highestKeys().valuesByShard())
+                    .isEqualTo(Map.of(1, findValue(1, 50))));
+    router.reservedKeys = new ShardKeyLimits(Map.of(1, 1000L));
     router.write(createInsert(findValue(1, 50)), createInsert(findValue(0, 500)));
     router.write(createInsert(findValue(1, -50)));
 
@@ -97,6 +107,37 @@ class ExplicitKeyTest {
         .allMatch(view -> view.highestAutoIncrement() == findValue(0, 500))
         .extracting(TableView::reservedAutoIncrement)
         .containsExactly(99L, 0L);
+  }
+
+  @Test
+  void optionCannotBeLoweredBelowValuesThatOtherShardsMayStore() {
+    router.write(
+        createInsert(findValue(0, 300)),
+        createInsert(findValue(0, 500)),
+        "DELETE FROM purchase WHERE id >= 500");
+
+    assertThat(server.applyDdl("ALTER TABLE purchase AUTO_INCREMENT = 99"))
+        .isInstanceOf(ChangeOutcome.Rejected.class);
+    server.applyDdl("ALTER TABLE purchase AUTO_INCREMENT = 100");
+    assertThat(server.context.rows().findTable("purchase").getHighestAutoIncrement())
+        .isEqualTo(findValue(0, 300));
+  }
+
+  @Test
+  void loweredCounterStaysAboveStoredAndUncommittedRows() {
+    server.applyDdl(
+        "CREATE TABLE invoice (id BIGINT AUTO_INCREMENT PRIMARY KEY) AUTO_INCREMENT = 9000");
+    StoredTable table = server.context.rows().findTable("invoice");
+    router.write("INSERT INTO invoice VALUES (%d)".formatted(findValue(0, 10)));
+    router.begin().write("INSERT INTO invoice VALUES (%d)".formatted(findValue(0, 50)));
+
+    server.applyDdl("ALTER TABLE invoice AUTO_INCREMENT = 100");
+    assertThat(table.getHighestAutoIncrement()).isEqualTo(99);
+    server.applyDdl("ALTER TABLE invoice AUTO_INCREMENT = 1");
+    assertThat(table.getHighestAutoIncrement()).isEqualTo(findValue(0, 50));
+    router.rollBack();
+    server.applyDdl("ALTER TABLE invoice AUTO_INCREMENT = 1");
+    assertThat(table.getHighestAutoIncrement()).isEqualTo(findValue(0, 10));
   }
 
   private void assertRefused(String sql) {

@@ -144,4 +144,16 @@ class QueryGuardTest {
     assertThat(new RouterFixture(lagging).call("SELECT id FROM stock"))
         .isInstanceOf(QueryResponse.ServerBehind.class);
   }
+
+  @Test
+  void primaryWithoutRecentContactConfirmsItsTermForAReplicaRead() {
+    ServerFixture paused = ServerFixture.startPrimary("CREATE TABLE stock (id INT PRIMARY KEY)");
+    RouterFixture reader = new RouterFixture(paused);
+    paused.log.leaseAgeMillis = Duration.ofMinutes(6).toMillis();
+
+    var response = reader.submit(reader.plan("SELECT id FROM stock", ReadMode.REPLICA));
+
+    assertThat(response).isNotDone();
+    assertThat(paused.await(response)).isInstanceOf(QueryResponse.Rows.class);
+  }
 }

@@ -13,6 +13,7 @@ import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.replication.Role;
@@ -37,6 +38,8 @@ import java.util.stream.IntStream;
 final class RouterFixture implements Connection<QueryMessage> {
   private static final PlanCache PLANS = new PlanCache();
   private static final AtomicLong LAST_ID = new AtomicLong();
+
+  ShardKeyLimits reservedKeys = ShardKeyLimits.NONE;
 
   private final ServerFixture server;
   private final ConnectionHandler<QueryMessage> handler;
@@ -80,7 +83,8 @@ final class RouterFixture implements Connection<QueryMessage> {
             transactionId,
             beginsTransaction,
             lastPlan.encoded(),
-            query.encodeParameters(false));
+            query.encodeParameters(false),
+            reservedKeys);
     beginsTransaction = false;
     return request;
   }
@@ -102,7 +106,8 @@ final class RouterFixture implements Connection<QueryMessage> {
         write.transactionId(),
         false,
         write.plan(),
-        write.parameters());
+        write.parameters(),
+        write.reservedKeys());
   }
 
   CompletableFuture<QueryResponse> submit(Execute request) {

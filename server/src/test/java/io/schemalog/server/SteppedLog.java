@@ -23,6 +23,8 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   long prunedThroughIndex;
   long millisWithoutLeader;
   long leaseAgeMillis;
+  BooleanSupplier rebuildCheck;
+  boolean hasRebuildingFollower;
   boolean acknowledgesSuspension = true;
   private final List<Completion> confirmations = new ArrayList<>();
   private Completion transferCompletion;
@@ -166,6 +168,16 @@ final class SteppedLog implements ReplicatedLog, LogReader {
 
   @Override
   public void announcePause() {}
+
+  @Override
+  public void setRebuildCheck(BooleanSupplier isRebuilding) {
+    rebuildCheck = isRebuilding;
+  }
+
+  @Override
+  public boolean isFollowerRebuilding() {
+    return hasRebuildingFollower;
+  }
 
   @Override
   public void resumeApply() {}

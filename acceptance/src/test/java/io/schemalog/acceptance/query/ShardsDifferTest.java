@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Queries through a real cluster while a change has reached one of its two shards. */
@@ -283,6 +284,43 @@ class ShardsDifferTest {
 
     assertThat(queryBothWays("SELECT * FROM box").labels())
         .containsExactly("id", "width", "height");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      value = {
+        "padded; BINARY(8); VARBINARY(32); 'k%d'",
+        "trimmed; CHAR(8); VARCHAR(32); 'k%d '",
+        "rounded; DATETIME; DATETIME(3); '2027-01-01 10:00:%d.25'",
+        "timed; TIME; TIME(6); '10:00:%d'",
+        "stamped; DATETIME DEFAULT NOW(); DATETIME(6) DEFAULT NOW(6); DEFAULT"
+      })
+  void wideningTheShardingColumnFailsNoStatement(
+      String table, String narrow, String wide, String key) throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE %s (id %s, line INT, PRIMARY KEY (id, line))".formatted(table, narrow));
+    cluster.execute("orders:0", "ALTER TABLE %s MODIFY id %s".formatted(table, wide));
+    for (int line = 10; line < 30; line++) {
+      assertThat(
+              orders
+                  .execute(
+                      "INSERT INTO %s (id, line) VALUES (%s, %d)"
+                          .formatted(table, key.formatted(line), line))
+                  .errorNumber())
+          .isZero();
+    }
+
+    List<String> keys = TestCluster.queryRows(connection, "SELECT id FROM " + table);
+    assertThat(keys).hasSize(20);
+    for (String stored : keys) {
+      assertThat(
+              TestCluster.queryRows(
+                  connection, "SELECT line FROM %s WHERE id = '%s'".formatted(table, stored)))
+          .isNotEmpty();
+    }
   }
 
   /** Creates eight rows in which each string is its column's name followed by the id. */

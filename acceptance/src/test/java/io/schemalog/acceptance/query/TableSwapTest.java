@@ -79,4 +79,34 @@ class TableSwapTest {
           .hasMessageContaining("swapped table 'live'");
     }
   }
+
+  @Test
+  void rotationIsRefusedButARepeatedCutOverIsNot() throws Exception {
+    String rotation =
+        "RENAME TABLE previous TO hold, live TO previous, spare TO live, hold TO spare";
+    String[] cutOver = {"DROP TABLE previous", "RENAME TABLE live TO previous, spare TO live"};
+    try (TestCluster cluster = TestCluster.start(2, 1, "transaction_mode=multi")) {
+      cluster.execute(
+          "orders",
+          "CREATE TABLE live (id BIGINT PRIMARY KEY, source TEXT)",
+          "CREATE TABLE spare LIKE live",
+          "CREATE TABLE previous LIKE live");
+      cluster.execute("orders", cutOver);
+      cluster.execute("orders", "CREATE TABLE spare LIKE live");
+      cluster.execute("orders:1", cutOver);
+      assertThat(cluster.queryRows("orders", ALL_ROWS)).isEmpty();
+      cluster.execute("orders:0", cutOver);
+      cluster.execute("orders", "CREATE TABLE spare LIKE live", "DELETE FROM live");
+
+      for (int count = 0; count < 2; count++) {
+        cluster.execute("orders:1", rotation);
+        assertThatThrownBy(() -> cluster.queryRows("orders", ALL_ROWS))
+            .hasMessageContaining("swapped table 'live'");
+        assertThatThrownBy(() -> cluster.execute("orders", "DELETE FROM live"))
+            .hasMessageContaining("swapped table 'live'");
+      }
+      cluster.execute("orders:1", rotation);
+      assertThat(cluster.queryRows("orders", ALL_ROWS)).isEmpty();
+    }
+  }
 }

@@ -101,7 +101,7 @@ class SessionTest {
 
   @Test
   void cancellingAStatementReportsAnUnknownOutcome() {
-    assertFails(SqlError.OUTCOME_UNKNOWN, () -> cluster.execute("orders", "KILL QUERY 1"));
+    assertFails(SqlError.OUTCOME_UNKNOWN, () -> cluster.execute("orders", "KILL QUERY 0"));
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -69,6 +70,43 @@ class WriteReplayTest {
         }
       }
     }
+  }
+
+  @Test
+  void aStoppingRouterCausesNoReplayOfACommittedWrite() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 2)) {
+      cluster.execute(
+          "orders",
+          "CREATE TABLE counter (id INT PRIMARY KEY, total INT)",
+          "INSERT INTO counter VALUES (0, 0), (1, 0)");
+      String url =
+          "jdbc:mariadb:sequential://%s,%s/orders?transactionReplay=true"
+              .formatted(getAddress(cluster, 1), getAddress(cluster, 0));
+      try (Connection idle =
+              DriverManager.getConnection(
+                  url, ClusterDirectory.APPLICATION_USER, cluster.getPassword());
+          Connection busy =
+              DriverManager.getConnection(
+                  url, ClusterDirectory.APPLICATION_USER, cluster.getPassword())) {
+        assertThat(List.of(incrementCounter(idle, 0), incrementCounter(busy, 1)))
+            .containsOnly("success");
+        ProcessHandle router = cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow();
+        router.destroy();
+        int successCount = 1;
+        while (cluster.getNodes().findProcess(NodeName.router(1)).isPresent()) {
+          successCount += incrementCounter(busy, 1).equals("success") ? 1 : 0;
+        }
+        incrementCounter(idle, -1);
+
+        assertThat(cluster.queryRows("orders", "SELECT total FROM counter ORDER BY id"))
+            .containsExactly("1", String.valueOf(successCount));
+      }
+    }
+  }
+
+  private static String getAddress(TestCluster cluster, int router) {
+    return URI.create(cluster.getJdbcUrl(router, "orders", "").substring("jdbc:".length()))
+        .getAuthority();
   }
 
   private static String incrementCounter(Connection connection, int id) {

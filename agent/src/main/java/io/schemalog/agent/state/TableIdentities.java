@@ -1,9 +1,12 @@
 package io.schemalog.agent.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.query.TableIdentity;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class TableIdentities {
   private static final int MAX_CACHED_COUNT = 256;
   private static final int MAX_VERSION_COUNT = 1024;
+  private static final int MAX_ROTATED_COUNT = 64;
 
   private record VersionKey(String name, long index) {}
 
@@ -25,6 +29,8 @@ public final class TableIdentities {
 
   private final ShardState state;
   private final Map<VersionKey, Optional<Origin>> origins = new HashMap<>();
+  private final Map<String, TableIdentity> identities = new HashMap<>();
+  private long identitiesIndex;
 
   public TableIdentities(ShardState state) {
     this.state = state;
@@ -36,13 +42,38 @@ public final class TableIdentities {
     if (origin == null) {
       return null;
     }
-    for (String formerName : origin.formerNames) {
-      Origin successor = findOrigin(formerName);
-      if (successor != null) {
-        return new TableIdentity(origin.hash, successor.hash);
+    if (origin.formerNames.isEmpty()) {
+      return new TableIdentity(origin.hash, List.of());
+    }
+    if (identitiesIndex != state.getSchemaIndex() || identities.size() > MAX_CACHED_COUNT) {
+      identities.clear();
+      identitiesIndex = state.getSchemaIndex();
+    }
+    return identities.computeIfAbsent(table, _ -> computeIdentity(table, origin));
+  }
+
+  private TableIdentity computeIdentity(String table, Origin origin) {
+    // Names that lead back to this table form a cycle. Those of a cut-over do not.
+    return new TableIdentity(
+        origin.hash,
+        listSuccessors(table).stream()
+            .filter(name -> listSuccessors(name).contains(table))
+            .map(name -> requireNonNull(findOrigin(name)).hash)
+            .filter(hash -> hash != origin.hash)
+            .toList());
+  }
+
+  /** Returns the tables that have a former name of {@code table}, or of another in the result. */
+  private List<String> listSuccessors(String table) {
+    List<String> names = new ArrayList<>(List.of(table));
+    for (int index = 0; index < Math.min(names.size(), MAX_ROTATED_COUNT); index++) {
+      for (String name : requireNonNull(findOrigin(names.get(index))).formerNames) {
+        if (!names.contains(name) && findOrigin(name) != null) {
+          names.add(name);
+        }
       }
     }
-    return new TableIdentity(origin.hash, origin.hash);
+    return names.subList(1, names.size());
   }
 
   private @Nullable Origin findOrigin(String table) {

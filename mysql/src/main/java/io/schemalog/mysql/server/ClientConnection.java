@@ -13,8 +13,10 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Capability;
+import io.schemalog.mysql.wire.Command;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.wire.StatusFlag;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +62,7 @@ public final class ClientConnection {
   private int firstSequence;
   private boolean binaryRows;
   private boolean replyPending;
+  private boolean wasLastSuccessOk;
   private boolean statementTranscoded;
 
   ClientConnection(
@@ -176,6 +179,7 @@ public final class ClientConnection {
 
   private void sendOk(long affectedRows, long lastInsertId, String info) {
     lastAffectedRows = affectedRows;
+    wasLastSuccessOk = true;
     PacketWriter writer = beginReply();
     StatusPackets.writeOk(writer, affectedRows, lastInsertId, getStatusFlags(), info);
     finishReply(writer);
@@ -189,6 +193,28 @@ public final class ClientConnection {
     PacketWriter writer = beginReply();
     StatusPackets.writeError(writer, error, resultCharacterSet);
     finishReply(writer);
+  }
+
+  /**
+   * Sends error 1053. MariaDB Connector/J takes any error for a sign of a transaction, and its
+   * {@code transactionReplay} then repeats the last successful statement; see
+   * journal/replay-after-shutdown-error.md.
+   *
+   * @param command the command that is answered, or -1 if it is not known
+   */
+  void sendShutdownError(SqlException error, int command) {
+    if (!handshake.isMariadbConnectorJ()
+        || !wasLastSuccessOk
+        || (getStatusFlags() & StatusFlag.AUTOCOMMIT) == 0) {
+      sendError(error);
+    } else if (command == Command.QUERY || command == Command.STMT_EXECUTE) {
+      PacketWriter writer = beginReply();
+      StatusPackets.writeOk(writer, 0, 0, getStatusFlags() | StatusFlag.MORE_RESULTS);
+      StatusPackets.writeError(writer, error, "HY000", resultCharacterSet);
+      finishReply(writer);
+    } else {
+      skipReply();
+    }
   }
 
   /**
@@ -206,6 +232,7 @@ public final class ClientConnection {
       return;
     }
     lastAffectedRows = -1;
+    wasLastSuccessOk = false;
     int status = getStatusFlags();
     // The rows and their encoding.
     long requiredBytes = 2 * ConnectionBudget.estimateArrayBytes(rows.length);
@@ -316,7 +343,7 @@ public final class ClientConnection {
     return handshake.cachesColumnNames();
   }
 
-  boolean isConnectorJ() {
+  public boolean isConnectorJ() {
     return handshake.isConnectorJ();
   }
 

@@ -91,7 +91,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
    * Sends error 1053 as the reply to the next command, unless work is in progress. With {@code
    * hasTimedOut}, it aborts a transaction, and that command may not have been sent yet.
    */
-  boolean trySendShutdownError(boolean hasTimedOut) {
+  boolean trySendShutdownError(boolean hasTimedOut, int command) {
     boolean inTransaction = (session.getStatusFlags() & StatusFlag.IN_TRANSACTION) != 0;
     if (connection.isReplyPending() || !input.isEmpty() || (inTransaction && !hasTimedOut)) {
       return false;
@@ -101,10 +101,11 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       UrgentData.sendMark(channel);
     }
     connection.beginCommand(1, /* binary= */ false);
-    connection.sendError(
+    connection.sendShutdownError(
         new SqlException(
             SqlError.SERVER_SHUTDOWN,
-            "Server shutdown in progress; the statement was not executed. Connect again and repeat it, or its transaction"));
+            "Server shutdown in progress; the statement was not executed. Connect again and repeat it, or its transaction"),
+        command);
     return true;
   }
 

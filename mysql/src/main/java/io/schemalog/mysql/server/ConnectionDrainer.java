@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -14,6 +15,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class ConnectionDrainer extends ChannelInboundHandlerAdapter {
   private static final long POLL_INTERVAL_MILLIS = 20;
+  private static final int COMMAND_OFFSET = 4;
 
   /** Closing with unread input would reset the connection, and could discard the error. */
   private static final long CLOSE_DELAY_MILLIS = 300;
@@ -38,7 +40,11 @@ public final class ConnectionDrainer extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
-    if (tryEndConnection()) {
+    ByteBuf input = (ByteBuf) message;
+    if (tryEndConnection(
+        input.readableBytes() > COMMAND_OFFSET
+            ? input.getUnsignedByte(input.readerIndex() + COMMAND_OFFSET)
+            : -1)) {
       ReferenceCountUtil.release(message);
     } else {
       context.fireChannelRead(message);
@@ -52,14 +58,14 @@ public final class ConnectionDrainer extends ChannelInboundHandlerAdapter {
       channel.pipeline().addBefore(commands.name(), null, this);
     }
     // Connector/J discards input that precedes its command, so an early error is the last resort.
-    if (channel.isOpen() && !ended && !(hasTimedOut() && tryEndConnection())) {
+    if (channel.isOpen() && !ended && !(hasTimedOut() && tryEndConnection(-1))) {
       scheduleTask(this::pollConnection, POLL_INTERVAL_MILLIS);
     }
   }
 
-  private boolean tryEndConnection() {
+  private boolean tryEndConnection(int command) {
     CommandHandler commands = channel.pipeline().get(CommandHandler.class);
-    if (!ended && commands != null && commands.trySendShutdownError(hasTimedOut())) {
+    if (!ended && commands != null && commands.trySendShutdownError(hasTimedOut(), command)) {
       ended = true;
       scheduleTask(channel::close, CLOSE_DELAY_MILLIS);
     }

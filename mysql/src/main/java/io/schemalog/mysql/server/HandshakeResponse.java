@@ -37,8 +37,9 @@ record HandshakeResponse(
 
   private static final String CONNECTOR_J = "MySQL Connector/J";
   private static final String MYSQL2 = "Node-MySQL-2";
+  private static final String MARIADB_CONNECTOR_J = "MariaDB Connector/J";
   private static final Set<String> NAME_READING_CLIENTS =
-      Set.of(CONNECTOR_J, "MariaDB Connector/J", MYSQL2);
+      Set.of(CONNECTOR_J, MARIADB_CONNECTOR_J, MYSQL2);
 
   static HandshakeResponse decode(PacketReader packet) {
     int capabilities = packet.readInt4();
@@ -75,6 +76,10 @@ record HandshakeResponse(
   /** Returns whether the client sends an integer as a DOUBLE unless its parameter is an integer. */
   boolean needsIntegerParameters() {
     return clientName.equals(MYSQL2);
+  }
+
+  boolean isMariadbConnectorJ() {
+    return clientName.equals(MARIADB_CONNECTOR_J);
   }
 
   boolean hasCapability(int capability) {

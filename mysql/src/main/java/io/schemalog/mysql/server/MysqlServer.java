@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -32,7 +33,10 @@ public final class MysqlServer {
   private final Map<SessionHandler.Statement, SharedStatement> sharedStatements =
       new ConcurrentHashMap<>();
   private final AtomicInteger connectionCount = new AtomicInteger();
-  private final AtomicInteger lastConnectionId = new AtomicInteger();
+
+  /** Starts at random, since a load balancer may pass a KILL QUERY to another router. */
+  private final AtomicInteger lastConnectionId =
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(1 << 30));
 
   /**
    * Creates a server.

@@ -43,9 +43,14 @@ final class StatusPackets {
   }
 
   static void writeError(PacketWriter writer, SqlException error, CharacterSet characterSet) {
+    writeError(writer, error, error.error().sqlState(), characterSet);
+  }
+
+  static void writeError(
+      PacketWriter writer, SqlException error, String sqlState, CharacterSet characterSet) {
     String message = error.getMessage();
     writer.beginPacket().writeInt1(Marker.ERROR).writeInt2(error.error().number());
-    writer.writeInt1('#').writeString(error.error().sqlState());
+    writer.writeInt1('#').writeString(sqlState);
     String truncated = message.substring(0, Math.min(message.length(), MAX_MESSAGE_LENGTH));
     writer.writeBytes(characterSet.encodeMessage(truncated)).endPacket();
   }

@@ -4,6 +4,7 @@ package io.schemalog.mysql.wire;
 public final class StatusFlag {
   public static final int IN_TRANSACTION = 1;
   public static final int AUTOCOMMIT = 1 << 1;
+  public static final int MORE_RESULTS = 1 << 3;
   public static final int IN_READ_ONLY_TRANSACTION = 1 << 13;
 
   private StatusFlag() {}

@@ -51,7 +51,22 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(40, RequestTooOld.class, RequestTooOld::encode, RequestTooOld::decode)
           .add(41, Term.class, Term::encode, Term::decode)
           .add(42, Clock.class, Clock::encode, Clock::decode)
+          .add(
+              70,
+              QueryRequest.GetTableState.class,
+              QueryRequest.GetTableState::encode,
+              QueryRequest.GetTableState::decode)
+          .add(
+              71,
+              QueryResponse.TableState.class,
+              QueryResponse.TableState::encode,
+              QueryResponse.TableState::decode)
           .add(72, QueryRequest.KeepAlive.class, (_, _) -> {}, _ -> new QueryRequest.KeepAlive())
+          .add(
+              73,
+              QueryResponse.UnconfirmedKeys.class,
+              QueryResponse.UnconfirmedKeys::encode,
+              QueryResponse.UnconfirmedKeys::decode)
           .build();
 
   Protocol<QueryMessage> PROTOCOL = new Protocol<>(Service.QUERY, CODEC);

@@ -25,6 +25,7 @@ public sealed interface QueryRequest extends QueryMessage {
    * @param transactionId {@link #AUTOCOMMIT}, or a number that is unique on this connection
    * @param beginsTransaction true for the first statement only, so that a lost transaction is never
    *     restarted unnoticed; if the guard refuses that statement, the transaction has not begun
+   * @param reservedKeys each {@link QueryResponse.TableState#reservedKey} that the write relies on
    */
   record Execute(
       long correlationId,
@@ -37,7 +38,8 @@ public sealed interface QueryRequest extends QueryMessage {
       long transactionId,
       boolean beginsTransaction,
       byte[] plan,
-      byte[] parameters)
+      byte[] parameters,
+      ShardKeyLimits reservedKeys)
       implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -53,6 +55,12 @@ public sealed interface QueryRequest extends QueryMessage {
       writer.writeBytes(parameters);
       if (requestId != null) {
         requestId.encodeDeadline(writer);
+      }
+      if (!reservedKeys.valuesByShard().isEmpty()) {
+        if (requestId != null && requestId.deadlineNanos() == RequestId.NO_DEADLINE) {
+          writer.writeLong(RequestId.NO_DEADLINE);
+        }
+        reservedKeys.encode(writer);
       }
     }
 
@@ -79,7 +87,8 @@ public sealed interface QueryRequest extends QueryMessage {
           transactionId,
           beginsTransaction,
           plan,
-          parameters);
+          parameters,
+          reader.remaining() == 0 ? ShardKeyLimits.NONE : ShardKeyLimits.decode(reader));
     }
   }
 
@@ -141,9 +150,21 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /** Asks the primary for a {@link QueryResponse.TableState}. Since revision 2. */
+  record GetTableState(long correlationId, String table) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(table);
+    }
+
+    static GetTableState decode(ByteReader reader) {
+      return new GetTableState(reader.readVarLong(), reader.readString());
+    }
+  }
+
   /**
-   * Ends an autocommit SELECT whose result is no longer awaited, if it is unfinished. It has no
-   * response of its own. Since revision 1.
+   * Ends an unfinished autocommit SELECT, and from revision 2 any statement that scans or waits for
+   * a lock. It has no response of its own. Since revision 1.
    */
   record Cancel(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {

@@ -51,8 +51,7 @@ public sealed interface QueryResponse extends QueryMessage {
       writer.writeVarLong(term);
       if (table != null) {
         writer.writeVarInt(IDENTITY_MARKER);
-        writer.writeInt(table.origin());
-        writer.writeInt(table.successorOrigin());
+        table.encode(writer);
       }
       writer.writeVarInt(rowCount);
       writer.writeTrailer(content);
@@ -64,7 +63,7 @@ public sealed interface QueryResponse extends QueryMessage {
       int rowCount = reader.readVarInt();
       TableIdentity table = null;
       if (rowCount == IDENTITY_MARKER) {
-        table = new TableIdentity(reader.readInt(), reader.readInt());
+        table = TableIdentity.decode(reader);
         rowCount = reader.readVarInt();
       }
       return new Rows(correlationId, term, rowCount, ByteChunks.wrap(reader.readBytes()), table);
@@ -183,6 +182,43 @@ public sealed interface QueryResponse extends QueryMessage {
           reader.readVarLong(),
           reader.readVarInt() - 1,
           reader.readBoolean());
+    }
+  }
+
+  /**
+   * The write had no effect, because it stores AUTO_INCREMENT values that other shards might
+   * generate. The router repeats it with {@link QueryRequest.Execute#reservedKeys}. Since revision
+   * 2.
+   */
+  record UnconfirmedKeys(long correlationId, ShardKeyLimits highestKeys) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      highestKeys.encode(writer);
+    }
+
+    static UnconfirmedKeys decode(ByteReader reader) {
+      return new UnconfirmedKeys(reader.readVarLong(), ShardKeyLimits.decode(reader));
+    }
+  }
+
+  /**
+   * Answers {@link QueryRequest.GetTableState}.
+   *
+   * @param identity null if the table does not exist, or its creation is not known
+   * @param reservedKey the unsigned value through which this shard generates no AUTO_INCREMENT
+   *     value
+   */
+  record TableState(long correlationId, @Nullable TableIdentity identity, long reservedKey)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeNullable(identity, TableIdentity::encode);
+      writer.writeLong(reservedKey);
+    }
+
+    static TableState decode(ByteReader reader) {
+      return new TableState(
+          reader.readVarLong(), reader.readNullable(TableIdentity::decode), reader.readLong());
     }
   }
 

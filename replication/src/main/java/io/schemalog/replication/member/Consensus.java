@@ -18,6 +18,7 @@ import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.RestoreMarker;
 import io.schemalog.replication.storage.SegmentLog;
 import java.util.BitSet;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +42,7 @@ final class Consensus implements RaftHost, Peers {
 
   private RaftNode raft;
   private boolean replayLimited;
+  private BooleanSupplier rebuildCheck = () -> false;
 
   /** The last index when Raft's recovery ended. Clients are answered once it is applied. */
   private long recoveredIndex = UNKNOWN;
@@ -225,6 +227,15 @@ final class Consensus implements RaftHost, Peers {
     return marker != null
         && term == marker.startTerm()
         && peerTerm >= marker.lastTerm() + RestoreMarker.TERM_GAP;
+  }
+
+  void setRebuildCheck(BooleanSupplier check) {
+    rebuildCheck = check;
+  }
+
+  @Override
+  public boolean isRebuilding() {
+    return rebuildCheck.getAsBoolean();
   }
 
   @Override

@@ -25,6 +25,7 @@ import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -260,6 +261,16 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public void setRebuildCheck(BooleanSupplier isRebuilding) {
+    consensus.setRebuildCheck(isRebuilding);
+  }
+
+  @Override
+  public boolean isFollowerRebuilding() {
+    return consensus.raft().isFollowerRebuilding();
+  }
+
+  @Override
   public void resumeApply() {
     applier.resume();
     runtime.requestStep();
@@ -277,7 +288,8 @@ public final class Member implements ReplicatedLog {
     boolean behind = applier.appliedIndex() < raft.leaderCommitIndex();
     long applyLagMillis =
         behind ? runtime.environment.wallClockMillis() - applier.oldestUnappliedMillis() : 0;
-    return Math.max(applyLagMillis, raft.millisWithoutLeader());
+    boolean isPrimary = role == Role.PRIMARY && raft.asLeader() != null;
+    return Math.max(applyLagMillis, isPrimary ? 0 : raft.millisWithoutLeader());
   }
 
   @Override

@@ -24,6 +24,7 @@ import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
+import io.schemalog.replication.message.PeerMessage.RebuildNotice;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
@@ -214,6 +215,7 @@ final class EnvelopeCodec implements Codec<Envelope> {
                       readNumber(reader),
                       readNumber(reader),
                       reader.readBoolean()))
+          .add(72, RebuildNotice.class, (_, _) -> {}, _ -> new RebuildNotice())
           .build();
 
   @Override

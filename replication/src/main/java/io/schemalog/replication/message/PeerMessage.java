@@ -21,6 +21,7 @@ public sealed interface PeerMessage {
             || this instanceof BackfillRequest
             || this instanceof BackfillReply
             || this instanceof ApplyLagNotice
+            || this instanceof RebuildNotice
             || this instanceof ContactProbe
             || this instanceof ContactReply
         ? 2
@@ -46,6 +47,9 @@ public sealed interface PeerMessage {
 
   /** Tells the leader, once per heartbeat interval, that the sender has a backlog to apply. */
   record ApplyLagNotice() implements RaftMessage {}
+
+  /** Tells the leader, once per heartbeat interval, that the sender is rebuilding its state. */
+  record RebuildNotice() implements RaftMessage {}
 
   /**
    * Asks for a {@link ContactReply}, whose age the sender can then bound by its own clock.

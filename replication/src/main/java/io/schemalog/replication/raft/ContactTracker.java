@@ -74,6 +74,7 @@ public final class ContactTracker {
     boolean isDue =
         nowMillis >= nextProbeMillis
             && (revokesLease
+                || leaseStartMillis == NEVER
                 || nowMillis - confirmedMillis >= context.settings.electionTimeoutMillis());
     if (leaderMember == NO_MEMBER || (!isDue && probedTerm == context.term)) {
       return;

@@ -5,6 +5,7 @@ import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.AppendRejected;
 import io.schemalog.replication.message.PeerMessage.ApplyLagNotice;
+import io.schemalog.replication.message.PeerMessage.RebuildNotice;
 
 /**
  * Copies the log of one term's leader.
@@ -26,6 +27,7 @@ final class Follower {
   private long recoveryIndex = UNKNOWN;
   private boolean replyDue;
   private long nextLagNoticeMillis = Long.MIN_VALUE;
+  private long nextRebuildNoticeMillis = Long.MIN_VALUE;
 
   Follower(RaftContext context, int leaderMember) {
     this.context = context;
@@ -80,6 +82,10 @@ final class Follower {
     if (context.applyLag.isLagging() && context.nowMillis() >= nextLagNoticeMillis) {
       nextLagNoticeMillis = context.nowMillis() + context.settings.heartbeatMillis();
       context.host.send(leaderMember, new ApplyLagNotice());
+    }
+    if (context.host.isRebuilding() && context.nowMillis() >= nextRebuildNoticeMillis) {
+      nextRebuildNoticeMillis = context.nowMillis() + context.settings.heartbeatMillis();
+      context.host.send(leaderMember, new RebuildNotice());
     }
     long durableIndex = Math.min(matchIndex, log.durableIndex());
     if (context.recovering

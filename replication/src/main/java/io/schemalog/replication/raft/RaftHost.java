@@ -33,4 +33,7 @@ public interface RaftHost {
 
   /** Returns whether a durable checkpoint covers {@code index}, and begins to obtain one if not. */
   boolean requireCheckpoint(long index);
+
+  /** Returns whether the state machine is rebuilding, which the leader is then told. */
+  boolean isRebuilding();
 }

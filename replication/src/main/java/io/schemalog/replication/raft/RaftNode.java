@@ -15,6 +15,7 @@ import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
+import io.schemalog.replication.message.PeerMessage.RebuildNotice;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
@@ -50,6 +51,7 @@ public final class RaftNode {
 
   private @Nullable Leader leader;
   private long lastLeaderContactMillis;
+  private long followerRebuildEndMillis = Long.MIN_VALUE;
 
   /** The last term in which a leader asked this node to campaign. */
   private long transferTerm = NO_TERM;
@@ -128,6 +130,10 @@ public final class RaftNode {
     return leader == null ? context.log.lastIndex() : leader.sentIndex();
   }
 
+  public boolean isFollowerRebuilding() {
+    return context.nowMillis() < followerRebuildEndMillis;
+  }
+
   public ContactTracker getContacts() {
     return contacts;
   }
@@ -171,6 +177,8 @@ public final class RaftNode {
         }
       }
       case DelayNotice _ -> detector.expectDelay(context.nowMillis());
+      case RebuildNotice _ ->
+          followerRebuildEndMillis = context.nowMillis() + context.settings.electionTimeoutMillis();
       case ApplyLagNotice _ -> {
         if (leader != null) {
           leader.onApplyLagNotice(sender);

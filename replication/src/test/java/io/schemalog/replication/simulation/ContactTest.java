@@ -2,6 +2,7 @@ package io.schemalog.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -19,8 +20,9 @@ final class ContactTest extends ScriptedScenario {
       setIsolated(process, true);
       runFor(10L * TIMEOUT);
 
-      assertThat(process.member().lagMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
       assertThat(process.member().getLeaseAgeMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
+      simulation.runUntil("the step down", () -> process.member().role() != Role.PRIMARY);
+      assertThat(process.member().lagMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
     });
   }
 

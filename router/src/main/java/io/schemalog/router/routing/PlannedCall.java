@@ -13,6 +13,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PositionalInserts;
@@ -20,6 +21,9 @@ import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.tracker.ConfirmedTable;
 import io.schemalog.tracker.ShardView;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +41,7 @@ abstract class PlannedCall extends ShardCall {
   private @Nullable ConfirmedTable confirmed;
   private long viewSchemaIndex;
   private long minimumSchemaIndex;
+  private ShardKeyLimits reservedKeys = ShardKeyLimits.NONE;
   private int replanCount;
   private int reservedBytes;
 
@@ -80,8 +85,16 @@ abstract class PlannedCall extends ShardCall {
       return false;
     }
     TableUses uses = part.tableUses();
+    TableStates states = part.tableStates();
+    if (uses != null && !states.hasLoadedIdentity(shard.getNumber(), query.getTableName())) {
+      attemptAfter(
+          states.loadIdentities(
+              List.of(shard.getNumber()), query.getTableName(), getDeadlineNanos()),
+          () -> {});
+      return false;
+    }
     SqlException conflict =
-        uses == null ? null : uses.recordUse(shard.getNumber(), query, definition);
+        uses == null ? null : uses.recordUse(shard.getNumber(), query, definition, states);
     if (conflict != null) {
       fail(conflict);
       return false;
@@ -150,6 +163,11 @@ abstract class PlannedCall extends ShardCall {
   void handleResponse(ServerLink source, QueryResponse response) {
     switch (response) {
       case QueryResponse.Rows rows -> finishWithRows(rows);
+      case QueryResponse.UnconfirmedKeys(_, ShardKeyLimits keys) ->
+          attemptAfter(
+              part.tableStates()
+                  .checkReservedKeys(keys, part.query().getTableName(), getDeadlineNanos()),
+              () -> reservedKeys = keys);
       case QueryResponse.RouterBehind behind -> catchUp(behind.schemaIndex());
       case QueryResponse.Written written
           when written.lastInsertId() != 0 && part.query().getKind() == PlanKind.UPDATE -> {
@@ -203,7 +221,8 @@ abstract class PlannedCall extends ShardCall {
         transactionId,
         beginsTransaction,
         getPlan().encoded(),
-        parameters);
+        parameters,
+        reservedKeys);
   }
 
   final void send(ServerLink link, QueryRequest.Execute request) {
@@ -214,6 +233,18 @@ abstract class PlannedCall extends ShardCall {
           new SqlException(
               SqlError.LIMIT_EXCEEDED, "The planned statement is too large: " + e.getMessage(), e));
     }
+  }
+
+  private void attemptAfter(CompletableFuture<Optional<SqlException>> check, Runnable onPassed) {
+    suspendUntil(
+        check,
+        error ->
+            error.ifPresentOrElse(
+                this::fail,
+                () -> {
+                  onPassed.run();
+                  attempt();
+                }));
   }
 
   private void catchUp(long schemaIndex) {

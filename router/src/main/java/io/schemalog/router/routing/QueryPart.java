@@ -19,4 +19,5 @@ record QueryPart(
     boolean countFoundRows,
     long shortCommandBytes,
     ResultReservation reservation,
-    @Nullable TableUses tableUses) {}
+    @Nullable TableUses tableUses,
+    TableStates tableStates) {}

@@ -30,6 +30,7 @@ public final class QueryRouter {
   private final ReplyPacer replyPacer;
   private final ViewRefreshQueue refreshQueue;
   private final LegacyRenames legacyRenames = new LegacyRenames();
+  private final TableStates tableStates = new TableStates(this);
   private final PollInterval pollInterval;
   private final List<ShardClient> shards;
 
@@ -71,12 +72,16 @@ public final class QueryRouter {
     return context;
   }
 
-  /** Runs {@code query}. A retryable failure has rolled back the transaction, if there is one. */
-  public void execute(Query query, QueryOptions options, Consumer<Outcome> listener) {
+  /**
+   * Runs {@code query}. A retryable failure has rolled back the transaction, if there is one.
+   *
+   * @return an action that ends the statement with error 1317, unless it is too late for that
+   */
+  public Runnable execute(Query query, QueryOptions options, Consumer<Outcome> listener) {
     RoutedStatement statement = new RoutedStatement(this, query, options, listener);
     if (!query.isLarge()) {
       admit(statement, options.transaction());
-      return;
+      return statement::interrupt;
     }
     Target target = options.target();
     QueryPreparation preparation =
@@ -96,6 +101,7 @@ public final class QueryRouter {
               }
             },
             context.loop());
+    return statement::interrupt;
   }
 
   /** Begins a transaction, which is REPEATABLE READ unless {@code isReadCommitted}. */
@@ -143,13 +149,33 @@ public final class QueryRouter {
    * @param listener receives an error if no shard could be reached, otherwise null
    */
   public void refreshViews(Target target, Consumer<@Nullable SqlException> listener) {
+    refreshQueue.refreshViews(listShards(target), listener);
+  }
+
+  /**
+   * Completes on the loop; fails unless each of the target's shards has a primary within
+   * query_timeout.
+   */
+  public CompletableFuture<Void> awaitPrimaries(Target target) {
+    long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
+    return TableStateCall.fetchStates(
+            this, listShards(target).stream().boxed().toList(), "", deadlineNanos)
+        .thenAccept(responses -> {
+          SqlException failure = TableStateCall.findFailure(responses);
+          if (failure != null) {
+            throw failure;
+          }
+        });
+  }
+
+  private BitSet listShards(Target target) {
     BitSet targetShards = new BitSet();
     if (target.isOneShard()) {
       targetShards.set(target.shard());
     } else {
       targetShards.set(0, shards.size());
     }
-    refreshQueue.refreshViews(targetShards, listener);
+    return targetShards;
   }
 
   /**
@@ -221,6 +247,10 @@ public final class QueryRouter {
 
   ViewRefreshQueue getRefreshQueue() {
     return refreshQueue;
+  }
+
+  TableStates getTableStates() {
+    return tableStates;
   }
 
   LegacyRenames getLegacyRenames() {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -148,6 +149,11 @@ final class ReadCall extends PlannedCall {
       // Shards admit scans independently. Only this makes them agree on which ones to finish.
       requireNonNull(findLinkInFlight()).cancelRead(getCorrelationId());
     }
+  }
+
+  @Override
+  void interrupt() {
+    fail(Refusals.createInterrupted());
   }
 
   @Override

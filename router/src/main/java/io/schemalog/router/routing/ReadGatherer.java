@@ -1,7 +1,5 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
@@ -109,12 +107,8 @@ final class ReadGatherer {
    */
   private void requireNoSwap() {
     for (TableIdentity table : tables) {
-      if (table.successorOrigin() != table.origin()
-          && tables.stream().anyMatch(other -> other.origin() == table.successorOrigin())) {
-        throw new SqlException(
-            SqlError.SCHEMA_MISMATCH,
-            "The shards differ: only some have swapped table '%s' with another; retry when the change has reached all of them"
-                .formatted(query.getTableName()));
+      if (tables.stream().anyMatch(table::conflictsWith)) {
+        throw RoutingErrors.createTableSwapped(query.getTableName());
       }
     }
   }

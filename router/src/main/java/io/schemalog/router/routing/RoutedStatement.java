@@ -6,9 +6,12 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.Refusals;
+import io.schemalog.sql.query.KeyWidening;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -23,11 +26,15 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   private final QueryRouter router;
   private final RoutingContext context;
-  private final Query query;
+  private final Query originalQuery;
+  private final List<ShardCall> calls = new ArrayList<>(1);
   private final QueryOptions options;
   private final Consumer<Outcome> listener;
   private final long startNanos;
   private final ResultReservation reservation;
+  private Query query;
+  private int confirmedNarrowShard = -1;
+  private boolean interrupted;
   private boolean viewsRefreshed;
   private boolean hasArbitraryBranch;
   private boolean paced;
@@ -38,6 +45,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     this.router = router;
     this.context = router.getContext();
     this.query = query;
+    this.originalQuery = query;
     this.options = options;
     this.listener = listener;
     this.reservation = new ResultReservation(context.resultBudget());
@@ -48,7 +56,17 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     return startNanos;
   }
 
+  void interrupt() {
+    interrupted = true;
+    List.copyOf(calls).forEach(ShardCall::interrupt);
+  }
+
   void start() {
+    if (interrupted) {
+      finish(new Outcome.Failed(Refusals.createInterrupted()));
+      return;
+    }
+    query = originalQuery;
     hasArbitraryBranch = false;
     Target target = options.target();
     if (target.isOneShard() || context.settings().shardCount() == 1) {
@@ -66,6 +84,17 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     Route route;
     try {
       definition = chooseRoutingDefinition(definition);
+      KeyWidening widening =
+          query.getKind() == PlanKind.INSERT
+              ? KeyWidening.find(definition, context.view().listDefinitions(query.getTableName()))
+              : null;
+      if (widening != null) {
+        definition = widening.wide();
+        query = widening.narrowKeys(query);
+        if (!query.equals(originalQuery) && !confirmNarrowShard(widening)) {
+          return;
+        }
+      }
       route = query.route(definition, context.settings().shardCount());
     } catch (SqlException e) {
       failAfterRefresh(e);
@@ -133,6 +162,25 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       }
     }
     return first;
+  }
+
+  /** A stale view must not round a key. Returns false if the statement will start over. */
+  private boolean confirmNarrowShard(KeyWidening widening) {
+    int shard = context.settings().shardCount() - 1;
+    while (shard >= 0
+        && !(widening.narrow().equals(context.findTable(shard, query.getTableName()))
+            && context.view().isConnected(shard))) {
+      shard--;
+    }
+    if (shard < 0 && !viewsRefreshed) {
+      refreshViews(this::start);
+    } else if (shard < 0 || shard == confirmedNarrowShard) {
+      return true;
+    } else {
+      confirmedNarrowShard = shard;
+      refreshViews(new Target(shard, false), this::start);
+    }
+    return false;
   }
 
   /** A statement without effect must not bind its transaction to an arbitrary shard. */
@@ -216,7 +264,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       return;
     }
     if (query.getKind().isWrite()) {
-      startWrites(parts, routedWith);
+      prepareWrites(parts, routedWith);
     } else {
       startReads(parts, routedWith);
     }
@@ -234,12 +282,32 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
   }
 
+  /** Learns first which table has the name on each shard, so that a refusal has no effect. */
+  private void prepareWrites(List<Route.Part> parts, TableDefinition routedWith) {
+    TableStates states = router.getTableStates();
+    List<Integer> shards =
+        parts.stream()
+            .map(Route.Part::shard)
+            .filter(shard -> !states.hasLoadedIdentity(shard, query.getTableName()))
+            .toList();
+    var _ =
+        states
+            .loadIdentities(shards, query.getTableName(), getDeadlineNanos())
+            .thenAccept(error ->
+                runGuarded(() ->
+                    error.ifPresentOrElse(
+                        failure -> finish(new Outcome.Failed(failure)),
+                        () -> startWrites(parts, routedWith))));
+  }
+
   private void startWrites(List<Route.Part> parts, TableDefinition routedWith) {
     TableUses uses = new TableUses();
     for (Route.Part part : parts) {
       TableDefinition definition = context.findTable(part.shard(), query.getTableName());
       SqlException conflict =
-          definition == null ? null : uses.recordUse(part.shard(), query, definition);
+          definition == null
+              ? null
+              : uses.recordUse(part.shard(), query, definition, router.getTableStates());
       if (conflict != null) {
         failAfterRefresh(conflict);
         return;
@@ -288,7 +356,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         options.countFoundRows(),
         options.shortCommandBytes(),
         reservation,
-        uses);
+        uses,
+        router.getTableStates());
   }
 
   private long getDeadlineNanos() {
@@ -301,12 +370,13 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     ShardClient shard = router.getShardForCall(shardNumber);
     long deadlineNanos = getDeadlineNanos();
     if (transaction != null) {
-      return new TransactionStatement(shard, part, transaction, deadlineNanos, callListener);
+      calls.add(new TransactionStatement(shard, part, transaction, deadlineNanos, callListener));
+    } else if (query.getKind().isWrite()) {
+      calls.add(new AutocommitWrite(shard, part, deadlineNanos, callListener));
+    } else {
+      calls.add(new ReadCall(shard, part, options.target().replica(), deadlineNanos, callListener));
     }
-    if (query.getKind().isWrite()) {
-      return new AutocommitWrite(shard, part, deadlineNanos, callListener);
-    }
-    return new ReadCall(shard, part, options.target().replica(), deadlineNanos, callListener);
+    return calls.getLast();
   }
 
   private void explainFailure(CallOutcome.Unplannable failure) {
@@ -334,8 +404,12 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   private void refreshViews(Runnable continuation) {
     viewsRefreshed = true;
+    refreshViews(Target.DEFAULT, continuation);
+  }
+
+  private void refreshViews(Target target, Runnable continuation) {
     router.refreshViews(
-        Target.DEFAULT,
+        target,
         error -> {
           if (error == null) {
             runGuarded(continuation);

@@ -45,6 +45,13 @@ public final class RoutingErrors {
         "The primary key of table '" + table + "' differs between shards");
   }
 
+  static SqlException createTableSwapped(String table) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The shards differ: only some have swapped table '%s' with another; retry when the change has reached all of them"
+            .formatted(table));
+  }
+
   static SqlException createNoPrimary(int shard) {
     return new SqlException(
         SqlError.NO_PRIMARY,

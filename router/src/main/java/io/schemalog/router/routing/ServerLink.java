@@ -111,6 +111,10 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     return state == State.OPEN && !isPingExpired();
   }
 
+  int getPeerRevision() {
+    return requireNonNull(connection).getPeerRevision();
+  }
+
   boolean isWritable() {
     return requireNonNull(connection).isWritable();
   }
@@ -141,7 +145,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Tells the server that no receiver awaits the read with {@code correlationId} any more. */
   void cancelRead(long correlationId) {
-    if (state == State.OPEN && requireNonNull(connection).getPeerRevision() >= 1) {
+    if (state == State.OPEN && getPeerRevision() >= 1) {
       send(new QueryRequest.Cancel(correlationId));
     }
   }
@@ -158,7 +162,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   private void sendKeepAlive() {
-    if (state == State.OPEN && requireNonNull(connection).getPeerRevision() >= 2 && isWritable()) {
+    if (state == State.OPEN && getPeerRevision() >= 2 && isWritable()) {
       send(new QueryRequest.KeepAlive());
     }
     isKeepAliveScheduled = shard.getContext().loop().nanoTime() - keepAliveEndNanos < 0;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
 import java.util.concurrent.CompletableFuture;
@@ -137,6 +138,19 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
       link.removeReceiver(correlationId);
       onConnectionLost();
+    }
+  }
+
+  final long getDeadlineNanos() {
+    return deadlineNanos;
+  }
+
+  /** Ends the call with error 1317, unless its server may still give it an effect. */
+  void interrupt() {
+    if (state == State.IN_FLIGHT) {
+      requireNonNull(link).cancelRead(correlationId);
+    } else if (!isOutcomeUnknown()) {
+      fail(Refusals.createInterrupted());
     }
   }
 

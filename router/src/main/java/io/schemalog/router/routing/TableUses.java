@@ -6,8 +6,10 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
+import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.sql.query.ColumnReferences;
 import io.schemalog.sql.query.Query;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The definitions that a transaction, or one write, uses on several shards. A name must mean the
- * same column on all of them. Each server checks this within its own shard.
+ * same table or column on all of them. Each server checks this within its own shard.
  */
 final class TableUses {
   private static final int SEVERAL_SHARDS = -1;
@@ -25,12 +27,19 @@ final class TableUses {
   /** Each value is a shard, or {@link #SEVERAL_SHARDS}. */
   private final Map<TableUse, Integer> shardByUse = new HashMap<>();
 
+  private final Map<String, Map<TableIdentity, BitSet>> shardsByIdentity = new HashMap<>();
+
   /**
    * Records that {@code query} runs on {@code definition}, or returns error 9001 if a name in it
-   * means another column in a definition that was recorded for another shard.
+   * means another table or column than was recorded for another shard.
    */
-  @Nullable SqlException recordUse(int shard, Query query, TableDefinition definition) {
+  @Nullable SqlException recordUse(
+      int shard, Query query, TableDefinition definition, TableStates states) {
     String table = query.getTableName();
+    TableIdentity identity = states.findIdentity(shard, table);
+    if (identity != null && !tryRecordIdentity(shard, table, identity)) {
+      return RoutingErrors.createTableSwapped(table);
+    }
     for (Map.Entry<TableUse, Integer> use : shardByUse.entrySet()) {
       TableDefinition other = use.getKey().definition;
       if (use.getValue() == shard
@@ -53,6 +62,18 @@ final class TableUses {
         shard,
         (recorded, added) -> recorded.equals(added) ? shard : SEVERAL_SHARDS);
     return null;
+  }
+
+  private boolean tryRecordIdentity(int shard, String table, TableIdentity identity) {
+    Map<TableIdentity, BitSet> recorded =
+        shardsByIdentity.computeIfAbsent(table, _ -> new HashMap<>());
+    recorded.values().forEach(shards -> shards.clear(shard));
+    recorded.values().removeIf(BitSet::isEmpty);
+    if (recorded.keySet().stream().anyMatch(identity::conflictsWith)) {
+      return false;
+    }
+    recorded.computeIfAbsent(identity, _ -> new BitSet()).set(shard);
+    return true;
   }
 
   /** Returns a column that {@code query} names, and whose name {@code other} gives to another. */

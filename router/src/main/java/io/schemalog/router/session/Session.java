@@ -47,6 +47,7 @@ final class Session implements SessionHandler {
   private final ClientConnection connection;
   private final ClientLabel client;
   private SessionState state;
+  private final QueryTracker queries;
   private final BackgroundParser backgroundParser;
 
   /** Also read by the thread that runs this session's schema change. */
@@ -59,6 +60,8 @@ final class Session implements SessionHandler {
         context.getUsage().getLabel(connection.getHostAddress(), connection.getAttributes());
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
+    this.queries = new QueryTracker(context.getRouter().getContext().loop());
+    context.getSessions().addSession(connection.getId(), queries);
   }
 
   @Override
@@ -115,6 +118,7 @@ final class Session implements SessionHandler {
               .bind(arguments, prepared.collation(), state.getVariables().allowsDivisionByZero()),
           prepared.defaultTarget());
     } else {
+      queries.onOtherStatement();
       ((OtherStatement) statement).action().accept(arguments);
     }
   }
@@ -138,6 +142,7 @@ final class Session implements SessionHandler {
 
   @Override
   public void reset() {
+    queries.onOtherStatement();
     state.rollBack();
     Target target = state.getTarget();
     state = new SessionState(context.getRouter(), connection);
@@ -157,6 +162,7 @@ final class Session implements SessionHandler {
   @Override
   public void close() {
     closed = true;
+    context.getSessions().removeSession(connection.getId());
     backgroundParser.close();
     state.rollBack();
   }
@@ -193,6 +199,7 @@ final class Session implements SessionHandler {
 
   private void executeQuery(Query parsed, Target defaultTarget) {
     context.requireStandIns("Queries");
+    queries.onQueryStarting(parsed);
     Query query = applyVariables(parsed);
     Target target = state.resolveTarget(defaultTarget, query.getDatabaseName());
     if (query.getKind() != PlanKind.SELECT) {
@@ -209,10 +216,18 @@ final class Session implements SessionHandler {
             target.replica() ? null : transaction,
             connection.countsFoundRows(),
             connection.getShortCommandBytes());
-    context
-        .getRouter()
-        .execute(
-            query, options, outcome -> connection.runGuarded(() -> sendOutcome(query, outcome)));
+    boolean mayBeInBatch =
+        transaction != null && query.getKind().isWrite() && connection.isConnectorJ();
+    queries.setInterruption(
+        context
+            .getRouter()
+            .execute(
+                query,
+                options,
+                outcome -> {
+                  queries.onQueryFinished(outcome, mayBeInBatch);
+                  connection.runGuarded(() -> sendOutcome(query, outcome));
+                }));
     context
         .getUsage()
         .recordUse(
@@ -281,9 +296,12 @@ final class Session implements SessionHandler {
   private void applySchemaChange(Target target, String sql, boolean committed) {
     SchemaChangeService service = context.getSchemaChanges();
     QueryRouter router = context.getRouter();
-    (target.isOneShard()
-            ? service.applyToShard(target.shard(), sql)
-            : service.applyToAllShards(sql, () -> closed))
+    router
+        .awaitPrimaries(target)
+        .thenCompose(_ ->
+            target.isOneShard()
+                ? service.applyToShard(target.shard(), sql)
+                : service.applyToAllShards(sql, () -> closed))
         .whenCompleteAsync(
             (_, failure) -> {
               if (failure != null) {

@@ -37,6 +37,7 @@ public final class SessionContext {
   private final MetadataService metadata;
   private final UsageRecorder usage;
   private final boolean followsMysql;
+  private final SessionRegistry sessions;
 
   /** Pooled connections prepare the same statements; one copy of each stays in the CPU's caches. */
   private final Cache<String, PreparedQuery> preparedQueries =
@@ -47,7 +48,9 @@ public final class SessionContext {
       SchemaChangeService schemaChanges,
       MetadataService metadata,
       UsageRecorder usage,
+      SessionRegistry sessions,
       boolean followsMysql) {
+    this.sessions = sessions;
     this.followsMysql = followsMysql;
     this.usage = usage;
     this.router = router;
@@ -59,7 +62,12 @@ public final class SessionContext {
   /** Returns a context whose sessions do not record the use of columns. */
   public SessionContext withoutUsage() {
     return new SessionContext(
-        router, schemaChanges, metadata, new UsageRecorder(0, 0), followsMysql);
+        router,
+        schemaChanges,
+        metadata,
+        new UsageRecorder(0, 0),
+        new SessionRegistry(),
+        followsMysql);
   }
 
   public SessionHandler createSession(ClientConnection connection) {
@@ -75,6 +83,10 @@ public final class SessionContext {
 
   QueryRouter getRouter() {
     return router;
+  }
+
+  SessionRegistry getSessions() {
+    return sessions;
   }
 
   QueryParser getParser() {

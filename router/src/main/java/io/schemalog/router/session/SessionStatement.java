@@ -25,6 +25,8 @@ sealed interface SessionStatement {
 
   record Rollback() implements SessionStatement {}
 
+  record KillQuery(long connectionId) implements SessionStatement {}
+
   record SetVariables(List<Assignment> assignments) implements SessionStatement {}
 
   /** {@code SET TRANSACTION} without {@code SESSION}, which applies to the next one only. */

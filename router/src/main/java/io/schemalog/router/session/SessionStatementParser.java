@@ -1,13 +1,12 @@
 package io.schemalog.router.session;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Refusals;
 import io.schemalog.router.session.SessionStatement.Assignment;
 import io.schemalog.sql.parser.KnownCollations;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.sql.parser.TokenCursor;
+import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -102,10 +101,8 @@ final class SessionStatementParser {
       return readTransactionControl();
     }
     if (cursor.accept("KILL", "QUERY")) {
-      // Connector/J throws this error from the statement that timed out, even if it committed.
-      throw new SqlException(
-          SqlError.OUTCOME_UNKNOWN,
-          "KILL QUERY is not supported: the statement was not cancelled, and may take effect");
+      return new SessionStatement.KillQuery(
+          cursor.readInteger().min(BigInteger.valueOf(Long.MAX_VALUE)).longValue());
     }
     String keyword = cursor.peekToken(0).value().toUpperCase(Locale.ROOT);
     throw UNSUPPORTED_KEYWORDS.contains(keyword)

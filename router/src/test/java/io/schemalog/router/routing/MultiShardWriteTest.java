@@ -8,6 +8,8 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.TableIdentity;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -133,6 +135,21 @@ class MultiShardWriteTest {
     first.respond(new QueryResponse.Written(first.takeExecute().correlationId(), 3, 0, true));
     second.respond(new QueryResponse.Failed(second.takeExecute().correlationId(), duplicate));
     assertFailed(outcome, SqlError.DUPLICATE_ENTRY);
+  }
+
+  @Test
+  void refusesASwappedTableBeforeAnyShardRunsIt() {
+    first.identity = new TableIdentity(1, List.of());
+    second.identity = new TableIdentity(2, List.of(1));
+
+    assertFailed(fixture.execute(Target.DEFAULT, UPDATE), SqlError.SCHEMA_MISMATCH);
+    assertThat(first.requests).isEmpty();
+
+    fixture.execute(new Target(0, false), transaction, UPDATE);
+    first.respondWithWritten(1);
+    assertFailed(
+        fixture.execute(new Target(1, false), transaction, UPDATE), SqlError.SCHEMA_MISMATCH);
+    assertThat(second.requests).isEmpty();
   }
 
   private static long takeCommitId(ScriptedQueryServer server) {

@@ -9,6 +9,7 @@ import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.tracker.Heartbeat;
@@ -36,6 +37,8 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   int primaryCheckCount;
   int confirmationCount;
   int keepAliveCount;
+  TableIdentity identity;
+  long reservedKey;
   Duration confirmationDelay = Duration.ZERO;
   Duration termResponseDelay = Duration.ZERO;
 
@@ -130,6 +133,12 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
     if (message instanceof QueryRequest.GetClock(long correlationId)) {
       if (!silent) {
         source.send(new QueryResponse.Clock(correlationId, readClockNanos()));
+      }
+      return;
+    }
+    if (message instanceof QueryRequest.GetTableState get) {
+      if (!silent) {
+        source.send(new QueryResponse.TableState(get.correlationId(), identity, reservedKey));
       }
       return;
     }

@@ -12,7 +12,9 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -247,5 +249,29 @@ class WriteRoutingTest {
       assertFailed(outcome, SqlError.NO_PRIMARY);
       fixture.loop.runFor(Duration.ofSeconds(3));
     }
+  }
+
+  @Test
+  void explicitKeyNeedsTheReservationOfItsGeneratingShard() {
+    ShardKeyLimits keys = new ShardKeyLimits(Map.of(1, 50L));
+    fixture.getServer(1, 0).reservedKey = 49;
+    var refused = fixture.execute(PRIMARY, UPDATE);
+    primary.respond(new QueryResponse.UnconfirmedKeys(primary.takeExecute().correlationId(), keys));
+    assertFailed(refused, SqlError.NOT_SUPPORTED);
+
+    fixture.getServer(1, 0).reservedKey = 50;
+    fixture.execute(PRIMARY, UPDATE);
+    primary.respond(new QueryResponse.UnconfirmedKeys(primary.takeExecute().correlationId(), keys));
+    assertThat(primary.takeExecute().reservedKeys()).isEqualTo(keys);
+  }
+
+  @Test
+  void schemaChangeWaitsForAPrimaryOnlyUntilQueryTimeout() {
+    primary.silent = true;
+    var result = fixture.router.awaitPrimaries(Target.DEFAULT);
+    fixture.loop.runFor(QUERY_TIMEOUT.plusSeconds(1));
+
+    assertThat(RoutingErrors.toSqlException(result.exceptionNow()).error())
+        .isEqualTo(SqlError.NO_PRIMARY);
   }
 }

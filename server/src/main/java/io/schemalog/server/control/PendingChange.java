@@ -117,6 +117,26 @@ final class PendingChange {
           getSource(alter).awaitBuild(this::startValidations);
           return;
         }
+        if (getSource(alter).wasRekeyed() && changer.getContext().log().isFollowerRebuilding()) {
+          // That replica would stop applying at this change, for all tables and also as the next
+          // primary.
+          term.retryShortly(this::startValidations);
+          return;
+        }
+        long sharedKey =
+            changer.getContext().options().shardCount() > 1
+                ? getSource(alter).getSharedAutoIncrement()
+                : 0;
+        if (alter.autoIncrementStart() != 0
+            && Long.compareUnsigned(alter.autoIncrementStart(), sharedKey) <= 0) {
+          finish(
+              new ChangeOutcome.Rejected(
+                  new SqlException(
+                      SqlError.NOT_SUPPORTED,
+                      "AUTO_INCREMENT of table '%s' must stay above %s: the column is not the first of the primary key, so rows on other shards may have the lower values"
+                          .formatted(alter.name(), Long.toUnsignedString(sharedKey)))));
+          return;
+        }
         alters.add(alter);
       }
     }

@@ -2,12 +2,16 @@ package io.schemalog.server.execution;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.WorkMeter;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Collects the row changes of one statement, checking keys and placement as it goes. */
@@ -23,6 +27,8 @@ final class ChangeSet {
   private final RowLocks locks;
   private final WorkMeter meter;
   private long highestAutoIncrement;
+  private long highestStoredKey;
+  private Map<Integer, Long> foreignKeys = Map.of();
   private @Nullable SqlException misplacement;
 
   ChangeSet(TableReader table, TableKeys keys, Placement placement, Evaluator evaluator) {
@@ -97,7 +103,13 @@ final class ChangeSet {
       throw misplacement;
     }
     return new ExecutionResult.Changes(
-        changes, affectedRows, lastInsertId, highestAutoIncrement, locks.getKeys());
+        changes,
+        affectedRows,
+        lastInsertId,
+        highestAutoIncrement,
+        highestStoredKey,
+        new ShardKeyLimits(foreignKeys),
+        locks.getKeys());
   }
 
   private StoredRow addKey(byte[] row) {
@@ -115,15 +127,21 @@ final class ChangeSet {
       return;
     }
     long value = readAutoIncrement(stored.row());
-    if (Long.compareUnsigned(value, highestAutoIncrement) > 0) {
-      highestAutoIncrement = value;
+    highestAutoIncrement = Values.maxUnsigned(value, highestAutoIncrement);
+    highestStoredKey = Values.maxUnsigned(value, highestStoredKey);
+    if (misplacement != null
+        || value == 0
+        || ordinal == keys.definition().primaryKeyOrdinals().getFirst()
+        || (before != null && readAutoIncrement(before) == value)) {
+      return;
     }
-    if (misplacement == null
-        && ordinal != keys.definition().primaryKeyOrdinals().getFirst()
-        && Long.compareUnsigned(value, table.reservedAutoIncrement()) > 0
-        && (before == null || readAutoIncrement(before) != value)) {
-      misplacement =
-          placement.findForeignAutoIncrement(value, keys.definition().columns().get(ordinal));
+    Column column = keys.definition().columns().get(ordinal);
+    int generatingShard = placement.computeGeneratingShard(value, column);
+    if (Long.compareUnsigned(value, table.reservedAutoIncrement()) > 0) {
+      misplacement = placement.findForeignAutoIncrement(value, column);
+    } else if (generatingShard != placement.shard()) {
+      foreignKeys = foreignKeys.isEmpty() ? new TreeMap<>() : foreignKeys;
+      foreignKeys.merge(generatingShard, value, Values::maxUnsigned);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.schemalog.server.execution;
 
 import io.schemalog.codec.ByteChunks;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import java.util.List;
 
 /** The outcome of a plan. */
@@ -18,6 +19,8 @@ public sealed interface ExecutionResult {
    * @param changes in statement order; a key may recur, and a changed key is a delete and an insert
    * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change
    * @param highestAutoIncrement the table's counter after the changes
+   * @param highestStoredKey the highest unsigned AUTO_INCREMENT value that they add
+   * @param foreignKeys the highest such value that hashes to each other shard
    * @param lockedKeys of every row that was matched or written, whether or not it changed
    */
   record Changes(
@@ -25,6 +28,8 @@ public sealed interface ExecutionResult {
       long affectedRows,
       long lastInsertId,
       long highestAutoIncrement,
+      long highestStoredKey,
+      ShardKeyLimits foreignKeys,
       List<byte[]> lockedKeys)
       implements ExecutionResult {}
 }

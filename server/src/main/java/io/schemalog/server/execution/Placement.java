@@ -34,13 +34,17 @@ record Placement(int shard, int shardCount) {
         "No AUTO_INCREMENT value is left for column '" + column.name() + "' on shard " + shard);
   }
 
+  /** Returns the shard that can generate the unsigned {@code value}. */
+  int computeGeneratingShard(long value, Column column) {
+    return ShardHash.computeShard(Values.fromUnsignedBits(value), column.type(), shardCount);
+  }
+
   /**
    * Returns the error for the unsigned {@code value} of an AUTO_INCREMENT column that is not the
    * sharding column, if another shard generates that value. The row would not raise its counter.
    */
   @Nullable SqlException findForeignAutoIncrement(long value, Column column) {
-    int homeShard =
-        ShardHash.computeShard(Values.fromUnsignedBits(value), column.type(), shardCount);
+    int homeShard = computeGeneratingShard(value, column);
     if (homeShard == shard) {
       return null;
     }

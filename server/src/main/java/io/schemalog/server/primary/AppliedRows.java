@@ -217,7 +217,7 @@ public final class AppliedRows {
   private static void writeTable(
       String name, TableView table, ByteWriter block, CheckpointWriter writer) throws IOException {
     Iterator<byte[]> rows = table.scanAllRows();
-    if (table.reservedAutoIncrement() != 0) {
+    if (table.layout().sharesAutoIncrement()) {
       block.writeString(name);
       block.writeVarLong(table.reservedAutoIncrement());
       writer.writeBlock(block);
@@ -234,6 +234,7 @@ public final class AppliedRows {
 
   private static void readRows(ByteReader block, SchemaHistory history, RowStore rows) {
     String name = block.readString();
+    long counter = block.readVarLong();
     StoredTable table = rows.findTable(name);
     if (table == null) {
       TableVersion version = history.findCurrent(name);
@@ -241,11 +242,11 @@ public final class AppliedRows {
         throw new MalformedDataException("the checkpoint has no valid definition of table " + name);
       }
       table = rows.createTable(name, version);
-    } else if (table.getRowCount() == 0) {
-      // The previous block had no rows and was not the table's last.
-      table.reserveAutoIncrement(table.getHighestAutoIncrement());
+      // The first block has the option AUTO_INCREMENT. Before 0.4.1 it had the counter, which is no
+      // lower.
+      table.reserveAutoIncrement(table.getLayout().sharesAutoIncrement() ? counter : 0);
     }
-    table.raiseAutoIncrement(block.readVarLong());
+    table.raiseAutoIncrement(counter);
     while (block.remaining() > 0) {
       table.applyChange(new RowImages(null, block.readBytes()));
     }

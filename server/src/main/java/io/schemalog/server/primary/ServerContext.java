@@ -28,15 +28,10 @@ public record ServerContext(
   public static ServerContext create(
       AgentContext agent, Executor worker, ServerOptions options, LongSupplier usedHeapBytes) {
     SliceScheduler slices = new SliceScheduler(agent.loop(), usedHeapBytes, options.ddlSpeed());
+    AppliedRows rows = new AppliedRows(agent, slices, options.shardCount() > 1);
+    agent.log().setRebuildCheck(() -> rows.getStore().isRekeying());
     return new ServerContext(
-        agent.loop(),
-        worker,
-        slices,
-        agent.log(),
-        agent.state(),
-        new AppliedRows(agent, slices, options.shardCount() > 1),
-        agent.memory(),
-        options);
+        agent.loop(), worker, slices, agent.log(), agent.state(), rows, agent.memory(), options);
   }
 
   /** Restoring a checkpoint replaces the store, so callers do not keep it beyond one event. */

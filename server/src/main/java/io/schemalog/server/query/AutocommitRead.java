@@ -38,11 +38,18 @@ final class AutocommitRead extends StatementRun {
     boolean isApplying = log.appliedIndex() < log.commitIndex();
     confirmed = witnessedTerm > 0 && witnessedTerm == log.term() && !isApplying;
     if ((request.readMode() == ReadMode.READ_INDEX && !confirmed)
-        || (request.readMode() == ReadMode.TERM_WITNESS && isApplying)) {
+        || (request.readMode() == ReadMode.TERM_WITNESS && isApplying)
+        || (request.readMode() == ReadMode.REPLICA && mayBeDeposedBeyondMaxLag())) {
       confirmAndRead();
     } else {
       read();
     }
+  }
+
+  private boolean mayBeDeposedBeyondMaxLag() {
+    ServerContext context = service.getContext();
+    return context.log().role() == Role.PRIMARY
+        && context.log().getLeaseAgeMillis() > context.options().maxReplicaLag().toMillis();
   }
 
   private void confirmAndRead() {

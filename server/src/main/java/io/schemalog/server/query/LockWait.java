@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.Refusals;
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.function.Consumer;
@@ -14,6 +16,9 @@ final class LockWait implements LockTable.Waiter {
   static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final EventLoop loop;
+  private final WritePath path;
+  private final RouterConnection connection;
+  private final long correlationId;
   private final @Nullable OpenTransaction transaction;
   private final Runnable retry;
   private final Consumer<SqlException> rollBack;
@@ -26,11 +31,16 @@ final class LockWait implements LockTable.Waiter {
    * timeout.
    */
   LockWait(
-      EventLoop loop,
+      WritePath path,
+      RouterConnection connection,
+      long correlationId,
       @Nullable OpenTransaction transaction,
       Runnable retry,
       Consumer<SqlException> rollBack) {
-    this.loop = loop;
+    this.loop = path.getContext().loop();
+    this.path = path;
+    this.connection = connection;
+    this.correlationId = correlationId;
     this.transaction = transaction;
     this.retry = retry;
     this.rollBack = rollBack;
@@ -52,6 +62,7 @@ final class LockWait implements LockTable.Waiter {
       transaction.setLockWait(this);
     }
     awaitedLock = lock;
+    connection.getLockWaits().put(correlationId, this);
     timer =
         loop.schedule(
             Duration.ofNanos(Math.max(0, deadlineNanos - loop.nanoTime())),
@@ -73,7 +84,15 @@ final class LockWait implements LockTable.Waiter {
     loop.execute(retry);
   }
 
+  /** Fails the statement, and leaves its transaction open. */
+  void interrupt() {
+    stop();
+    path.respondWhenStable(
+        connection, new QueryResponse.Failed(correlationId, Refusals.createInterrupted()));
+  }
+
   private void stop() {
+    connection.getLockWaits().remove(correlationId, this);
     requireNonNull(timer).cancel();
     requireNonNull(awaitedLock).removeWaiter(this);
     awaitedLock = null;

@@ -7,6 +7,7 @@ import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.protocol.change.RowBatch;
@@ -62,6 +63,9 @@ final class OpenTransaction {
 
   /** For each table, the last log entry from which the written rows may have taken values. */
   private final Map<String, Long> dependencyIndexes = new HashMap<>();
+
+  /** For each table, the highest unsigned AUTO_INCREMENT value of the written rows. */
+  private final Map<String, Long> highestKeys = new HashMap<>();
 
   private final List<TableWrites> tableWrites = new ArrayList<>();
   private final Map<String, Long> changeCountsByTable = new LinkedHashMap<>();
@@ -324,7 +328,12 @@ final class OpenTransaction {
       tableWrites.getLast().changes().addAll(changes.changes());
       changeCountsByTable.merge(table, (long) changes.changes().size(), Long::sum);
       writes = newWrites;
+      highestKeys.merge(table, changes.highestStoredKey(), Values::maxUnsigned);
     }
+  }
+
+  long getHighestKey(String table) {
+    return highestKeys.getOrDefault(table, 0L);
   }
 
   /** Discards the writes and releases the locks, unless that has happened already. */

@@ -256,6 +256,12 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     int maxBytes = path.getContext().memory().getLimits().statementBytes();
     if (conflict != null) {
       waitForLock(conflict);
+    } else if (result instanceof ExecutionResult.Changes changes
+        && connection.getPeerRevision() >= 2
+        && !request.reservedKeys().covers(changes.foreignKeys())) {
+      path.respondWhenStable(
+          connection,
+          new QueryResponse.UnconfirmedKeys(request.correlationId(), changes.foreignKeys()));
     } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes()) > maxBytes) {
       onError(OpenTransaction.createTooLargeError(maxBytes));
     } else {
@@ -389,7 +395,9 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     // The next execution computes it again, and nothing is charged for its row meanwhile.
     predicate = null;
     if (lockWait == null) {
-      lockWait = new LockWait(path.getContext().loop(), transaction, this, this::rollBack);
+      lockWait =
+          new LockWait(
+              path, connection, request.correlationId(), transaction, this, this::rollBack);
     }
     lockWait.waitFor(lock);
   }

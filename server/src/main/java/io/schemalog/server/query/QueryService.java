@@ -23,6 +23,7 @@ import io.schemalog.replication.LogTail;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.execution.PlanExecutor;
 import io.schemalog.server.primary.ServerContext;
+import io.schemalog.server.storage.StoredTable;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the query connections of one server. Owned by the event loop. */
@@ -143,6 +144,7 @@ public final class QueryService {
       case QueryRequest.Execute execute -> execute(connection, execute, false, 0);
       case QueryRequest.Identify(long sessionId) -> relay.addSession(sessionId, connection);
       case QueryRequest.KeepAlive _ -> {}
+      case QueryRequest.GetTableState get -> sendTableState(connection, get);
       case QueryRequest.CheckPrimary _ -> context.log().checkLeader();
       case QueryRequest.Relay read -> {
         context.slices().recordQuery();
@@ -172,6 +174,10 @@ public final class QueryService {
         if (statement != null) {
           statement.cancel();
         }
+        LockWait wait = connection.getLockWaits().get(correlationId);
+        if (wait != null && connection.getPeerRevision() >= 2) {
+          wait.interrupt();
+        }
       }
       case QueryRequest.GetClock(long correlationId) -> {
         counters.recordRequest();
@@ -182,6 +188,24 @@ public final class QueryService {
         connection.respond(
             new QueryResponse.Term(correlationId, Math.max(0, context.log().witnessTerm())));
       }
+    }
+  }
+
+  private void sendTableState(RouterConnection connection, QueryRequest.GetTableState request) {
+    recordRequest();
+    WritePath path = requireWritePath(connection, request.correlationId());
+    if (path != null) {
+      path.getTerm()
+          .confirm(confirmed -> {
+            StoredTable table = context.rows().findTable(request.table());
+            connection.respond(
+                confirmed
+                    ? new QueryResponse.TableState(
+                        request.correlationId(),
+                        context.state().getTableIdentities().findIdentity(request.table()),
+                        table == null ? 0 : table.getSharedAutoIncrement())
+                    : createNotPrimary(context.log(), request.correlationId(), false));
+          });
     }
   }
 

@@ -19,6 +19,7 @@ final class RouterConnection {
 
   private final ArrayDeque<Runnable> deferredReads = new ArrayDeque<>();
   private final Map<Long, StatementRun> slicedStatements = new HashMap<>();
+  private final Map<Long, LockWait> lockWaits = new HashMap<>();
   private final ConnectionMemory memory;
 
   private final Connection<QueryMessage> connection;
@@ -62,6 +63,11 @@ final class RouterConnection {
   /** Returns the statements that are executing in slices, by correlation id. */
   Map<Long, StatementRun> getSlicedStatements() {
     return slicedStatements;
+  }
+
+  /** Returns the waits for locks, by the correlation ids of their statements. */
+  Map<Long, LockWait> getLockWaits() {
+    return lockWaits;
   }
 
   /** Finishes a request. Each gets exactly one call, also after the connection has closed. */

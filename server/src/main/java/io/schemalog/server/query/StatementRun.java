@@ -8,6 +8,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.Refusals;
 import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -57,6 +58,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   private @Nullable StoreSnapshot snapshot;
   private boolean usesWorker;
   private boolean cancelled;
+  private boolean interrupted;
 
   /** Null unless the execution continues in slices. */
   private ScanQueue.@Nullable Scan scan;
@@ -132,13 +134,15 @@ abstract class StatementRun implements SliceScheduler.Task {
     return false;
   }
 
-  /** Ends an autocommit read in slices whose router no longer waits for it. */
+  /** Ends an execution in slices. A router before revision 2 cancels only autocommit reads. */
   final void cancel() {
-    if (kind == PlanKind.SELECT
-        && request.transactionId() == QueryRequest.AUTOCOMMIT
-        && scan != null) {
+    if (scan == null) {
+      return;
+    } else if (kind == PlanKind.SELECT && request.transactionId() == QueryRequest.AUTOCOMMIT) {
       cancelled = true;
       scan.refuseIfWaiting();
+    } else {
+      interrupted = connection.getPeerRevision() >= 2;
     }
   }
 
@@ -147,7 +151,10 @@ abstract class StatementRun implements SliceScheduler.Task {
     ScanQueue.Scan current = requireNonNull(scan);
     EventLoop loop = service.getContext().loop();
     long startNanos = loop.nanoTime();
-    if (cancelled || startNanos - deadlineNanos >= 0) {
+    if (interrupted) {
+      fail(Refusals.createInterrupted());
+      return true;
+    } else if (cancelled || startNanos - deadlineNanos >= 0) {
       failAsOverloaded("The statement did not finish within query_timeout");
       return true;
     }

@@ -144,6 +144,8 @@ final class TransactionRegistry {
           transaction.abort(OpenTransaction.createTableChangedError(name));
         } else {
           transaction.addPendingConverter(name, converter);
+          // The change may have lowered the counter below this transaction's rows.
+          requireNonNull(rows.findTable(name)).raiseAutoIncrement(transaction.getHighestKey(name));
         }
       }
     }

@@ -13,9 +13,11 @@ import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.protocol.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ public final class RowStore {
   private final LargeWrites largeWrites;
   private final int maxRowBytes;
   private final Map<String, StoredTable> tables = new HashMap<>();
+  private final Set<StoredTable> rekeyingTables = new HashSet<>();
   private final ConverterCache converters;
 
   /** For the converters of all tables' old rows, which outlive the pruned history. */
@@ -58,6 +61,10 @@ public final class RowStore {
 
   public @Nullable StoredTable findTable(String name) {
     return tables.get(name);
+  }
+
+  public boolean isRekeying() {
+    return !rekeyingTables.isEmpty();
   }
 
   public int getTableCount() {
@@ -238,6 +245,9 @@ public final class RowStore {
         }
         case TableChange.Alter alter -> {
           StoredTable table = requireNonNull(detached.remove(alter.sourceName()));
+          if (alter.autoIncrementStart() != 0) {
+            table.resetAutoIncrement(hasOtherShards);
+          }
           alterTable(table, alter, newVersions.apply(name));
           setAutoIncrementStart(table, alter.autoIncrementStart());
           tables.put(name, table);
@@ -309,6 +319,9 @@ public final class RowStore {
             indexes,
             rekeying));
     table.recordConversion(plan);
+    if (rekeying != null) {
+      rekeyingTables.add(table);
+    }
     RowFormats formats = table.getLayout().getFormats();
     if (formats.needsCompaction()
         || formats.exceedsConverterLimit(maxConverterBytes / (tables.size() + 1))) {
@@ -347,6 +360,7 @@ public final class RowStore {
   }
 
   private void stopTasks(StoredTable table) {
+    rekeyingTables.remove(table);
     TableBuild build = table.build();
     if (build != null) {
       build.end(loop);

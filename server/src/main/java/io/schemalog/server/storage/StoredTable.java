@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.protocol.change.RowImages;
+import io.schemalog.server.execution.StoredRow;
 import java.util.Arrays;
+import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** One table's rows, under whatever name it has. Owned by the event loop. */
@@ -20,6 +22,7 @@ public final class StoredTable {
   private @Nullable LargeWrite largeWrite;
 
   private long rowCount;
+  private boolean wasRekeyed;
 
   /** An upper bound on the size of any row in the current definition, unless unmeasured. */
   private long maxRowBytes;
@@ -72,7 +75,7 @@ public final class StoredTable {
     }
   }
 
-  /** Raises the counter to the unsigned {@code value}. It never decreases. */
+  /** Raises the counter to the unsigned {@code value}. */
   public void raiseAutoIncrement(long value) {
     if (Long.compareUnsigned(value, highestAutoIncrement) > 0) {
       highestAutoIncrement = value;
@@ -84,6 +87,24 @@ public final class StoredTable {
     raiseAutoIncrement(value);
     if (Long.compareUnsigned(value, reservedAutoIncrement) > 0) {
       reservedAutoIncrement = value;
+    }
+  }
+
+  /**
+   * Lowers the counter to the highest value that a row here or on another shard may have. A replica
+   * that is still building the column's index keeps its counter, which only leaves a gap.
+   */
+  void resetAutoIncrement(boolean hasOtherShards) {
+    Iterator<StoredRow> rows =
+        layout.getAutoIncrementOrdinal() < 0
+            ? null
+            : getView(map.getCurrentView()).scanDescending(layout.getAutoIncrementOrdinal());
+    if (rows != null) {
+      reservedAutoIncrement = hasOtherShards ? getSharedAutoIncrement() : 0;
+      highestAutoIncrement = reservedAutoIncrement;
+      if (rows.hasNext()) {
+        observeAutoIncrement(rows.next().row());
+      }
     }
   }
 
@@ -138,9 +159,12 @@ public final class StoredTable {
    * hash to this shard. It outlasts a TRUNCATE, which may not run on those shards.
    */
   public long getSharedAutoIncrement() {
-    return getVersion().definition().getShardingColumn().autoIncrement()
-        ? 0
-        : reservedAutoIncrement;
+    return layout.sharesAutoIncrement() ? reservedAutoIncrement : 0;
+  }
+
+  /** Returns whether the latest change has given the table another primary key. */
+  public boolean wasRekeyed() {
+    return wasRekeyed;
   }
 
   public long getRowCount() {
@@ -153,6 +177,7 @@ public final class StoredTable {
 
   /** Accounts for a change that has just been applied and has left the stored rows as they are. */
   void recordConversion(AlterPlan plan) {
+    wasRekeyed = plan.changesPrimaryKey();
     if (rowCount > 0 && !plan.converter().isIdentity()) {
       long fillBytes = plan.computeFillBytes();
       setDeferredBytes(deferredBytes + rowCount * fillBytes);

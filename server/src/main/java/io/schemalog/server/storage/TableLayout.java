@@ -139,6 +139,11 @@ public final class TableLayout {
     return rekeying;
   }
 
+  /** Returns whether there is an AUTO_INCREMENT column that is not the sharding column. */
+  public boolean sharesAutoIncrement() {
+    return autoIncrementOrdinal >= 0 && !version.definition().getShardingColumn().autoIncrement();
+  }
+
   int getAutoIncrementOrdinal() {
     return autoIncrementOrdinal;
   }

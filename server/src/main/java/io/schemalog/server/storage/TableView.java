@@ -47,12 +47,32 @@ public record TableView(
   public @Nullable Iterator<StoredRow> scanIndex(IndexDefinition definition, KeyRange range) {
     for (SecondaryIndex index : layout.getIndexes()) {
       if (index.complete() && index.definition().name().equals(definition.name())) {
-        return LookaheadIterator.<SortedView.Entry, StoredRow>mapNonNull(
-            index.keyspace().scan(view, range.from(), range.to(), false),
-            entry -> findIndexedRow(index, entry.key()));
+        return scanEntries(index, range, /* descending= */ false);
       }
     }
     return null;
+  }
+
+  /** Returns the rows by descending value of a column, or null if no built index starts with it. */
+  @Nullable Iterator<StoredRow> scanDescending(int ordinal) {
+    if (definition().primaryKeyOrdinals().getFirst() == ordinal) {
+      return scanRows(KeyRange.ALL, /* descending= */ true);
+    }
+    for (SecondaryIndex index : layout.getIndexes()) {
+      if (index.complete()
+          && index.definition().parts().getFirst().columnId()
+              == definition().columns().get(ordinal).id()) {
+        return scanEntries(index, KeyRange.ALL, /* descending= */ true);
+      }
+    }
+    return null;
+  }
+
+  private Iterator<StoredRow> scanEntries(
+      SecondaryIndex index, KeyRange range, boolean descending) {
+    return LookaheadIterator.<SortedView.Entry, StoredRow>mapNonNull(
+        index.keyspace().scan(view, range.from(), range.to(), descending),
+        entry -> findIndexedRow(index, entry.key()));
   }
 
   /** Iterates over all rows, also while the table is rekeyed; they are then not in key order. */

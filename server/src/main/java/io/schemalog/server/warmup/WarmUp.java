@@ -18,6 +18,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
@@ -150,7 +151,8 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
         transactionId,
         transactionId != AUTOCOMMIT,
         PlanCodec.encode(plan),
-        ScratchTable.createParameters(plan, key).toBytes());
+        ScratchTable.createParameters(plan, key).toBytes(),
+        ShardKeyLimits.NONE);
   }
 
   private RequestId createId() {

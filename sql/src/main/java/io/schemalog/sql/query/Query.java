@@ -243,7 +243,9 @@ public final class Query {
 
   /** Returns whether a route computed with one definition also holds for the other. */
   public boolean routesAlike(TableDefinition first, TableDefinition second) {
-    return first.equals(second) || ShardSelector.routesAlike(shape, first, second);
+    return first.equals(second)
+        || (ShardSelector.routesAlike(shape, first, second)
+            && ShardSelector.findAmbiguousRows(this, first, second).isEmpty());
   }
 
   Shape getShape() {
@@ -281,11 +283,7 @@ public final class Query {
    * generated.
    */
   @Nullable Object[] listInsertedValues(int ordinal, Column column) {
-    List<String> names = ((Statement.Insert) shape.getStatement()).columns();
-    int valueIndex = names == null ? ordinal : names.size() - 1;
-    while (names != null && valueIndex >= 0 && !column.hasName(names.get(valueIndex))) {
-      valueIndex--;
-    }
+    int valueIndex = findValueIndex(ordinal, column);
     Object omittedValue = column.autoIncrement() ? null : Parameters.DEFAULT;
     @Nullable Object[] values = new Object[parameters.rows().size()];
     for (int rowIndex = 0; rowIndex < values.length; rowIndex++) {
@@ -296,8 +294,18 @@ public final class Query {
     return values;
   }
 
-  Query withRows(List<@Nullable Object[]> rows) {
-    Parameters subset = parameters.withValues(parameters.values(), rows);
+  /** Returns the index of the value for {@code column} in an inserted row, or -1. */
+  int findValueIndex(int ordinal, Column column) {
+    List<String> names = ((Statement.Insert) shape.getStatement()).columns();
+    int valueIndex = names == null ? ordinal : names.size() - 1;
+    while (names != null && valueIndex >= 0 && !column.hasName(names.get(valueIndex))) {
+      valueIndex--;
+    }
+    return valueIndex;
+  }
+
+  Query withRows(List<@Nullable Object[]> rows, long timestampMicros) {
+    Parameters subset = parameters.withValues(parameters.values(), rows, timestampMicros);
     return new Query(shape, databaseName, tableName, subset, keyGeneration);
   }
 

@@ -11,8 +11,10 @@ import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Parameters;
+import io.schemalog.plan.PlanKind;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,8 +53,45 @@ final class ShardSelector {
             : areNamedAlike(shape, firstKey, secondKey);
     return sameColumn
         && firstKey.type().family() == secondKey.type().family()
-        && firstKey.type().scale() == secondKey.type().scale()
+        && (firstKey.type().scale() == secondKey.type().scale() || !dependsOnScale(shape, firstKey))
         && KeyCodec.hasSameOrder(firstKey.type(), secondKey.type());
+  }
+
+  private static boolean dependsOnScale(Shape shape, Column key) {
+    return switch (key.type().family()) {
+      case DATETIME, TIME, FLOAT -> false;
+      case DOUBLE ->
+          !(shape.getStatement() instanceof Statement.Insert) && shape.findEquality(key) != null;
+      default -> true;
+    };
+  }
+
+  /** Returns the inserted rows whose keys are valid, but not equal, under two definitions. */
+  static BitSet findAmbiguousRows(Query query, TableDefinition first, TableDefinition second) {
+    BitSet rows = new BitSet();
+    Column firstKey = first.getShardingColumn();
+    Column secondKey = second.getShardingColumn();
+    if (query.getKind() == PlanKind.INSERT
+        && !(firstKey.type().equals(secondKey.type())
+            && firstKey.defaultValue().equals(secondKey.defaultValue()))) {
+      int[] firstHashes = new ShardSelector(query, first, Integer.MAX_VALUE).listRowShards();
+      int[] secondHashes = new ShardSelector(query, second, Integer.MAX_VALUE).listRowShards();
+      for (int index = 0; index < firstHashes.length; index++) {
+        rows.set(
+            index,
+            firstHashes[index] != secondHashes[index]
+                && firstHashes[index] >= 0
+                && secondHashes[index] >= 0);
+      }
+    }
+    return rows;
+  }
+
+  private int[] listRowShards() {
+    @Nullable Object[] keys = query.listInsertedValues(keyOrdinal, keyColumn);
+    int[] shards = new int[keys.length];
+    Arrays.setAll(shards, index -> findShard(keys[index]));
+    return shards;
   }
 
   /** Returns whether each name in {@code shape} refers to both columns or to neither. */
@@ -96,18 +135,17 @@ final class ShardSelector {
    * generated value comes first, since that value is the insert id.
    */
   private Route routeRows() {
-    @Nullable Object[] keys = query.listInsertedValues(keyOrdinal, keyColumn);
     List<@Nullable Object[]> rows = query.getParameters().rows();
-    int[] shards = new int[rows.size()];
+    int[] shards = listRowShards();
     int firstShard = GENERATED_KEY;
     boolean spansShards = false;
     for (int index = 0; index < shards.length; index++) {
-      int shard = findShard(keys[index]);
+      int shard = shards[index];
       if (shard == INVALID_KEY) {
         // The statement fails as a whole, and a shard's guard confirms that the error is current.
         return new Route.AnyShard();
       }
-      shards[index] = shard;
+
       firstShard = firstShard == GENERATED_KEY ? shard : firstShard;
       spansShards |= shard != GENERATED_KEY && shard != firstShard;
     }
@@ -127,7 +165,10 @@ final class ShardSelector {
     }
     return new Route.ManyShards(
         rowsByShard.entrySet().stream()
-            .map(entry -> new Route.Part(entry.getKey(), query.withRows(entry.getValue())))
+            .map(entry ->
+                new Route.Part(
+                    entry.getKey(),
+                    query.withRows(entry.getValue(), query.getParameters().timestampMicros())))
             .toList());
   }
 

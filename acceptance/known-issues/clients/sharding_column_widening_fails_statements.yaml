@@ -1,2 +1,0 @@
-issue: 'Three compatible changes fail statements: a wider sharding `DATETIME`, a `BLOB` for latin1 clients, and `INT` to `DECIMAL` under `CONCAT`.'
-failure: 'primary key of table ''event'' differs between shards'

@@ -1,0 +1,85 @@
+package io.schemalog.acceptance.router;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.TestCluster;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.SQLTimeoutException;
+import java.sql.Statement;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What Connector/J reports, and what is stored, when a statement cannot finish. */
+class InterruptedStatementTest {
+  private static TestCluster cluster;
+
+  @BeforeAll
+  static void startCluster() {
+    cluster = TestCluster.start(1, 1);
+  }
+
+  @AfterAll
+  static void stopCluster() throws Exception {
+    cluster.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void queryTimeoutCancelsOnlyTheWaitingWrite(boolean autocommit) throws Exception {
+    String table = createCounters("timeout_" + autocommit);
+    try (Connection holder = cluster.connect("orders");
+        Connection writer = cluster.connect("orders");
+        Statement statement = writer.createStatement()) {
+      holder.setAutoCommit(false);
+      TestCluster.queryRows(holder, "SELECT id FROM " + table + " WHERE id = 2 FOR UPDATE");
+      writer.setAutoCommit(autocommit);
+      statement.execute(createIncrement(table, 1));
+      statement.setQueryTimeout(1);
+
+      assertThatThrownBy(() -> statement.execute(createIncrement(table, 2)))
+          .isInstanceOf(SQLTimeoutException.class);
+
+      holder.commit();
+      writer.setAutoCommit(true);
+      assertThat(cluster.queryRows("orders", "SELECT total FROM " + table + " ORDER BY id"))
+          .containsExactly("1", "0");
+    }
+  }
+
+  @Test
+  void batchEndsWithItsTransaction() throws Exception {
+    String table = createCounters("batched");
+    try (Connection writer = cluster.connect("orders");
+        Statement statement = writer.createStatement()) {
+      statement.execute("BEGIN");
+      statement.execute(createIncrement(table, 1));
+      cluster.execute("orders", "ALTER TABLE batched ADD UNIQUE (id, total)");
+      statement.addBatch(createIncrement(table, 1));
+      statement.addBatch(createIncrement(table, 2));
+      statement.addBatch(createIncrement(table, 2));
+
+      assertThatThrownBy(statement::executeBatch)
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("40001"));
+
+      assertThat(cluster.queryRows("orders", "SELECT total FROM batched")).containsOnly("0");
+    }
+  }
+
+  private static String createCounters(String table) throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE " + table + " (id INT PRIMARY KEY, total INT)",
+        "INSERT INTO " + table + " VALUES (1, 0), (2, 0)");
+    return table;
+  }
+
+  private static String createIncrement(String table, int id) {
+    return "UPDATE %s SET total = total + 1 WHERE id = %d".formatted(table, id);
+  }
+}

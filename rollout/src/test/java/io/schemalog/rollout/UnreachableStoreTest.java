@@ -1,0 +1,60 @@
+package io.schemalog.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.control.ControlRequest;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** DDL of a session while shard 0, which stores the rollouts, does not answer. */
+final class UnreachableStoreTest {
+  private static final String DDL = "ALTER TABLE blue ADD c INT";
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, SimulatedShard.Defect.NONE);
+  private long outageEndNanos = -1;
+
+  @Test
+  void startedChangeIsAnsweredOnlyWhenItHasEnded() {
+    cluster.run(() -> {
+      cluster.requestHook =
+          request -> {
+            if (outageEndNanos < 0
+                && cluster.shards.stream().anyMatch(shard -> !shard.listSavedIds("r1").isEmpty())) {
+              outageEndNanos = cluster.client.nanoTime() + Duration.ofSeconds(30).toNanos();
+            }
+            if (cluster.client.nanoTime() < outageEndNanos && !isShardRequest(request)) {
+              throw new UncheckedIOException("timeout", new IOException());
+            }
+          };
+
+      cluster.startRouter().commands().runStatement(DDL, () -> false);
+
+      assertThat(cluster.getRollout("r1").status()).isEqualTo(RolloutStatus.DONE);
+      assertThat(cluster.client.nanoTime()).isGreaterThan(outageEndNanos);
+    });
+  }
+
+  @Test
+  void changeThatCannotBeStoredIsRetryable() {
+    cluster.run(() -> {
+      cluster.requestHook =
+          _ -> {
+            throw new UncheckedIOException("timeout", new IOException());
+          };
+
+      assertThatThrownBy(() -> cluster.startRouter().commands().runStatement(DDL, () -> false))
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.NO_PRIMARY));
+    });
+  }
+
+  private static boolean isShardRequest(ControlRequest request) {
+    return !request.getClass().getSimpleName().contains("Record");
+  }
+}

@@ -1,0 +1,81 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a shard's primary for the state of a table. */
+final class TableStateCall extends ShardCall {
+  /** A server before release 0.4.1 cannot tell, so nothing is refused on its account. */
+  private static final QueryResponse UNKNOWN_STATE = new QueryResponse.TableState(0, null, -1L);
+
+  private final String table;
+  private final CompletableFuture<QueryResponse> result;
+
+  private TableStateCall(
+      ShardClient shard,
+      String table,
+      long deadlineNanos,
+      CompletableFuture<QueryResponse> result) {
+    super(
+        shard,
+        deadlineNanos,
+        outcome -> {
+          if (outcome instanceof Outcome.Failed(SqlException error)) {
+            result.complete(new QueryResponse.Failed(0, error));
+          }
+        });
+    this.table = table;
+    this.result = result;
+  }
+
+  /** Completes on the loop, with a {@link QueryResponse.TableState} or a failure for each shard. */
+  static CompletableFuture<Map<Integer, QueryResponse>> fetchStates(
+      QueryRouter router, Collection<Integer> shards, String table, long deadlineNanos) {
+    Map<Integer, QueryResponse> responses = new TreeMap<>();
+    List<CompletableFuture<Void>> results = new ArrayList<>();
+    for (int shard : shards) {
+      CompletableFuture<QueryResponse> result = new CompletableFuture<>();
+      results.add(result.thenAccept(response -> responses.put(shard, response)));
+      new TableStateCall(router.getShardForCall(shard), table, deadlineNanos, result).start();
+    }
+    return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> responses);
+  }
+
+  static @Nullable SqlException findFailure(Map<Integer, QueryResponse> responses) {
+    for (QueryResponse response : responses.values()) {
+      if (response instanceof QueryResponse.Failed failed) {
+        return failed.error();
+      }
+    }
+    return null;
+  }
+
+  @Override
+  void attempt() {
+    ServerLink primary = findWritablePrimary();
+    if (primary != null && primary.getPeerRevision() < 2) {
+      handleResponse(primary, UNKNOWN_STATE);
+    } else if (primary != null) {
+      primary.send(new QueryRequest.GetTableState(beginAttempt(primary), table));
+    }
+  }
+
+  @Override
+  void handleResponse(ServerLink source, QueryResponse response) {
+    if (response instanceof QueryResponse.TableState) {
+      cancel();
+      result.complete(response);
+    } else {
+      handleCommonResponse(response);
+    }
+  }
+}

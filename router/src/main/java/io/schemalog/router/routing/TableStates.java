@@ -1,0 +1,89 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ShardKeyLimits;
+import io.schemalog.protocol.query.TableIdentity;
+import io.schemalog.tracker.ShardView;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** What a router's views do not say about a table, and it asks primaries for. Owned by one loop. */
+final class TableStates {
+  private static final int MAX_CACHED_COUNT = 16_384;
+
+  private record Key(int shard, String table, long replacedIndex) {}
+
+  private final QueryRouter router;
+  private final LinkedHashMap<Key, @Nullable TableIdentity> identities = new LinkedHashMap<>();
+
+  TableStates(QueryRouter router) {
+    this.router = router;
+  }
+
+  boolean hasLoadedIdentity(int shard, String table) {
+    return identities.containsKey(createKey(shard, table));
+  }
+
+  @Nullable TableIdentity findIdentity(int shard, String table) {
+    return identities.get(createKey(shard, table));
+  }
+
+  /** Completes on the loop, with the error of a shard that did not answer. */
+  CompletableFuture<Optional<SqlException>> loadIdentities(
+      List<Integer> shards, String table, long deadlineNanos) {
+    // An answer is at least as new as these views. If it is newer, the guard refuses their plans.
+    List<Key> keys = shards.stream().map(shard -> createKey(shard, table)).toList();
+    return TableStateCall.fetchStates(router, shards, table, deadlineNanos)
+        .thenApply(responses -> {
+          for (Key key : keys) {
+            if (responses.get(key.shard) instanceof QueryResponse.TableState state) {
+              identities.put(key, state.identity());
+            }
+            if (identities.size() > MAX_CACHED_COUNT) {
+              identities.pollFirstEntry();
+            }
+          }
+          return Optional.ofNullable(TableStateCall.findFailure(responses));
+        });
+  }
+
+  /**
+   * Completes on the loop, with an error unless no shard can generate its value of {@code keys}.
+   */
+  CompletableFuture<Optional<SqlException>> checkReservedKeys(
+      ShardKeyLimits keys, String table, long deadlineNanos) {
+    return TableStateCall.fetchStates(router, keys.valuesByShard().keySet(), table, deadlineNanos)
+        .thenApply(responses -> {
+          for (Map.Entry<Integer, Long> key : keys.valuesByShard().entrySet()) {
+            if (responses.get(key.getKey()) instanceof QueryResponse.TableState state
+                && Long.compareUnsigned(key.getValue(), state.reservedKey()) > 0) {
+              return Optional.of(createKeyRefusal(key.getKey(), key.getValue(), table));
+            }
+          }
+          return Optional.ofNullable(TableStateCall.findFailure(responses));
+        });
+  }
+
+  private SqlException createKeyRefusal(int shard, long value, String table) {
+    return router.getContext().findTable(shard, table) == null
+        ? new SqlException(
+            SqlError.SCHEMA_MISMATCH,
+            "Shard %d is yet to receive table '%s' and its AUTO_INCREMENT option"
+                .formatted(shard, table))
+        : new SqlException(
+            SqlError.NOT_SUPPORTED,
+            "Shard %d could generate the explicit value %s again, because table '%s' has a lower AUTO_INCREMENT option there; first set it on all shards"
+                .formatted(shard, Long.toUnsignedString(value), table));
+  }
+
+  private Key createKey(int shard, String table) {
+    ShardView view = router.getContext().view().getShardView(shard);
+    return new Key(shard, table, view == null ? -1 : view.getLastReplacedIndex(table));
+  }
+}

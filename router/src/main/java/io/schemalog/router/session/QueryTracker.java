@@ -1,0 +1,76 @@
+package io.schemalog.router.session;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.router.routing.Outcome;
+import io.schemalog.sql.query.Query;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Follows the outcomes of one session's queries. Owned by the connection's event loop. */
+final class QueryTracker {
+  private final Executor loop;
+  private @Nullable Runnable interruption;
+  private CompletableFuture<Boolean> hadEffect = CompletableFuture.completedFuture(true);
+  private boolean mayContinueBatch;
+
+  QueryTracker(Executor loop) {
+    this.loop = loop;
+  }
+
+  /**
+   * Connector/J ends a batch only for error 1213. After another error that rolls back, it would run
+   * the remaining writes outside their transaction, so the next one gets 1213.
+   */
+  void onQueryStarting(Query query) {
+    boolean continuesBatch = mayContinueBatch && query.getKind().isWrite();
+    mayContinueBatch = false;
+    if (continuesBatch) {
+      throw new SqlException(
+          SqlError.CONFLICT,
+          "The previous statement has rolled back the transaction; send ROLLBACK, and restart it");
+    }
+    interruption = null;
+    hadEffect = new CompletableFuture<>();
+  }
+
+  void setInterruption(Runnable action) {
+    interruption = hadEffect.isDone() ? null : action;
+  }
+
+  void onQueryFinished(Outcome outcome, boolean mayBeInBatch) {
+    SqlError error = outcome instanceof Outcome.Failed failed ? failed.error().error() : null;
+    mayContinueBatch =
+        mayBeInBatch && error != null && error.isRetryable() && error != SqlError.CONFLICT;
+    interruption = null;
+    hadEffect.complete(
+        outcome instanceof Outcome.Written
+            || error == SqlError.OUTCOME_UNKNOWN
+            || error == SqlError.PARTIAL_FAILURE);
+  }
+
+  /** Any other statement, such as a COMMIT or DDL, cannot be interrupted. */
+  void onOtherStatement() {
+    mayContinueBatch = false;
+    hadEffect = CompletableFuture.completedFuture(true);
+  }
+
+  /** Completes with whether the latest statement may have had an effect. Thread-safe. */
+  CompletableFuture<Boolean> interruptQuery() {
+    return CompletableFuture.supplyAsync(
+            () -> {
+              CompletableFuture<Boolean> result = hadEffect;
+              if (interruption != null) {
+                interruption.run();
+              } else {
+                // The query has ended, or was refused before it was routed.
+                result.complete(false);
+              }
+              return result;
+            },
+            loop)
+        .thenCompose(Function.identity());
+  }
+}
