@@ -16,6 +16,7 @@ Each shard decided alone, but a sink's table holds all shards.
 Offsets list the defaults of added columns. A task reads those of all shards every 2 s, and sends a table again if one contradicts its own.
 
 Offsets also record where a glob entered `accept.ddl.changes`. At a table's first replacement after that, the task rereads the log from there and sends a delete for each row.
+The same rereading passes a `TRUNCATE` without an operator, if the table's whole life is in the log (`KafkaDdlTest.truncateDeletesTheRowsOfATableWhoseLogIsRetained`).
 Failing once for each shard was rejected, since there can be 256.
 
 ## Test

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -169,7 +170,8 @@ final class StreamCommand implements Callable<Integer> {
       do {
         List<ChangeEvent.ChangePassed> passed =
             reader.pollInParallel(POLL_TIMEOUT, threadCount, batch -> writeBatch(batch, sink));
-        if (command == null) {
+        if (!passed.isEmpty() && sink instanceof StandardOutputSink output) {
+          output.saveCheckpoint(reader);
           passed.forEach(reportPassed);
         }
         reporter.reportIfDue(reader);
@@ -257,7 +259,9 @@ final class StreamCommand implements Callable<Integer> {
       options.shards(ShardRanges.parse(shards));
     }
     if (tables != null) {
-      options.tables(tables);
+      // A space after a comma is rarely part of a name, but can be.
+      options.tables(
+          tables.stream().flatMap(glob -> Stream.of(glob, glob.strip())).distinct().toList());
     }
     return checkpointFile == null ? options : options.resume(CheckpointFile.read(checkpointFile));
   }

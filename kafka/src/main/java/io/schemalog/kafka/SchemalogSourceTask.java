@@ -76,6 +76,7 @@ public final class SchemalogSourceTask extends SourceTask {
     TopicState initial =
         TopicState.createInitial(options.hasShardInKey())
             .withNewNames(target.takesNewNames())
+            .withAcceptedGlobs(target.acceptedGlobs(), null)
             .withSelection(TableSelection.of(target.globs()));
     try {
       for (int shard : shards) {

@@ -4,8 +4,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -35,6 +37,9 @@ public final class AcknowledgementTracker {
 
   /** A large transaction of MySQL spans batches. */
   private final BitSet shardsInTransaction = new BitSet();
+
+  /** The end of the last batch of each shard that is in such a transaction. */
+  private final Map<Integer, StartPoint> partialEnds = new HashMap<>();
 
   private int mergeThreshold = MAX_MARK_COUNT;
   private long addedCount;
@@ -77,13 +82,26 @@ public final class AcknowledgementTracker {
         marks.add(new Mark(addedCount, batch.shard(), next, List.of(), null));
       }
     }
-    if (!shardsInTransaction.get(batch.shard())) {
+    if (shardsInTransaction.get(batch.shard())) {
+      partialEnds.put(batch.shard(), batch.next());
+    } else {
+      partialEnds.remove(batch.shard());
       marks.add(new Mark(addedCount, batch.shard(), batch.next(), batch.passedChangeIds(), null));
     }
     acknowledge(acknowledgedCount);
     if (marks.size() > mergeThreshold) {
       mergeOlderMarks();
     }
+  }
+
+  /**
+   * Declares that no batch follows. Once all events are acknowledged, the checkpoint then also
+   * covers the delivered parts of MySQL's large transactions.
+   */
+  public synchronized void finishAdding() {
+    partialEnds.forEach(
+        (shard, next) -> marks.add(new Mark(addedCount, shard, next, List.of(), null)));
+    acknowledge(acknowledgedCount);
   }
 
   /**

@@ -10,6 +10,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.nio.file.Path;
@@ -92,6 +93,28 @@ final class MysqlStreamTest {
                   .map(row -> row.at("/source/row").asInt()))
           .containsExactly(rows.size() - 1);
       assertThat(rows.stream().map(row -> row.at("/transaction/id")).distinct()).hasSize(1);
+    }
+  }
+
+  @Test
+  void stopInsideALargeTransactionRepeatsNoAcknowledgedRow() throws Exception {
+    shard.execute(
+        "CREATE TABLE stopped (n INT, v TEXT)", "INSERT stopped" + LARGE_ROWS.formatted(4_000));
+    ReaderOptions options =
+        new ReaderOptions("stopped").from(StartPoint.EARLIEST).tables(List.of("stopped"));
+
+    try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
+      AcknowledgementTracker tracker = new AcknowledgementTracker(reader);
+      List<ChangeEvent> events = new ArrayList<>();
+      while (events.size() < 2) {
+        events.addAll(reader.poll(Duration.ofSeconds(1)));
+      }
+      tracker.add(new EventBatch(0, events, reader.getCheckpoint().shards().get(0), List.of()));
+      tracker.finishAdding();
+      tracker.acknowledge(events.size());
+
+      assertThat(events).hasSizeLessThan(1_000);
+      assertThat(tracker.getCheckpoint().findPosition(0)).isEqualTo(events.getLast().position());
     }
   }
 

@@ -78,6 +78,18 @@ final class KafkaDdlTest {
     assertThat(mirror.waitUntilMirrored("SELECT id FROM later")).containsExactly("5");
   }
 
+  @Test
+  void truncateDeletesTheRowsOfATableWhoseLogIsRetained() throws Exception {
+    mirror.connect.callApi("DELETE", "/connectors/" + table);
+    execute("CREATE TABLE staged (id INT PRIMARY KEY); INSERT INTO staged VALUES (1), (2)");
+    mirror.createSource("staged", Map.of("start", "earliest"));
+    mirror.createSink("staged");
+    for (String id : List.of("2", "3")) {
+      execute("TRUNCATE staged; INSERT INTO staged VALUES (" + id + ")");
+      assertThat(mirror.waitUntilMirrored("SELECT id FROM staged")).containsExactly(id);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -243,6 +243,51 @@ class StreamExecTest {
         .containsOnlyOnce("has passed");
   }
 
+  @Test
+  void reportsAChangeAsPassedOnlyOnceTheCheckpointCoversIt() throws Exception {
+    cluster.execute("orders", "CREATE TABLE covered (id INT PRIMARY KEY)");
+    List<String> command =
+        cluster.createCommand(
+            "stream",
+            "--from=earliest",
+            "--tables=covered",
+            "--ack-on-write",
+            "--checkpoint=" + getCheckpointFile());
+    Process process =
+        new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      var signals =
+          process.errorReader().lines().filter(line -> line.contains("has passed")).iterator();
+      signals.next();
+      cluster.execute("orders", "ALTER TABLE covered ADD amount INT");
+      signals.next();
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+
+    assertThat(CommandResult.run(append(command, "--until=now")).requireSuccess()).isEmpty();
+  }
+
+  @Test
+  void selectsTablesDespiteAMissingLocaleAndASpaceAfterTheComma() throws Exception {
+    cluster.execute("orders", "CREATE TABLE `größe` (id INT PRIMARY KEY)");
+    String script =
+        "unset LC_ALL LC_CTYPE; LANG=xx_XX.UTF-8 \"$@\" --tables \"$(printf 'a, gr\\303\\266*')\"";
+    List<String> command =
+        List.of(
+            "sh",
+            "-c",
+            script,
+            "sh",
+            System.getProperty("schemalog.home") + "/bin/schemalog",
+            "stream",
+            "--from=earliest",
+            "--until=now",
+            "--cluster=" + cluster.getDirectory().path());
+
+    assertThat(CommandResult.run(command).requireSuccess()).contains("CREATE TABLE");
+  }
+
   @ParameterizedTest
   @CsvSource({"echo 15, 0", "echo 15; kill $$, 0", "echo 15; exit 7, 1", "echo 14, 1"})
   void reportsAFailedCommandAfterSigterm(String ending, int expectedStatus) throws Exception {

@@ -43,6 +43,11 @@ final class ReaderChannel {
     return connection.getPeerRevision() >= 2;
   }
 
+  /** Returns whether the reader itself chooses between a column's two names. */
+  boolean selectsColumnNames() {
+    return connection.getPeerRevision() >= 1;
+  }
+
   /** Returns whether an unsent batch holds some of the server's working memory. */
   boolean holdsWorkingMemory() {
     return reservedBytes > 0;

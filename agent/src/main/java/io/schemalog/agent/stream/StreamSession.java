@@ -60,6 +60,7 @@ final class StreamSession {
   private final StreamContext context;
   private final StreamSource source;
   private final ReaderChannel channel;
+  private final OldNameTranslator oldNames;
   private @Nullable Subscription subscription;
   private final Consumer<ReaderRecord> readerListener;
   private boolean requested;
@@ -72,6 +73,7 @@ final class StreamSession {
     this.context = context;
     this.readerListener = readerListener;
     this.source = context.source();
+    this.oldNames = new OldNameTranslator(source);
     this.channel = new ReaderChannel(connection, context.sendBuffers());
   }
 
@@ -328,7 +330,7 @@ final class StreamSession {
     } else if (stop != null) {
       decline(stop);
     } else {
-      Subscription admitted = new Subscription(context, channel, request, position);
+      Subscription admitted = new Subscription(context, channel, request, position, oldNames);
       if (admitted.tryReserveMemory()) {
         subscription = admitted;
         admitted.start(readerListener);
@@ -342,7 +344,7 @@ final class StreamSession {
     List<TableDefinition> definitions = new ArrayList<>();
     ByteWriter encoded = new ByteWriter();
     for (Fingerprint fingerprint : fingerprints) {
-      TableDefinition definition = source.getHistory().findDefinition(fingerprint);
+      TableDefinition definition = oldNames.findDefinition(fingerprint);
       if (definition == null) {
         // Pruned since the batch was sent. Subscribing again gives the reader the exact refusal.
         decline("definition " + fingerprint + " is not retained");

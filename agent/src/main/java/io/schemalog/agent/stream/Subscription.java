@@ -25,6 +25,7 @@ import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +64,7 @@ final class Subscription {
   private final ReaderChannel channel;
   private final Subscribe request;
   private final ConsumerLag consumerLag = new ConsumerLag();
+  private final OldNameTranslator oldNames;
   private LogPosition position;
   private long positionTimestampMillis;
   private long polledIndex;
@@ -82,7 +84,12 @@ final class Subscription {
   private int ticksOnFallback;
 
   Subscription(
-      StreamContext context, ReaderChannel channel, Subscribe request, LogPosition position) {
+      StreamContext context,
+      ReaderChannel channel,
+      Subscribe request,
+      LogPosition position,
+      OldNameTranslator oldNames) {
+    this.oldNames = oldNames;
     this.context = context;
     this.source = context.source();
     this.channel = channel;
@@ -219,9 +226,12 @@ final class Subscription {
   boolean trySendSlice(Slice slice) {
     byte[] records =
         channel.supportsCommitTimes() ? slice.records() : StreamRecord.unwrapAll(slice.records());
+    if (!channel.selectsColumnNames()) {
+      records = oldNames.translateRecords(records);
+    }
     Batch batch = new Batch(position.index(), slice.mark(), records);
     if (!channel.trySendBatch(
-        batch, records.length == slice.records().length ? slice.compressed() : null)) {
+        batch, Arrays.equals(records, slice.records()) ? slice.compressed() : null)) {
       waitsForMemory = true;
       live = false;
       logScan = null;

@@ -81,6 +81,9 @@ public final class CommandSink implements EventSink {
   @Override
   public void finish(ChangeStreamReader reader, Outcome outcome)
       throws IOException, InterruptedException {
+    if (outcome != Outcome.FAILED) {
+      tracker.finishAdding();
+    }
     try {
       process.getOutputStream().close();
     } catch (IOException e) {

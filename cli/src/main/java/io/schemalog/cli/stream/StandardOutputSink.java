@@ -80,7 +80,8 @@ public final class StandardOutputSink implements EventSink {
     }
   }
 
-  private void saveCheckpoint(ChangeStreamReader reader) throws IOException {
+  /** Makes all that {@code reader} has delivered safe now. */
+  public void saveCheckpoint(ChangeStreamReader reader) throws IOException {
     Checkpoint checkpoint = reader.getCheckpoint();
     if (checkpointFile != null && !checkpointFile.isSaved(checkpoint)) {
       if (isRegularFile) {

@@ -47,7 +47,8 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       if (after != null) {
         checkKeys(change, table, after, removal);
         boolean isAccepted = options.acceptsDdlChange().test(name);
-        Effect effect = findEffect(logged, initial, index);
+        boolean hasSentDeletes = change.position().equals(initial.findEmptyPosition(name));
+        Effect effect = hasSentDeletes ? Effect.NONE : findEffect(logged, initial, index);
         if (effect == Effect.REPLACED && !isAccepted) {
           throw new ConnectException(
               ("The statement at position %s replaces the rows of table %s without events, so sinks would keep those that it had on shard %d: %s."
@@ -64,6 +65,11 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
           unsentTables.add(name);
         } else if (effect != Effect.NONE && !isAccepted) {
           staleTables.add(name);
+        }
+        if (table.rowSource() == null && !after.primaryKeyOrdinals().isEmpty() && !isAccepted) {
+          state = state.withEmptyTable(name, change.position());
+        } else if (effect != Effect.NONE) {
+          state = state.withEmptyTable(name, null);
         }
       }
       state = rememberNames(table, state, index);

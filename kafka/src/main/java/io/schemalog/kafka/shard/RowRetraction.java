@@ -19,17 +19,16 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Deletes the rows that a shard has sent between the acceptance of a replacement, such as TRUNCATE,
- * and the statement. The operator emptied the sinks before they arrived. Not thread-safe.
+ * Deletes the rows that a shard has sent before a replacement, such as TRUNCATE: all since the
+ * table was empty, or else those since the operator accepted the replacement and emptied the sinks.
+ * Not thread-safe.
  */
 final class RowRetraction implements AutoCloseable {
-  private final EventLoop loop;
-  private final ClusterConfig cluster;
-  private final ReaderOptions options;
   private final ChangeEvent.SchemaChanged change;
   private final Map<String, LogPosition> startsByTable;
-  private ChangeStreamReader reader;
+  private final ChangeStreamReader reader;
   private long rowCount;
+  private boolean isPruned;
 
   RowRetraction(
       EventLoop loop,
@@ -38,29 +37,32 @@ final class RowRetraction implements AutoCloseable {
       ChangeEvent.SchemaChanged change,
       Map<String, LogPosition> startsByTable)
       throws StreamRefusedException {
-    this.loop = loop;
-    this.cluster = cluster;
     this.change = change;
     this.startsByTable = startsByTable;
-    this.options =
-        options
-            .unnamed()
-            .shards(List.of(change.position().shard()))
-            .tables(List.copyOf(startsByTable.keySet()));
+    options
+        .unnamed()
+        .shards(List.of(change.position().shard()))
+        .tables(List.copyOf(startsByTable.keySet()));
     LogPosition start =
         Collections.min(startsByTable.values(), Comparator.comparingLong(LogPosition::index));
     reader = ChangeStreamReader.open(loop, cluster, options.from(new StartPoint.After(start)));
   }
 
   /**
-   * Returns since when each of {@code tables} is accepted, if the replacement at {@code index} is
-   * its first since then. A sink applies any later one by itself.
+   * Returns since when each of {@code tables} is accepted, if {@code change} is its first
+   * replacement since then, or else where it was last empty, if {@code change} empties it again.
    */
-  static Map<String, LogPosition> findStarts(List<String> tables, TopicState state, long index) {
+  static Map<String, LogPosition> findStarts(
+      List<String> tables, TopicState state, ChangeEvent.SchemaChanged change) {
+    long index = change.position().index();
     Map<String, LogPosition> starts = new HashMap<>();
     for (String table : tables) {
+      LogPosition empty = state.findEmptyPosition(table);
+      if (empty != null && empty.index() < index && isEmptiedByConnector(table, state, change)) {
+        starts.put(table, empty);
+      }
       TopicState.Removal previous = state.findRemoval(getRemovalName(table), index);
-      for (Acceptance acceptance : state.acceptances()) {
+      for (TableMark acceptance : state.acceptances()) {
         LogPosition since = acceptance.since();
         if (since != null
             && since.index() < index
@@ -95,12 +97,16 @@ final class RowRetraction implements AutoCloseable {
       }
     }
     LogPosition polled = reader.getCheckpoint().findPosition(change.position().shard());
-    return polled != null && polled.index() >= change.position().index();
+    return isPruned || (polled != null && polled.index() >= change.position().index());
   }
 
   TopicState recordCompletion(TopicState initial) {
     TopicState state = initial;
     for (String table : startsByTable.keySet()) {
+      if (isEmptiedByConnector(table, initial, change)) {
+        state = state.withEmptyTable(table, isPruned ? null : change.position());
+        continue;
+      }
       state =
           state.withRemoval(
               getRemovalName(table), new TopicState.Removal(change.position().index(), ""));
@@ -117,11 +123,18 @@ final class RowRetraction implements AutoCloseable {
     try {
       return reader.poll(Duration.ZERO);
     } catch (PositionPrunedException _) {
-      // An acceptance that has outlasted the log's retention is not part of a recovery.
-      reader.close();
-      reader = ChangeStreamReader.open(loop, cluster, options.from(StartPoint.EARLIEST));
+      // The statement then fails, unless its acceptance is older than the log and so permanent.
+      isPruned = true;
       return List.of();
     }
+  }
+
+  private static boolean isEmptiedByConnector(
+      String table, TopicState state, ChangeEvent.SchemaChanged change) {
+    return change.tables().stream()
+            .anyMatch(changed -> changed.name().equals(table) && changed.rowSource() == null)
+        && state.acceptances().stream()
+            .noneMatch(mark -> WildcardSyntax.GLOB.matches(mark.glob(), table));
   }
 
   private static String getRemovalName(String table) {

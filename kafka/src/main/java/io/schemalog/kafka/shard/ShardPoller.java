@@ -253,7 +253,7 @@ public final class ShardPoller implements AutoCloseable {
       retractedIndex = index;
       TopicState state = offset.topics();
       Map<String, LogPosition> starts =
-          RowRetraction.findStarts(listener.listReplacedTables(change, state), state, index);
+          RowRetraction.findStarts(listener.listReplacedTables(change, state), state, change);
       if (!starts.isEmpty()) {
         retraction = new RowRetraction(loop, cluster, options.get(), change, starts);
       }

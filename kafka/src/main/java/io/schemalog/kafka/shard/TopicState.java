@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * @param takesNewNames the property new.names
  * @param removals the latest {@link Removal}s of table and column names, encoded, oldest first
  * @param formerDefinitions those of the latest removed table names, encoded, oldest first
+ * @param acceptances where each glob entered the property accept.ddl.changes
+ * @param emptyTables where the latest tables started empty, of which every row in Kafka is
+ *     therefore in the later log
  */
 public record TopicState(
     boolean hasShardInKey,
@@ -35,11 +38,13 @@ public record TopicState(
     List<String> removals,
     List<String> formerDefinitions,
     ColumnFills fills,
-    List<Acceptance> acceptances) {
+    List<TableMark> acceptances,
+    List<TableMark> emptyTables) {
   public static final TopicState EMPTY = createInitial(false);
 
   // These bound an offset, which Connect rewrites at every commit.
   private static final int MAX_REMOVAL_COUNT = 1000;
+  private static final int MAX_EMPTY_TABLE_COUNT = 100;
   private static final int MAX_DEFINITION_COUNT = 8;
   private static final int MAX_DEFINITION_CHARACTERS = 64 << 10;
 
@@ -56,6 +61,7 @@ public record TopicState(
         List.of(),
         List.of(),
         ColumnFills.EMPTY,
+        List.of(),
         List.of());
   }
 
@@ -65,10 +71,18 @@ public record TopicState(
 
   public TopicState withNewNames(boolean newNames) {
     return new TopicState(
-        hasShardInKey, newNames, selection, removals, formerDefinitions, fills, acceptances);
+        hasShardInKey,
+        newNames,
+        selection,
+        removals,
+        formerDefinitions,
+        fills,
+        acceptances,
+        emptyTables);
   }
 
   public TopicState withSelection(TableSelection newSelection) {
+    GlobSet refreshed = new GlobSet(newSelection.listRefreshGlobs());
     return new TopicState(
         hasShardInKey,
         takesNewNames,
@@ -76,19 +90,53 @@ public record TopicState(
         removals,
         formerDefinitions,
         fills,
-        acceptances);
+        acceptances,
+        emptyTables.stream().filter(mark -> !refreshed.coversGlob(mark.glob())).toList());
+  }
+
+  /** With a null {@code position}, Kafka may have rows of {@code table} that are not in the log. */
+  public TopicState withEmptyTable(String table, @Nullable LogPosition position) {
+    List<TableMark> updated = new ArrayList<>(emptyTables);
+    updated.removeIf(mark -> mark.glob().equals(table));
+    if (position != null) {
+      updated.add(new TableMark(table, position));
+    }
+    return new TopicState(
+        hasShardInKey,
+        takesNewNames,
+        selection,
+        removals,
+        formerDefinitions,
+        fills,
+        acceptances,
+        retainLast(updated, MAX_EMPTY_TABLE_COUNT));
+  }
+
+  public @Nullable LogPosition findEmptyPosition(String table) {
+    return emptyTables.stream()
+        .filter(mark -> mark.glob().equals(table))
+        .findFirst()
+        .map(TableMark::since)
+        .orElse(null);
   }
 
   /** Those of {@code globs} that are new count as accepted since {@code position}. */
   public TopicState withAcceptedGlobs(List<String> globs, @Nullable LogPosition position) {
-    Map<String, Acceptance> known = new HashMap<>();
+    Map<String, TableMark> known = new HashMap<>();
     acceptances.forEach(acceptance -> known.put(acceptance.glob(), acceptance));
-    List<Acceptance> updated =
+    List<TableMark> updated =
         globs.stream()
-            .map(glob -> known.getOrDefault(glob, new Acceptance(glob, position)))
+            .map(glob -> known.getOrDefault(glob, new TableMark(glob, position)))
             .toList();
     return new TopicState(
-        hasShardInKey, takesNewNames, selection, removals, formerDefinitions, fills, updated);
+        hasShardInKey,
+        takesNewNames,
+        selection,
+        removals,
+        formerDefinitions,
+        fills,
+        updated,
+        emptyTables);
   }
 
   public TopicState withFill(ColumnFills.Fill fill) {
@@ -99,7 +147,8 @@ public record TopicState(
         removals,
         formerDefinitions,
         fills.withFill(fill),
-        acceptances);
+        acceptances,
+        emptyTables);
   }
 
   /**
@@ -124,7 +173,8 @@ public record TopicState(
         putEntry(removals, name, value, MAX_REMOVAL_COUNT),
         formerDefinitions,
         fills,
-        acceptances);
+        acceptances,
+        emptyTables);
   }
 
   /** Ignores a removal at or after {@code beforeIndex}, which a restart is about to repeat. */
@@ -147,7 +197,14 @@ public record TopicState(
       updated = updated.subList(1, updated.size());
     }
     return new TopicState(
-        hasShardInKey, takesNewNames, selection, removals, updated, fills, acceptances);
+        hasShardInKey,
+        takesNewNames,
+        selection,
+        removals,
+        updated,
+        fills,
+        acceptances,
+        emptyTables);
   }
 
   public @Nullable TableDefinition findFormerDefinition(String table) {
@@ -159,27 +216,20 @@ public record TopicState(
 
   /** Connect stores only primitive values. */
   public Map<String, Object> toMap() {
-    return Map.of(
-        "shard_in_key",
-        hasShardInKey,
-        "new_names",
-        takesNewNames,
-        "globs",
-        encodeNames(selection.globs()),
-        "former_globs",
-        encodeNames(selection.formerGlobs()),
-        "unsent",
-        encodeNames(selection.unsentGlobs()),
-        "stale",
-        encodeNames(selection.staleTables()),
-        "removed",
-        String.join(",", removals),
-        "former_definitions",
-        String.join(",", formerDefinitions),
-        "fills",
-        encodeNames(fills.entries().stream().map(ColumnFills.Fill::format).toList()),
-        "accepted",
-        encodeNames(acceptances.stream().map(Acceptance::format).toList()));
+    Map<String, Object> stored = new HashMap<>();
+    stored.put("shard_in_key", hasShardInKey);
+    stored.put("new_names", takesNewNames);
+    stored.put("globs", encodeNames(selection.globs()));
+    stored.put("former_globs", encodeNames(selection.formerGlobs()));
+    stored.put("unsent", encodeNames(selection.unsentGlobs()));
+    stored.put("stale", encodeNames(selection.staleTables()));
+    stored.put("removed", String.join(",", removals));
+    stored.put("former_definitions", String.join(",", formerDefinitions));
+    stored.put(
+        "fills", encodeNames(fills.entries().stream().map(ColumnFills.Fill::format).toList()));
+    stored.put("accepted", encodeNames(acceptances.stream().map(TableMark::format).toList()));
+    stored.put("empty", encodeNames(emptyTables.stream().map(TableMark::format).toList()));
+    return stored;
   }
 
   public static TopicState parse(Map<String, ?> stored) {
@@ -195,7 +245,8 @@ public record TopicState(
         splitList(stored.get("former_definitions")),
         new ColumnFills(
             decodeNames(stored.get("fills")).stream().map(ColumnFills.Fill::parse).toList()),
-        decodeNames(stored.get("accepted")).stream().map(Acceptance::parse).toList());
+        decodeNames(stored.get("accepted")).stream().map(TableMark::parse).toList(),
+        decodeNames(stored.get("empty")).stream().map(TableMark::parse).toList());
   }
 
   private static List<String> putEntry(
@@ -204,7 +255,11 @@ public record TopicState(
     List<String> updated = new ArrayList<>(entries);
     updated.removeIf(entry -> entry.startsWith(prefix));
     updated.add(prefix + value);
-    return List.copyOf(updated.subList(Math.max(0, updated.size() - maxCount), updated.size()));
+    return retainLast(updated, maxCount);
+  }
+
+  private static <T> List<T> retainLast(List<T> list, int maxCount) {
+    return List.copyOf(list.subList(Math.max(0, list.size() - maxCount), list.size()));
   }
 
   private static @Nullable String findEntry(List<String> entries, String name) {
