@@ -105,6 +105,14 @@ final class MysqlBackend implements ShardBackend {
               rowLimit);
       ChangeExecutor createdExecutor =
           new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
+      // As on a stand-in server, since a checkpoint holds the history in one block.
+      Runnable checkHistorySize =
+          () ->
+              created.setHistoryFull(
+                  context.state().getHistoryBytes()
+                      > context.options().memoryLimits().storageBytes() / 2);
+      context.state().setSizeListener(checkHistorySize);
+      checkHistorySize.run();
       tailer = created;
       executor = createdExecutor;
       term.awaitLogged(isActive -> {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.io.IOException;
@@ -16,14 +18,53 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Wrong lists of MySQL servers, and semi-synchronous replication. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlConfigurationTest extends FollowedShardFixture {
+  @Test
+  void fullHistoryStopsTheShardUntilItIsPruned() throws Exception {
+    shard.execute("CREATE TABLE wide (" + formatColumns("", 0) + ")");
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    shard.run("cluster", "up", "--set", "server_heap=64MB").requireSuccess();
+    SourceStatus status = shard.getStatus();
+    for (int version = 1;
+        version < 300 && status.state() != SourceStatus.State.STOPPED;
+        version++) {
+      shard.execute("ALTER TABLE wide " + formatColumns("MODIFY", version));
+      if (version % 10 == 0) {
+        shard.execute("DELETE FROM item");
+        status = writeAndAwaitOutcome();
+      }
+    }
+    assertThat(status.problem()).contains("prune, or raise server_heap");
+
+    var position =
+        getServerStatuses().values().stream()
+            .map(ControlResponse.Status::appliedPosition)
+            .max(Comparator.comparingLong(LogPosition::index))
+            .orElseThrow();
+    shard.run("prune", "--through", position.toString()).requireSuccess();
+
+    shard.waitUntilSaved();
+  }
+
+  private static String formatColumns(String prefix, int version) {
+    return IntStream.range(0, 100)
+        .mapToObj(column ->
+            "%s c%d INT COMMENT '%d %d %s'"
+                .formatted(prefix, column, version, column, "x".repeat(1_000)))
+        .collect(Collectors.joining(", "));
+  }
+
   @Test
   void followerTakesOverFromALeaderThatCannotReachMysql() throws Exception {
     shard.startCluster();

@@ -100,6 +100,23 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void promotedReplicaThatFilteredASavedRowIsAFork() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    setIgnoredTables("shop.item");
+    String filtered = shard.execute("INSERT item VALUES (1, 'one')");
+    assertPending(filtered);
+    setIgnoredTables("");
+    otherReplica.execute("START REPLICA");
+    shard.execute("INSERT item VALUES (2, 'two')");
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(shard.waitUntilStopped()).contains("has filtered", filtered);
+  }
+
+  @Test
   void filterDuringAnOutageIsDetected() throws Exception {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();

@@ -10,11 +10,30 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Following continues after a restart of MySQL, and not after a restore that reuses a GTID. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlResumeTest extends FollowedShardFixture {
+  @Test
+  void reorderedCommitsOfAPromotedReplicaAreNoFork() throws Exception {
+    shard.startCluster();
+    replica.execute("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
+    commitNumberedRow(primary, 1);
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    commitNumberedRow(primary, 2);
+    // The parallel applier can commit changes of MyISAM tables in this order.
+    commitNumberedRow(replica, 2);
+    commitNumberedRow(replica, 1);
+    switchPrimary(replica);
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+    assertThat(shard.readRows()).hasSize(3).doesNotHaveDuplicates();
+  }
+
   @Test
   void xaTransactionsContinueAfterTheirPrepareIsPurged() throws Exception {
     shard.startCluster();
@@ -102,6 +121,13 @@ final class MysqlResumeTest extends FollowedShardFixture {
     switchPrimary(primary);
     shard.run("cluster", "up").requireSuccess();
     return first;
+  }
+
+  private static void commitNumberedRow(LocalMysql server, int number) throws SQLException {
+    server.execute(
+        "SET original_commit_timestamp = " + number,
+        "SET gtid_next = '" + new UUID(7, 7) + ":" + number + "'",
+        "INSERT shop.item VALUES (" + number + ", 'numbered')");
   }
 
   private static boolean isPurged(LocalMysql server, String gtid) throws SQLException {

@@ -81,6 +81,13 @@ final class AnchorCheck {
         checkAnchor(source, state, anchor);
       }
     }
+    if (last != null
+        && !purged.contains(last)
+        && guard.checkSource().servers().get(source).record().filtered().contains(last)) {
+      // A reused GTID has the more exact cause.
+      checkRetainedAnchors(state);
+    }
+    checkFilteredTransactions(state, purged);
   }
 
   /** Throws if the server's binary log has another transaction under the GTID of an anchor. */
@@ -94,6 +101,50 @@ final class AnchorCheck {
       if (retained.contains(anchor.gtid())) {
         checkAnchor(source, state, anchor);
       }
+    }
+  }
+
+  /** Throws if the primary, as a replica, has dropped a change that was saved. */
+  private void checkFilteredTransactions(SourceState state, GtidSet purged)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    Topology topology = guard.checkSource();
+    GtidSet remaining =
+        topology
+            .servers()
+            .get(source)
+            .record()
+            .filtered()
+            .intersect(state.executed())
+            .subtract(state.context().attachedSet())
+            .subtract(purged);
+    for (int server = 0; server < topology.servers().size(); server++) {
+      ServerState other = topology.findState(server);
+      if (server == source || other == null || !other.isUsableReplica()) {
+        continue;
+      }
+      GtidSet selected =
+          remaining
+              .intersect(other.executed())
+              .subtract(other.purged())
+              .subtract(topology.servers().get(server).record().getUntrustedSet());
+      if (selected.isEmpty()) {
+        continue;
+      }
+      GtidSet different =
+          new ReplicaComparison(context, /* replica= */ source, /* source= */ server)
+              .compareTransactions(selected, _ -> {}, Thread.currentThread()::isInterrupted);
+      if (!different.isEmpty()) {
+        throw ResumeCheck.createForkError(
+            context.shard().getAddress(source),
+            "has filtered, skipped or replaced a change of the saved transaction(s) " + different);
+      }
+      context
+          .monitor()
+          .getRecords()
+          .updateRecord(
+              requireNonNull(topology.findState(source)).uuid(),
+              record -> record.removeTransactions(selected));
+      remaining = remaining.subtract(selected);
     }
   }
 
@@ -208,7 +259,7 @@ final class AnchorCheck {
    * Two transactions without an effect may share a GTID, as an errant one does with the empty
    * transaction that an operator has injected for it.
    */
-  private void checkAnchor(int server, SourceState state, Anchor anchor)
+  void checkAnchor(int server, SourceState state, Anchor anchor)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     GtidEvent event =
         readTransaction(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.source.Anchors.Anchor;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
@@ -14,6 +15,7 @@ import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.binlog.translate.SourceTransaction;
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.SourceRecord;
@@ -59,6 +61,9 @@ final class TailSession {
 
   /** Null once it has been read, or if it cannot be. */
   private @Nullable Gtid anchor;
+
+  /** An anchor that was verified separately, and that the dump has yet to reach. */
+  private @Nullable Gtid reorderedAnchor;
 
   private boolean skipsEvents;
 
@@ -114,7 +119,7 @@ final class TailSession {
 
   private void acceptEvent(BinlogDump dump, BinlogTranslator translator, GtidSet resumeSet)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    if (anchor != null || skipsEvents) {
+    if (anchor != null || reorderedAnchor != null || skipsEvents) {
       GtidEvent event = dump.findGtidEvent();
       if (event != null) {
         boolean isAnchor = event.gtid().equals(anchor);
@@ -122,6 +127,14 @@ final class TailSession {
         skipsEvents = isAnchor && resumeSet.contains(event.gtid());
         if (isAnchor) {
           checkAnchor(event, dump);
+        } else if (event.gtid().equals(reorderedAnchor)) {
+          skipsEvents = true;
+          reorderedAnchor = null;
+        } else if (anchor != null
+            && anchor.source().equals(event.gtid().source())
+            && resumeSet.contains(anchor)
+            && !start.executed().contains(event.gtid())) {
+          checkReorderedAnchor(anchor);
         }
       }
     }
@@ -144,10 +157,7 @@ final class TailSession {
 
   private void checkAnchor(GtidEvent event, BinlogDump dump)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    boolean hasNoEffect =
-        skipsEvents
-            && start.anchors().transactions().stream()
-                .anyMatch(saved -> saved.gtid().equals(event.gtid()) && !saved.hasEffect());
+    boolean hasNoEffect = skipsEvents && hasNoEffect(event.gtid());
     if (event.commitMicros() != start.lastCommitMicros()
         && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))) {
       throw ResumeCheck.createReuseError(address, event.gtid());
@@ -155,6 +165,21 @@ final class TailSession {
     new AnchorCheck(context, source, guard).checkLocalPredecessors(event);
     anchor = null;
     guard.markVerified();
+  }
+
+  /** A replica does not preserve the commit order of changes outside InnoDB. */
+  private void checkReorderedAnchor(Gtid gtid)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    new AnchorCheck(context, source, guard)
+        .checkAnchor(source, start, new Anchor(gtid, start.lastCommitMicros(), !hasNoEffect(gtid)));
+    reorderedAnchor = gtid;
+    anchor = null;
+    guard.markVerified();
+  }
+
+  private boolean hasNoEffect(Gtid gtid) {
+    return start.anchors().transactions().stream()
+        .anyMatch(saved -> saved.gtid().equals(gtid) && !saved.hasEffect());
   }
 
   private void deferTransaction(SourceTransaction transaction)
@@ -185,6 +210,14 @@ final class TailSession {
         && !(context.history().get().check(change) instanceof ChangeCheck.Applicable)) {
       throw new UnfollowableException(
           "transaction " + transaction.gtid() + " does not apply to the history");
+    }
+    if (change != null
+        && context.progress().isHistoryFull()
+        && !change.tables().stream().allMatch(TableChange.Drop.class::isInstance)) {
+      throw new UnfollowableException(
+          "the schema history takes a quarter of server_heap, and has no room for transaction "
+              + transaction.gtid()
+              + "; prune, or raise server_heap");
     }
     guard.awaitMajority(transaction.gtid(), change == null ? null : change.ddl());
     checkOrigin(transaction.gtid());

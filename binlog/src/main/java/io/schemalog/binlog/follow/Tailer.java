@@ -106,6 +106,11 @@ public final class Tailer implements AutoCloseable {
     context.progress().setResyncIndex(attachedIndex);
   }
 
+  /** While {@code isFull}, DDL that adds a definition stops the shard. */
+  public void setHistoryFull(boolean isFull) {
+    context.progress().setHistoryFull(isFull);
+  }
+
   /** Returns whether the log has all that MySQL is known to have committed. */
   public boolean hasSavedAll() {
     GtidSet saved = context.applied().get().getSavedSet();

@@ -18,6 +18,7 @@ final class TailerProgress {
   private volatile @Nullable VerifiedSource formerSource;
   private volatile @Nullable Pending pending;
   private volatile @Nullable String waitReason = "connecting to MySQL";
+  private volatile boolean isHistoryFull;
   private volatile long resyncIndex = -1;
 
   /** Returns null unless the tailer is connected to such a primary. */
@@ -39,6 +40,14 @@ final class TailerProgress {
 
   void clearFormerSource() {
     formerSource = null;
+  }
+
+  boolean isHistoryFull() {
+    return isHistoryFull;
+  }
+
+  void setHistoryFull(boolean isFull) {
+    isHistoryFull = isFull;
   }
 
   @Nullable Pending getPending() {

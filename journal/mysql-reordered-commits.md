@@ -1,0 +1,11 @@
+# Reordered commits were taken for a fork
+
+A lead of an independent tester (a model). A new test confirmed it with an order that it sets by `gtid_next`.
+
+**Cause.** No unsaved change could precede the last saved transaction, but a parallel applier does not preserve the order of changes outside InnoDB.
+
+**Fix.** If both have the same origin, the saved transaction is verified in a dump of its own, and skipped when it arrives.
+
+**Left.** The shard still stops if the saved transaction is itself incomplete, or an open `XA PREPARE`.
+
+**Test.** `MysqlResumeTest.reorderedCommitsOfAPromotedReplicaAreNoFork`. **Cost.** One file scan in that case.
