@@ -47,8 +47,14 @@ final class QueryTracker {
     interruption = null;
     hadEffect.complete(
         outcome instanceof Outcome.Written
+            || (error != null && error.isRetryable())
             || error == SqlError.OUTCOME_UNKNOWN
             || error == SqlError.PARTIAL_FAILURE);
+  }
+
+  /** A statement that is still being parsed cannot be interrupted. */
+  void onParseStarting() {
+    hadEffect = CompletableFuture.completedFuture(true);
   }
 
   /** Any other statement, such as a COMMIT or DDL, cannot be interrupted. */
@@ -57,7 +63,10 @@ final class QueryTracker {
     hadEffect = CompletableFuture.completedFuture(true);
   }
 
-  /** Completes with whether the latest statement may have had an effect. Thread-safe. */
+  /**
+   * Completes with whether the latest statement may have had an effect, as a rollback is.
+   * Thread-safe.
+   */
   CompletableFuture<Boolean> interruptQuery() {
     return CompletableFuture.supplyAsync(
             () -> {
