@@ -92,7 +92,7 @@ record PublishedState(
 
   @Override
   public Instant getTime() {
-    return Instant.now();
+    return Instant.now().plusMillis(context.log().getClockCorrectionMillis());
   }
 
   @Override

@@ -114,6 +114,11 @@ public interface ReplicatedLog {
    */
   long lagMillis();
 
+  /** Returns what this member adds to the machine's clock when it stamps an entry. */
+  default long getClockCorrectionMillis() {
+    return 0;
+  }
+
   /** Returns for how long written entries have waited without any sync ending. */
   long getSyncStallMillis();
 

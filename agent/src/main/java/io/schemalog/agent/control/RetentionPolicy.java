@@ -54,10 +54,11 @@ final class RetentionPolicy {
               if (term.isActive()) {
                 long floorIndex = context.state().getPruneFloor().index();
                 long lastEventIndex = context.state().getLastEventIndex();
+                long nowMillis = clock.millis() + context.log().getClockCorrectionMillis();
                 context
                     .background()
                     .execute(() -> {
-                      long newFloorIndex = findFloorIndex(floorIndex, lastEventIndex);
+                      long newFloorIndex = findFloorIndex(floorIndex, lastEventIndex, nowMillis);
                       context.loop().execute(() -> raiseFloor(newFloorIndex));
                     });
               }
@@ -65,12 +66,12 @@ final class RetentionPolicy {
   }
 
   /** Age does not prune past the last event, so a reader that has missed none can still resume. */
-  private long findFloorIndex(long floorIndex, long lastEventIndex) {
+  private long findFloorIndex(long floorIndex, long lastEventIndex, long nowMillis) {
     LogReader reader = context.log().reader();
     long lastExcessIndex = reader.findPruneIndexForSize(context.options().logSizeLimit());
     // The log keeps the floor's own entry, so only the entries before it free their segments.
     long bySize = lastExcessIndex > reader.baseIndex() ? lastExcessIndex + 1 : 0;
-    long cutoffMillis = clock.millis() - context.options().logRetention().toMillis();
+    long cutoffMillis = nowMillis - context.options().logRetention().toMillis();
     try {
       return reader.findLastIndexBefore(cutoffMillis - slack.toMillis()) > floorIndex
           ? Math.max(

@@ -12,6 +12,8 @@ import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.PeerMessage.ClockReply;
+import io.schemalog.replication.message.PeerMessage.ClockRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,15 +33,19 @@ final class PeerConnections {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
   private static final Duration MIN_REDIAL_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_REDIAL_DELAY = Duration.ofSeconds(1);
+  private static final Duration CLOCK_SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
   private final EventLoop loop;
+  private final ShardClock clock;
   private final NodeName name;
   private final MemberConfig config;
   private final Member member;
   private final List<Peer> peers = new ArrayList<>();
   private boolean running;
 
-  PeerConnections(EventLoop loop, NodeName name, MemberConfig config, Member member) {
+  PeerConnections(
+      EventLoop loop, NodeName name, MemberConfig config, Member member, ShardClock clock) {
+    this.clock = clock;
     this.loop = loop;
     this.name = name;
     this.config = config;
@@ -49,10 +55,22 @@ final class PeerConnections {
 
   void start() {
     running = true;
+    sampleClocksPeriodically();
     for (Peer peer : peers) {
       if (!peer.name.equals(name)) {
         peer.dialIfDisconnected();
       }
+    }
+  }
+
+  void requestClockSamples() {
+    peers.forEach(Peer::requestClockSample);
+  }
+
+  private void sampleClocksPeriodically() {
+    if (running) {
+      requestClockSamples();
+      loop.schedule(CLOCK_SAMPLE_INTERVAL, this::sampleClocksPeriodically);
     }
   }
 
@@ -112,6 +130,10 @@ final class PeerConnections {
       }
     }
 
+    void requestClockSample() {
+      send(member.createEnvelope(new ClockRequest(clock.getMonotonicMillis())));
+    }
+
     void receive(Connection<Envelope> connection, Envelope envelope, boolean first) {
       if (envelope.senderGeneration() < generation) {
         // The greeting on this or its next connection tells the sender that it is fenced.
@@ -126,9 +148,21 @@ final class PeerConnections {
       if (first || (!current && envelope.message().isRequest() && connections.remove(connection))) {
         connections.add(connection);
       }
-      awaitingAnswer = false;
-      member.receive(envelope);
+      switch (envelope.message()) {
+        case ClockRequest request ->
+            send(
+                member.createEnvelope(
+                    new ClockReply(request.requestMillis(), System.currentTimeMillis())));
+        case ClockReply reply ->
+            clock.addSample(name.member(), reply.requestMillis(), reply.wallClockMillis());
+        default -> {
+          awaitingAnswer = false;
+          member.receive(envelope);
+        }
+      }
       if (first) {
+        // The reply precedes that to the member's probe, without which it cannot lead.
+        requestClockSample();
         backoff.reset();
         member.onPeerConnected(name.member());
       }

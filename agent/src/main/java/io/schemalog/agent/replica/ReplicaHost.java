@@ -51,6 +51,11 @@ public final class ReplicaHost {
   private final Disk disk;
   private final Member member;
   private final PeerConnections connections;
+  private final ShardClock clock =
+      new ShardClock(
+          System::currentTimeMillis,
+          () -> Math.floorDiv(System.nanoTime(), 1_000_000),
+          this::requestClockSamples);
   private EventLoop.@Nullable Timer timer;
 
   /**
@@ -77,7 +82,11 @@ public final class ReplicaHost {
       disk.close();
       throw e;
     }
-    connections = new PeerConnections(loop, name, config, member);
+    connections = new PeerConnections(loop, name, config, member, clock);
+  }
+
+  private void requestClockSamples() {
+    loop.execute(connections::requestClockSamples);
   }
 
   /** Returns a log's id. The cluster id is random, and each shard's log is created only once. */
@@ -161,7 +170,12 @@ public final class ReplicaHost {
 
     @Override
     public long wallClockMillis() {
-      return System.currentTimeMillis();
+      return System.currentTimeMillis() + getClockCorrectionMillis();
+    }
+
+    @Override
+    public long getClockCorrectionMillis() {
+      return clock.getCorrectionMillis();
     }
 
     @Override

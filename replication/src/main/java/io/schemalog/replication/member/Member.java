@@ -8,10 +8,12 @@ import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.BackfillReply;
 import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
+import io.schemalog.replication.message.PeerMessage.ClockMessage;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
@@ -102,7 +104,11 @@ public final class Member implements ReplicatedLog {
 
   /** Returns a message that identifies this member, for the start of a connection. */
   public Envelope createHello() {
-    return consensus.createEnvelope(new Hello());
+    return createEnvelope(new Hello());
+  }
+
+  public Envelope createEnvelope(PeerMessage message) {
+    return consensus.createEnvelope(message);
   }
 
   /** Handles a message from a peer of the same log. */
@@ -283,6 +289,11 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public long getClockCorrectionMillis() {
+    return runtime.environment.getClockCorrectionMillis();
+  }
+
+  @Override
   public long lagMillis() {
     RaftNode raft = consensus.raft();
     boolean behind = applier.appliedIndex() < raft.leaderCommitIndex();
@@ -326,7 +337,7 @@ public final class Member implements ReplicatedLog {
       case BackfillRequest request -> backfill.onRequest(sender, request);
       case BackfillReply reply -> backfill.onReply(sender, reply);
       case NotRestored notice -> consensus.onNotRestored(sender, notice);
-      case Hello _ -> {}
+      case Hello _, ClockMessage _ -> {}
     }
     // Other handlers of this event loop iteration must not see a role that has just ended.
     if (stateMachine != null && role == Role.PRIMARY && findPrimary() == null) {

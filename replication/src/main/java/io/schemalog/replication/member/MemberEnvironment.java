@@ -10,6 +10,11 @@ public interface MemberEnvironment {
 
   long wallClockMillis();
 
+  /** Returns what {@link #wallClockMillis} adds to the machine's clock. */
+  default long getClockCorrectionMillis() {
+    return 0;
+  }
+
   /** Returns a generator whose sequence differs after every start. Used on the event loop. */
   RandomGenerator random();
 

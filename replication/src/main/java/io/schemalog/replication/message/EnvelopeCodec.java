@@ -16,6 +16,8 @@ import io.schemalog.replication.message.PeerMessage.BackfillReply;
 import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
+import io.schemalog.replication.message.PeerMessage.ClockReply;
+import io.schemalog.replication.message.PeerMessage.ClockRequest;
 import io.schemalog.replication.message.PeerMessage.ContactProbe;
 import io.schemalog.replication.message.PeerMessage.ContactReply;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
@@ -216,6 +218,19 @@ final class EnvelopeCodec implements Codec<Envelope> {
                       readNumber(reader),
                       reader.readBoolean()))
           .add(72, RebuildNotice.class, (_, _) -> {}, _ -> new RebuildNotice())
+          .add(
+              92,
+              ClockRequest.class,
+              (request, writer) -> writer.writeLong(request.requestMillis()),
+              reader -> new ClockRequest(reader.readLong()))
+          .add(
+              93,
+              ClockReply.class,
+              (reply, writer) -> {
+                writer.writeLong(reply.requestMillis());
+                writer.writeLong(reply.wallClockMillis());
+              },
+              reader -> new ClockReply(reader.readLong(), reader.readLong()))
           .build();
 
   @Override

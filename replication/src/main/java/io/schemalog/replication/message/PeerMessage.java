@@ -21,6 +21,7 @@ public sealed interface PeerMessage {
             || this instanceof BackfillRequest
             || this instanceof BackfillReply
             || this instanceof ApplyLagNotice
+            || this instanceof ClockMessage
             || this instanceof RebuildNotice
             || this instanceof ContactProbe
             || this instanceof ContactReply
@@ -30,6 +31,14 @@ public sealed interface PeerMessage {
 
   /** Has no effect beyond the fields of its {@link Envelope}. */
   record Hello() implements PeerMessage {}
+
+  /** A message between the members' hosts, which compare their wall clocks. */
+  sealed interface ClockMessage extends PeerMessage {}
+
+  /** {@code requestMillis} is a reading of the sender's monotonic clock, which the reply echoes. */
+  record ClockRequest(long requestMillis) implements ClockMessage {}
+
+  record ClockReply(long requestMillis, long wallClockMillis) implements ClockMessage {}
 
   /** A message of the consensus protocol. */
   sealed interface RaftMessage extends PeerMessage {}

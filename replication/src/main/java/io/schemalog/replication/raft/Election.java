@@ -19,6 +19,8 @@ final class Election {
   enum Outcome {
     UNDECIDED,
     PRE_VOTE_WON,
+    /** All three members have restarted, perhaps from old copies of their disks. */
+    PRE_VOTE_WON_AFTER_RESTART,
     VOTE_WON
   }
 
@@ -43,6 +45,7 @@ final class Election {
   private Phase phase = Phase.IDLE;
   private int votedFor = NO_MEMBER;
   private int firstGranter = NO_MEMBER;
+  private boolean isFirstGranterRecovering;
   private long deadlineMillis;
   private int remainingFastAttempts;
   private boolean liveLeader;
@@ -151,10 +154,16 @@ final class Election {
     boolean unanimous = firstGranter != NO_MEMBER && firstGranter != voter;
     if (!majority && !unanimous) {
       firstGranter = voter;
+      isFirstGranterRecovering = reply.recovering();
       return Outcome.UNDECIDED;
     }
     phase = Phase.IDLE;
-    return reply.preVote() ? Outcome.PRE_VOTE_WON : Outcome.VOTE_WON;
+    if (!reply.preVote()) {
+      return Outcome.VOTE_WON;
+    }
+    return context.recovering && reply.recovering() && isFirstGranterRecovering
+        ? Outcome.PRE_VOTE_WON_AFTER_RESTART
+        : Outcome.PRE_VOTE_WON;
   }
 
   private boolean decidePreVote(

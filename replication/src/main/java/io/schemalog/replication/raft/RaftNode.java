@@ -39,12 +39,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftNode {
 
+  /** Far below the gap by which routers recognize a restore. */
+  private static final int MAX_SKIPPED_TERMS = 1000;
+
   private final RaftContext context;
   private final Election election;
   private final FailureDetector detector;
   private final TermProbe probe;
   private final ContactTracker contacts;
   private boolean probing = true;
+  private boolean hasSkippedTerms;
 
   /** Exists once a leader of the current term has been heard. */
   private @Nullable Follower follower;
@@ -350,6 +354,13 @@ public final class RaftNode {
       case UNDECIDED -> {}
       case PRE_VOTE_WON -> {
         adoptTerm(context.term + 1);
+        election.startVote();
+      }
+      case PRE_VOTE_WON_AFTER_RESTART -> {
+        // A lost continuation of this log may have used the next terms. The incarnation is random.
+        boolean skipsTerms = context.log.lastIndex() > 0 && !hasSkippedTerms;
+        hasSkippedTerms = true;
+        adoptTerm(context.term + 1 + (skipsTerms ? context.incarnation % MAX_SKIPPED_TERMS : 0));
         election.startVote();
       }
       case VOTE_WON -> {

@@ -36,6 +36,8 @@ final class EnvelopeCodecTest {
           new Append(1, 2, 3, 4, Append.NOT_BASE, 6, 7, 5, 8, ENTRIES),
           new AppendAccepted(1, 2, 3, 4, true),
           new PeerMessage.ApplyLagNotice(),
+          new PeerMessage.ClockRequest(-1),
+          new PeerMessage.ClockReply(-1, 2),
           new AppendRejected(1, 2, 3, 4),
           new TimeoutNow(1),
           new CheckpointRequest(1, 2, 3),

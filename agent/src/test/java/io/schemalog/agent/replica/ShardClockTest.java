@@ -1,0 +1,52 @@
+package io.schemalog.agent.replica;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class ShardClockTest {
+  private static final long ORIGIN_MILLIS = 1_800_000_000_000L;
+
+  private long nowMillis;
+  private long errorMillis;
+  private int stepCount;
+  private final ShardClock clock =
+      new ShardClock(
+          () -> ORIGIN_MILLIS + nowMillis + errorMillis, () -> nowMillis, () -> stepCount++);
+
+  @ParameterizedTest
+  @CsvSource({"7200000, 0", "-10000, 0", "0, 7200000", "0, -10000"})
+  void oneWrongClockIsOutvoted(long ownErrorMillis, long peerErrorMillis) {
+    errorMillis = ownErrorMillis;
+    clock.addSample(1, 0, ORIGIN_MILLIS + peerErrorMillis);
+    assertThat(clock.getCorrectionMillis()).isZero();
+    clock.addSample(2, 0, ORIGIN_MILLIS);
+    nowMillis += 60_000;
+
+    assertThat(clock.getCorrectionMillis()).isCloseTo(-ownErrorMillis, within(3L));
+  }
+
+  @Test
+  void delayedSamplesCorrectNothing() {
+    nowMillis = 60_000;
+    clock.addSample(1, 0, ORIGIN_MILLIS);
+    clock.addSample(2, 0, ORIGIN_MILLIS);
+
+    assertThat(clock.getCorrectionMillis()).isZero();
+  }
+
+  @Test
+  void stepOfAllClocksIsAdoptedWithTheSamplesThatItRequests() {
+    clock.addSample(1, 0, ORIGIN_MILLIS);
+    clock.addSample(2, 0, ORIGIN_MILLIS);
+    errorMillis = 60_000;
+    assertThat(clock.getCorrectionMillis()).isNegative();
+    assertThat(stepCount).isOne();
+
+    clock.addSample(1, 0, ORIGIN_MILLIS + errorMillis);
+    assertThat(clock.getCorrectionMillis()).isZero();
+  }
+}

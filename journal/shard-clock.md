@@ -1,0 +1,24 @@
+# Wrong times from one wrong clock
+
+Found by an independent tester (a model).
+
+## How it showed
+
+`--from now` skipped a write after a failover to a server whose clock was ahead. One entry from a clock 2 h ahead made `--from TIME` and `--at` wrong for 2 h.
+
+## Cause
+
+Each primary stamped entries by its own clock, and timestamps never decrease.
+
+## Fix
+
+Each server samples its peers' clocks on connecting and every 5 s, and uses the median of the three. A sample is an interval as long as its round trip, so a delay or pause corrects nothing.
+Letting timestamps decrease was rejected: the log's index, retention and readers of earlier releases search by them.
+
+## Test
+
+`ShardClockTest`.
+
+## Cost
+
+Two small exchanges for each server every 5 s, and two more clock readings for each timestamp. Two wrong clocks still give wrong times.
