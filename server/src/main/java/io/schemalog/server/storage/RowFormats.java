@@ -23,6 +23,9 @@ final class RowFormats {
   /** Keeps a shard with very many tables from rewriting their rows at every change. */
   private static final int MIN_FORMATS_PER_COMPACTION = 8;
 
+  /** Fewer formats suffice if their converters retain more than this. */
+  private static final int MAX_SHORT_CHAIN_BYTES = 256 << 10;
+
   private static final int MAX_CACHED_CONVERTERS = 256;
 
   /** Shared by all versions of the table. */
@@ -84,7 +87,9 @@ final class RowFormats {
    * Returns whether old rows should be rewritten since their converters exceed {@code maxBytes}.
    */
   boolean exceedsConverterLimit(long maxBytes) {
-    return chain.getLength() >= MIN_FORMATS_PER_COMPACTION && chain.getRetainedBytes() > maxBytes;
+    return (chain.getLength() >= MIN_FORMATS_PER_COMPACTION
+            || chain.getRetainedBytes() > MAX_SHORT_CHAIN_BYTES)
+        && chain.getRetainedBytes() > maxBytes;
   }
 
   /** Returns the stored value for a row in the current definition. */
