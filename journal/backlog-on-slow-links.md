@@ -4,7 +4,7 @@ Found by an independent tester (a model): eight inserts of 1.5 MB at 200 KB/s fa
 
 **Cause.** The limit of `slow-primary-links.md` applied to each message, and each completed one restarted it.
 
-**Fix.** It restarts only after an election timeout without a partial message.
+**Fix.** It restarts only after a quarter of an election timeout without a partial message. With a whole timeout, a tester got elections from large writes that were 1 s apart.
 
 **Cost.** If all links are that slow, a long run of large entries causes an election each time it outlasts the limit, which then doubles.
 

@@ -8,4 +8,4 @@ Found by an independent tester (a model), with 100 tables, `ENUM`s of 3,000 labe
 
 **Cost.** A table with a very large definition has its rows rewritten sooner.
 
-**Test.** `RetainedDefinitionsTest.oldRowsOfManyTablesReleaseTheirFewDefinitions`.
+**Test.** `RowFormatsTest`. Two smaller cluster tests passed without the fix, and were dropped; only the tester's script exhausts a heap.

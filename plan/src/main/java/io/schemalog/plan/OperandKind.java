@@ -45,7 +45,11 @@ enum OperandKind {
             case LocalDate _ -> DATE;
             case LocalDateTime _ -> DATETIME;
             case Duration _ -> TIME;
-            default -> STRING;
+            default ->
+                expression instanceof Expression.Parameter
+                        && !evaluator.getParameters().hasTypedCoalesce()
+                    ? NULL
+                    : STRING;
           };
     };
   }

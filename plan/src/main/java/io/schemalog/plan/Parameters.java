@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     mode {@code NO_AUTO_VALUE_ON_ZERO}
  * @param allowsDivisionByZero whether it gives NULL in a write, as without the SQL mode {@code
  *     ERROR_FOR_DIVISION_BY_ZERO}
+ * @param hasTypedCoalesce whether a string in COALESCE is known to be text. Otherwise it may be a
+ *     prepared number or date, as 0.4.0 sends it.
  */
 public record Parameters(
     @Nullable Object[] values,
@@ -31,7 +33,8 @@ public record Parameters(
     Collation connectionCollation,
     boolean countFoundRows,
     boolean storesZeroKey,
-    boolean allowsDivisionByZero) {
+    boolean allowsDivisionByZero,
+    boolean hasTypedCoalesce) {
   /** The keyword DEFAULT in a row of an INSERT. */
   public static final Object DEFAULT = new Object();
 
@@ -40,7 +43,8 @@ public record Parameters(
   private static final int DEFAULT_TAG = 2;
   private static final int ENCODED_TEXT_TAG = 3;
 
-  /** Replaces the collation's index, and precedes its name. 0.4.0 reads only the name from it. */
+  // These bits replace the collation's index, and precede its name. 0.4.0 ignores them.
+  private static final int HAS_TYPED_COALESCE = 32;
   private static final int ALLOWS_DIVISION_BY_ZERO = 64;
 
   /** The drivers' default collations are encoded as their index here, and others by name. */
@@ -64,7 +68,8 @@ public record Parameters(
         connectionCollation,
         /* countFoundRows= */ false,
         /* storesZeroKey= */ false,
-        /* allowsDivisionByZero= */ false);
+        /* allowsDivisionByZero= */ false,
+        /* hasTypedCoalesce= */ false);
   }
 
   public Parameters withValues(@Nullable Object[] newValues, List<@Nullable Object[]> newRows) {
@@ -80,7 +85,8 @@ public record Parameters(
         connectionCollation,
         countFoundRows,
         storesZeroKey,
-        allowsDivisionByZero);
+        allowsDivisionByZero,
+        hasTypedCoalesce);
   }
 
   /** The format is covered by the version of the plan that it accompanies. */
@@ -90,8 +96,11 @@ public record Parameters(
     writer.writeBoolean(storesZeroKey);
     writer.writeLong(timestampMicros);
     int collationIndex = COMMON_COLLATIONS.indexOf(connectionCollation);
-    if (allowsDivisionByZero || collationIndex < 0) {
-      collationIndex = allowsDivisionByZero ? ALLOWS_DIVISION_BY_ZERO : COMMON_COLLATIONS.size();
+    int flags =
+        (allowsDivisionByZero ? ALLOWS_DIVISION_BY_ZERO : 0)
+            | (hasTypedCoalesce ? HAS_TYPED_COALESCE : 0);
+    if (flags != 0 || collationIndex < 0) {
+      collationIndex = flags | COMMON_COLLATIONS.size();
     }
     writer.writeByte(collationIndex);
     if (collationIndex >= COMMON_COLLATIONS.size()) {
@@ -128,7 +137,8 @@ public record Parameters(
         collation,
         countFoundRows,
         storesZeroKey,
-        collationIndex == ALLOWS_DIVISION_BY_ZERO);
+        (collationIndex & ALLOWS_DIVISION_BY_ZERO) != 0,
+        (collationIndex & HAS_TYPED_COALESCE) != 0);
   }
 
   private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {

@@ -309,6 +309,8 @@ class NumericDifferentialTest {
   void stringArgumentOfCoalesceTakesTheTypeOfTheColumn() {
     InMemoryCluster engine = createSamples(1);
     Map.<String, List<Object>>of(
+            "id = 1 AND IFNULL(stock, ?) < ?", List.of("", "10"),
+            "IFNULL(day, ?) > ?", List.of("2020-01-02 10:00:00", "2020-01-02"),
             "COALESCE(stock, ?) < ?", List.of("9", "10"),
             "IFNULL(IFNULL(fee + 1, stock), ?) < ?", List.of("9", "10"),
             "COALESCE(day, ?) >= ?", List.of("2000-01-01", "2020-01-02 00:00:00"),

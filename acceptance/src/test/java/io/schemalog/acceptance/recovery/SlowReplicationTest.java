@@ -81,6 +81,16 @@ final class SlowReplicationTest {
   }
 
   @Test
+  void largeEntriesWithIdleTimeBetweenThemCauseNoElection() {
+    long term = primary.term();
+    for (int count = 0; count < 10; count++) {
+      primary.propose(new byte[3_000_000]);
+      loop.runFor(Duration.ofSeconds(4));
+      assertThat(primary.term()).isEqualTo(term);
+    }
+  }
+
+  @Test
   void longTransferCostsThePrimaryItsRoleAndItsRetryGetsMoreTime() {
     byte[] payload = new byte[20_000_000];
     primary.propose(payload);

@@ -38,6 +38,7 @@ final class FailureDetector {
   private long transferTimeouts = TRANSFER_TIMEOUTS;
   private boolean transferOverdue;
   private boolean isLinkOccupied;
+  private long transferStartMillis;
   private long pingMillis;
   private int unansweredPingCount;
   private long clientWaitEndMillis;
@@ -55,10 +56,7 @@ final class FailureDetector {
   }
 
   void onContact(long nowMillis) {
-    isLinkOccupied &= nowMillis - partialMessageMillis <= timeoutMillis;
-    if (!isLinkOccupied) {
-      messageMillis = nowMillis;
-    }
+    messageMillis = nowMillis;
     transferOverdue = false;
     endSilence(nowMillis);
   }
@@ -68,9 +66,15 @@ final class FailureDetector {
     if (nowMillis - partialMessageMillis > TRANSFER_RESET_TIMEOUTS * timeoutMillis) {
       transferTimeouts = TRANSFER_TIMEOUTS;
     }
+    boolean wasIdle =
+        messageMillis >= partialMessageMillis
+            && nowMillis - partialMessageMillis > timeoutMillis / 4;
+    if (wasIdle || !isLinkOccupied) {
+      transferStartMillis = messageMillis;
+    }
     partialMessageMillis = nowMillis;
     isLinkOccupied = true;
-    transferOverdue = nowMillis - messageMillis > transferTimeouts * timeoutMillis;
+    transferOverdue = nowMillis - transferStartMillis > transferTimeouts * timeoutMillis;
     if (!transferOverdue) {
       endSilence(nowMillis);
     }

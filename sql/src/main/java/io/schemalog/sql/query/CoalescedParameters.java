@@ -8,6 +8,7 @@ import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.plan.Arithmetic;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
+import java.time.LocalDateTime;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,8 @@ import java.util.stream.Stream;
  * operands. A string argument is converted there, whereas a string literal makes the result text.
  */
 final class CoalescedParameters {
+  private static final ColumnType DATETIME = ColumnType.of(TypeKind.DATETIME, 0, 6);
+
   private final TableDefinition definition;
   private final Map<Integer, ColumnType> typesBySlot = new HashMap<>();
 
@@ -45,9 +48,14 @@ final class CoalescedParameters {
   /** Returns the value of {@code type} that is all of {@code text}, or else {@code text}. */
   static Object convertArgument(String text, ColumnType type) {
     try {
-      return type.equals(ColumnType.BIGINT)
-          ? Arithmetic.toExactOperand(text)
-          : ValueCoercion.coerce(text, type, "");
+      if (type.equals(ColumnType.BIGINT)) {
+        return Arithmetic.toExactOperand(text);
+      } else if (type.kind() == TypeKind.DATE
+          && ValueCoercion.coerce(text, DATETIME, "") instanceof LocalDateTime dateTime
+          && dateTime.toLocalTime().toNanoOfDay() > 0) {
+        return dateTime;
+      }
+      return ValueCoercion.coerce(text, type, "");
     } catch (SqlException invalid) {
       return text;
     }
@@ -103,7 +111,7 @@ final class CoalescedParameters {
       case INTEGER, DECIMAL, FLOAT, DOUBLE, BIT -> ColumnType.BIGINT;
       case YEAR -> ColumnType.of(TypeKind.YEAR);
       case DATE -> ColumnType.of(TypeKind.DATE);
-      case DATETIME -> ColumnType.of(TypeKind.DATETIME, 0, 6);
+      case DATETIME -> DATETIME;
       case TIME -> ColumnType.of(TypeKind.TIME, 0, 6);
       case STRING, BYTES, ENUM, SET, JSON -> ColumnType.of(TypeKind.TEXT);
     };

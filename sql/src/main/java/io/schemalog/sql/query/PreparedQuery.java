@@ -35,7 +35,10 @@ public final class PreparedQuery {
    * have {@code fingerprints}.
    */
   private record ExactValues(
-      List<Fingerprint> fingerprints, BitSet indexes, Map<Integer, ColumnType> coalescedTypes) {
+      List<Fingerprint> fingerprints,
+      BitSet indexes,
+      Map<Integer, ColumnType> coalescedTypes,
+      BitSet coalescedIndexes) {
     Object convertArgument(String text, int index) {
       ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedTypes.get(index);
       return type == null ? text : CoalescedParameters.convertArgument(text, type);
@@ -108,18 +111,27 @@ public final class PreparedQuery {
     @Nullable Object[] values = scanned.values().clone();
     int argumentIndex = 0;
     ExactValues conversions = null;
+    boolean areArgumentsTyped = true;
     for (int index = 0; index < values.length; index++) {
       if (ScannedStatement.PLACEHOLDER.equals(values[index])) {
         Object argument = arguments[argumentIndex++];
         if (argument instanceof String text) {
           conversions = conversions == null ? findConversions() : conversions;
           argument = conversions.convertArgument(text, index);
+          areArgumentsTyped &=
+              !(argument instanceof String && conversions.coalescedIndexes().get(index));
         }
         values[index] = normalizeArgument(argument);
       }
     }
     return Query.create(
-        shape, scanned, values, clock.instant(), connectionCollation, allowsDivisionByZero);
+        shape,
+        scanned,
+        values,
+        clock.instant(),
+        connectionCollation,
+        allowsDivisionByZero,
+        areArgumentsTyped);
   }
 
   /**
@@ -132,16 +144,20 @@ public final class PreparedQuery {
     ExactValues cached = exactValues;
     if (cached == null || !cached.fingerprints().equals(fingerprints)) {
       BitSet indexes = new BitSet();
+      BitSet coalescedIndexes = new BitSet();
       Map<Integer, ColumnType> coalescedTypes = null;
       for (TableDefinition definition : known.isEmpty() ? List.of(UNKNOWN_TABLE) : known) {
         indexes.or(ExactParameters.findValueIndexes(shape, scanned, definition));
         Map<Integer, ColumnType> types = CoalescedParameters.findTypes(shape, scanned, definition);
+        types.keySet().forEach(coalescedIndexes::set);
         if (coalescedTypes != null) {
           types.entrySet().retainAll(coalescedTypes.entrySet());
         }
         coalescedTypes = types;
       }
-      cached = new ExactValues(fingerprints, indexes, Map.copyOf(requireNonNull(coalescedTypes)));
+      cached =
+          new ExactValues(
+              fingerprints, indexes, Map.copyOf(requireNonNull(coalescedTypes)), coalescedIndexes);
       exactValues = cached;
     }
     return cached;

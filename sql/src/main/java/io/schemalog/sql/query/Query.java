@@ -62,7 +62,8 @@ public final class Query {
       @Nullable Object[] values,
       Instant now,
       Collation connectionCollation,
-      boolean allowsDivisionByZero) {
+      boolean allowsDivisionByZero,
+      boolean areArgumentsTyped) {
     long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
     Collation introduced = scanned.introducedCollation();
     Collation collation =
@@ -77,7 +78,8 @@ public final class Query {
             collation,
             /* countFoundRows= */ false,
             /* storesZeroKey= */ false,
-            allowsDivisionByZero);
+            allowsDivisionByZero,
+            areArgumentsTyped && shape.mayUseCoalesce());
     if (shape.getStatement() instanceof Statement.Insert insert) {
       parameters =
           evaluateRows(insert, shape.getParameterCount(), scanned.rowTemplates(), parameters);
@@ -202,7 +204,8 @@ public final class Query {
             parameters.connectionCollation(),
             countFoundRows,
             keyGeneration.storesZero(),
-            parameters.allowsDivisionByZero())
+            parameters.allowsDivisionByZero(),
+            parameters.hasTypedCoalesce())
         .toBytes();
   }
 

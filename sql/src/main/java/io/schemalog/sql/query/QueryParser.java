@@ -58,7 +58,8 @@ public final class QueryParser {
             scanned.values(),
             clock.instant(),
             connectionCollation,
-            allowsDivisionByZero);
+            allowsDivisionByZero,
+            /* areArgumentsTyped= */ true);
   }
 
   /** Like {@link #parse}, for a statement that may contain {@code ?}. */

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +21,12 @@ final class Shape {
   /** A longer statement is parsed and planned every time, so that it cannot fill the caches. */
   private static final int MAX_CACHED_TEXT_BYTES = 16 * 1024;
 
+  private static final Pattern COALESCE_NAME = Pattern.compile("(?i)COALESCE|IFNULL");
+
   private final Statement statement;
   private final int textLength;
   private final boolean usesDoublePipe;
+  private final boolean mayUseCoalesce;
   private final int parameterCount;
   private final List<String> columnNames;
   private final ColumnReferences columnReferences;
@@ -52,6 +56,7 @@ final class Shape {
     this.textLength = text.length();
     this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
+    this.mayUseCoalesce = COALESCE_NAME.matcher(text).find();
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
     this.columnReferences = ColumnReferences.of(statement, columnNames);
@@ -79,6 +84,7 @@ final class Shape {
     this.textLength = unlimited.textLength;
     this.ownPlans = unlimited.ownPlans;
     this.usesDoublePipe = unlimited.usesDoublePipe;
+    this.mayUseCoalesce = unlimited.mayUseCoalesce;
     this.parameterCount = unlimited.parameterCount + 1;
     this.columnNames = unlimited.columnNames;
     this.columnReferences = unlimited.columnReferences;
@@ -112,6 +118,10 @@ final class Shape {
   /** Returns whether the statement has the operator {@code ||}, which is read as OR. */
   boolean usesDoublePipe() {
     return usesDoublePipe;
+  }
+
+  boolean mayUseCoalesce() {
+    return mayUseCoalesce;
   }
 
   int getParameterCount() {
