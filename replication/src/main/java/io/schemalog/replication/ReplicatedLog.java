@@ -94,10 +94,10 @@ public interface ReplicatedLog {
   /**
    * Sets what tells whether the state machine is rebuilding, so that it would decline some entries.
    */
-  void setRebuildCheck(BooleanSupplier isRebuilding);
+  void setRebuild(Rebuild rebuild);
 
-  /** Returns whether a follower has reported such a rebuild within the election timeout. */
-  boolean isFollowerRebuilding();
+  /** Asks rebuilding followers to stop pacing, and returns whether one has recently reported. */
+  boolean expediteFollowerRebuilds();
 
   /** Offers the entry that {@link StateMachine#apply} declined again. */
   void resumeApply();
@@ -140,6 +140,17 @@ public interface ReplicatedLog {
   void transferLeadership(int target, Completion completion);
 
   LogReader reader();
+
+  /** The state machine's paced work, until whose end it declines some entries. */
+  record Rebuild(BooleanSupplier runningCheck, Runnable expediter) {
+    public boolean isRunning() {
+      return runningCheck.getAsBoolean();
+    }
+
+    public void expedite() {
+      expediter.run();
+    }
+  }
 
   /** Receives the outcome of an asynchronous operation. */
   interface Completion {

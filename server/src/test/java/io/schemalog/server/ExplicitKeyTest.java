@@ -2,10 +2,12 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryResponse;
@@ -13,6 +15,7 @@ import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableView;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Map;
 import java.util.stream.LongStream;
@@ -138,6 +141,27 @@ class ExplicitKeyTest {
     router.rollBack();
     server.applyDdl("ALTER TABLE invoice AUTO_INCREMENT = 1");
     assertThat(table.getHighestAutoIncrement()).isEqualTo(findValue(0, 10));
+  }
+
+  @Test
+  void counterOfAnEarlierReleaseStandsInForTheOption() throws IOException {
+    ByteArrayOutputStream checkpoint = new ByteArrayOutputStream();
+    CheckpointWriter.capture(
+            server.state,
+            writer -> {
+              ByteWriter block = new ByteWriter();
+              block.writeString("purchase");
+              block.writeVarLong(120);
+              writer.writeBlock(block);
+            })
+        .writeTo(checkpoint);
+
+    RowStore rows =
+        ServerFixture.restoreReplica(checkpoint.toByteArray(), server.state.getAppliedPosition())
+            .context
+            .rows();
+
+    assertThat(rows.findTable("purchase").getSharedAutoIncrement()).isEqualTo(120);
   }
 
   private void assertRefused(String sql) {

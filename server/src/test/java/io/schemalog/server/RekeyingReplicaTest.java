@@ -17,7 +17,7 @@ final class RekeyingReplicaTest {
     primary.applyDdl("ALTER TABLE invoice DROP PRIMARY KEY, ADD PRIMARY KEY (id, line)");
     ServerFixture replica = ServerFixture.startReplica();
     replica.replicateFrom(primary);
-    primary.log.hasRebuildingFollower = replica.log.rebuildCheck.getAsBoolean();
+    primary.log.hasRebuildingFollower = replica.log.rebuild.isRunning();
 
     var outcome = primary.submitDdl("ALTER TABLE invoice ADD note TEXT");
     assertThat(primary.applyDdl("ALTER TABLE other ADD note TEXT"))
@@ -25,7 +25,7 @@ final class RekeyingReplicaTest {
     assertThat(outcome).isNotDone();
 
     replica.runUntilIdle();
-    primary.log.hasRebuildingFollower = replica.log.rebuildCheck.getAsBoolean();
+    primary.log.hasRebuildingFollower = replica.log.rebuild.isRunning();
     primary.loop.runFor(Duration.ofSeconds(1));
     assertThat(primary.await(outcome)).isInstanceOf(ChangeOutcome.Saved.class);
   }

@@ -23,7 +23,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   long prunedThroughIndex;
   long millisWithoutLeader;
   long leaseAgeMillis;
-  BooleanSupplier rebuildCheck;
+  Rebuild rebuild;
   boolean hasRebuildingFollower;
   boolean acknowledgesSuspension = true;
   private final List<Completion> confirmations = new ArrayList<>();
@@ -170,12 +170,12 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   public void announcePause() {}
 
   @Override
-  public void setRebuildCheck(BooleanSupplier isRebuilding) {
-    rebuildCheck = isRebuilding;
+  public void setRebuild(Rebuild newRebuild) {
+    rebuild = newRebuild;
   }
 
   @Override
-  public boolean isFollowerRebuilding() {
+  public boolean expediteFollowerRebuilds() {
     return hasRebuildingFollower;
   }
 

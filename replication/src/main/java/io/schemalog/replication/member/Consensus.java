@@ -3,6 +3,7 @@ package io.schemalog.replication.member;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
@@ -18,7 +19,6 @@ import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.RestoreMarker;
 import io.schemalog.replication.storage.SegmentLog;
 import java.util.BitSet;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,7 +42,7 @@ final class Consensus implements RaftHost, Peers {
 
   private RaftNode raft;
   private boolean replayLimited;
-  private BooleanSupplier rebuildCheck = () -> false;
+  private ReplicatedLog.Rebuild rebuild = new ReplicatedLog.Rebuild(() -> false, () -> {});
 
   /** The last index when Raft's recovery ended. Clients are answered once it is applied. */
   private long recoveredIndex = UNKNOWN;
@@ -229,13 +229,13 @@ final class Consensus implements RaftHost, Peers {
         && peerTerm >= marker.lastTerm() + RestoreMarker.TERM_GAP;
   }
 
-  void setRebuildCheck(BooleanSupplier check) {
-    rebuildCheck = check;
+  void setRebuild(ReplicatedLog.Rebuild newRebuild) {
+    rebuild = newRebuild;
   }
 
   @Override
-  public boolean isRebuilding() {
-    return rebuildCheck.getAsBoolean();
+  public ReplicatedLog.Rebuild getRebuild() {
+    return rebuild;
   }
 
   @Override

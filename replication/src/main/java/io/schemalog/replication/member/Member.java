@@ -27,7 +27,6 @@ import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
 import java.time.Duration;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -267,13 +266,13 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
-  public void setRebuildCheck(BooleanSupplier isRebuilding) {
-    consensus.setRebuildCheck(isRebuilding);
+  public void setRebuild(Rebuild rebuild) {
+    consensus.setRebuild(rebuild);
   }
 
   @Override
-  public boolean isFollowerRebuilding() {
-    return consensus.raft().isFollowerRebuilding();
+  public boolean expediteFollowerRebuilds() {
+    return consensus.raft().expediteFollowerRebuilds();
   }
 
   @Override

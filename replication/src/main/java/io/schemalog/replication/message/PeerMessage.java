@@ -57,7 +57,10 @@ public sealed interface PeerMessage {
   /** Tells the leader, once per heartbeat interval, that the sender has a backlog to apply. */
   record ApplyLagNotice() implements RaftMessage {}
 
-  /** Tells the leader, once per heartbeat interval, that the sender is rebuilding its state. */
+  /**
+   * Tells the leader, once per heartbeat interval, that the sender is rebuilding its state. A
+   * leader that waits for that returns it.
+   */
   record RebuildNotice() implements RaftMessage {}
 
   /**

@@ -83,7 +83,7 @@ final class Follower {
       nextLagNoticeMillis = context.nowMillis() + context.settings.heartbeatMillis();
       context.host.send(leaderMember, new ApplyLagNotice());
     }
-    if (context.host.isRebuilding() && context.nowMillis() >= nextRebuildNoticeMillis) {
+    if (context.host.getRebuild().isRunning() && context.nowMillis() >= nextRebuildNoticeMillis) {
       nextRebuildNoticeMillis = context.nowMillis() + context.settings.heartbeatMillis();
       context.host.send(leaderMember, new RebuildNotice());
     }

@@ -1,5 +1,6 @@
 package io.schemalog.replication.raft;
 
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
 
@@ -34,6 +35,5 @@ public interface RaftHost {
   /** Returns whether a durable checkpoint covers {@code index}, and begins to obtain one if not. */
   boolean requireCheckpoint(long index);
 
-  /** Returns whether the state machine is rebuilding, which the leader is then told. */
-  boolean isRebuilding();
+  ReplicatedLog.Rebuild getRebuild();
 }

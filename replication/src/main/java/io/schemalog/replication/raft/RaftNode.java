@@ -56,6 +56,7 @@ public final class RaftNode {
   private @Nullable Leader leader;
   private long lastLeaderContactMillis;
   private long followerRebuildEndMillis = Long.MIN_VALUE;
+  private long rebuildWaitEndMillis = Long.MIN_VALUE;
 
   /** The last term in which a leader asked this node to campaign. */
   private long transferTerm = NO_TERM;
@@ -134,7 +135,9 @@ public final class RaftNode {
     return leader == null ? context.log.lastIndex() : leader.sentIndex();
   }
 
-  public boolean isFollowerRebuilding() {
+  /** Implements {@link ReplicatedLog#expediteFollowerRebuilds}. */
+  public boolean expediteFollowerRebuilds() {
+    rebuildWaitEndMillis = context.nowMillis() + context.settings.heartbeatMillis();
     return context.nowMillis() < followerRebuildEndMillis;
   }
 
@@ -181,8 +184,7 @@ public final class RaftNode {
         }
       }
       case DelayNotice _ -> detector.expectDelay(context.nowMillis());
-      case RebuildNotice _ ->
-          followerRebuildEndMillis = context.nowMillis() + context.settings.electionTimeoutMillis();
+      case RebuildNotice notice -> onRebuildNotice(sender, notice);
       case ApplyLagNotice _ -> {
         if (leader != null) {
           leader.onApplyLagNotice(sender);
@@ -332,6 +334,17 @@ public final class RaftNode {
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
+    }
+  }
+
+  private void onRebuildNotice(int sender, RebuildNotice notice) {
+    if (sender == leaderMember()) {
+      context.host.getRebuild().expedite();
+    } else if (leader != null) {
+      followerRebuildEndMillis = context.nowMillis() + context.settings.electionTimeoutMillis();
+      if (context.nowMillis() < rebuildWaitEndMillis) {
+        context.host.send(sender, notice);
+      }
     }
   }
 

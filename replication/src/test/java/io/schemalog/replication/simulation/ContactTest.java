@@ -2,9 +2,11 @@ package io.schemalog.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** A member knows how outdated it can be, however long its messages have waited. */
@@ -43,6 +45,24 @@ final class ContactTest extends ScriptedScenario {
 
       runFor(3L * TIMEOUT);
       assertThat(replica.getLeaseAgeMillis()).isLessThan(2L * TIMEOUT);
+    });
+  }
+
+  @Test
+  void leaderLearnsOfARebuildAndExpeditesIt() {
+    runScenario(() -> {
+      AtomicBoolean isRunning = new AtomicBoolean(true);
+      replicas
+          .getFirst()
+          .member()
+          .setRebuild(new ReplicatedLog.Rebuild(isRunning::get, () -> isRunning.set(false)));
+      runFor(TIMEOUT);
+      assertThat(isRunning).isTrue();
+
+      assertThat(primary.member().expediteFollowerRebuilds()).isTrue();
+      simulation.runUntil(
+          "the end of the rebuild", () -> !primary.member().expediteFollowerRebuilds());
+      assertThat(isRunning).isFalse();
     });
   }
 }

@@ -117,7 +117,8 @@ final class PendingChange {
           getSource(alter).awaitBuild(this::startValidations);
           return;
         }
-        if (getSource(alter).wasRekeyed() && changer.getContext().log().isFollowerRebuilding()) {
+        if (getSource(alter).wasRekeyed()
+            && changer.getContext().log().expediteFollowerRebuilds()) {
           // That replica would stop applying at this change, for all tables and also as the next
           // primary.
           term.retryShortly(this::startValidations);

@@ -29,7 +29,11 @@ public record ServerContext(
       AgentContext agent, Executor worker, ServerOptions options, LongSupplier usedHeapBytes) {
     SliceScheduler slices = new SliceScheduler(agent.loop(), usedHeapBytes, options.ddlSpeed());
     AppliedRows rows = new AppliedRows(agent, slices, options.shardCount() > 1);
-    agent.log().setRebuildCheck(() -> rows.getStore().isRekeying());
+    agent
+        .log()
+        .setRebuild(
+            new ReplicatedLog.Rebuild(
+                () -> rows.getStore().isRekeying(), () -> rows.getStore().expediteRekeying()));
     return new ServerContext(
         agent.loop(), worker, slices, agent.log(), agent.state(), rows, agent.memory(), options);
   }

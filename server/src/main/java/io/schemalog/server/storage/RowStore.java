@@ -67,6 +67,11 @@ public final class RowStore {
     return !rekeyingTables.isEmpty();
   }
 
+  /** A build that has a waiter runs at full speed. */
+  public void expediteRekeying() {
+    rekeyingTables.forEach(table -> table.awaitBuild(() -> {}));
+  }
+
   public int getTableCount() {
     return tables.size();
   }
