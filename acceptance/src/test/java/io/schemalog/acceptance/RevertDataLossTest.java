@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A revert discards a stored value only with {@code --allow-breaking}. */
 final class RevertDataLossTest extends RolloutFixture {
@@ -96,6 +97,23 @@ final class RevertDataLossTest extends RolloutFixture {
               SQLException.class, error -> assertThat(error.getErrorCode()).isEqualTo(9001));
     }
     assertThat(cluster.queryRows("orders", "SELECT * FROM " + table)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void duplicatesOfARestoredKeyRefuseTheRevertBeforeItStarts(boolean allowBreaking)
+      throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE "
+            + table
+            + " (id INT, n INT, code INT, PRIMARY KEY (id, n), UNIQUE u (id, code))");
+    String id = rollOut("ALTER TABLE " + table + " DROP KEY u");
+    insertOnShard(2, "INSERT INTO " + table + " VALUES (%d, 1, 7)");
+    insertOnShard(2, "INSERT INTO " + table + " VALUES (%d, 2, 7)");
+
+    assertThatThrownBy(() -> revert(id, allowBreaking))
+        .hasMessageContainingAll("cannot revert", "shard 2", "Duplicate entry");
   }
 
   private void insertUncommitted(Connection connection, String values) throws SQLException {

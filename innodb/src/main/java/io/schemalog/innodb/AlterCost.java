@@ -2,10 +2,12 @@ package io.schemalog.innodb;
 
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.breaking.SessionEffects;
 import io.schemalog.sql.ddl.syntax.PartitionScheme;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +17,10 @@ import org.jspecify.annotations.Nullable;
  * @param cause a noun phrase for the part of the statement that decides the cost
  */
 public record AlterCost(AlterAlgorithm algorithm, boolean blocksWrites, String cause) {
+  /** MySQL adds such a column only to an empty table, which it verifies by a rebuild. */
+  public static final Set<TypeKind> KINDS_WITHOUT_IMPLICIT_DEFAULT =
+      Set.of(TypeKind.DATE, TypeKind.DATETIME, TypeKind.SPATIAL);
+
   /**
    * Returns the cost of {@code clauses}, which change {@code source} into {@code target}, with
    * MySQL's default settings. A definition lacks the row format and the count of earlier instant

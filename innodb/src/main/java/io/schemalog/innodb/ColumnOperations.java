@@ -12,7 +12,6 @@ import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Finds the operations that a statement makes on columns. */
@@ -21,9 +20,6 @@ record ColumnOperations(
     TableDefinition source,
     TableDefinition target,
     Operations operations) {
-  /** MySQL adds such a column only to an empty table, which it verifies by a rebuild. */
-  private static final Set<TypeKind> KINDS_WITHOUT_IMPLICIT_DEFAULT =
-      Set.of(TypeKind.DATE, TypeKind.DATETIME, TypeKind.SPATIAL);
 
   void addAll() {
     for (Column old : source.columns()) {
@@ -84,7 +80,7 @@ record ColumnOperations(
           Kind.ADD_AUTO_INCREMENT, "adding AUTO_INCREMENT column " + column.name());
     } else if (!column.nullable()
         && column.defaultValue().equals(ColumnDefault.NONE)
-        && KINDS_WITHOUT_IMPLICIT_DEFAULT.contains(column.type().kind())) {
+        && AlterCost.KINDS_WITHOUT_IMPLICIT_DEFAULT.contains(column.type().kind())) {
       operations.add(
           Kind.REBUILD, "adding NOT NULL column " + column.name() + " without a default");
     } else {

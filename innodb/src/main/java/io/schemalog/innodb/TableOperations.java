@@ -100,6 +100,12 @@ record TableOperations(
             "dropping index " + index.name());
         if (isFunctional(index)) {
           operations.add(Kind.DROP_VIRTUAL_COLUMN, "dropping index " + index.name());
+          if (target.indexes().stream()
+              .anyMatch(
+                  other -> other.parts().equals(index.parts()) && !isRetained(other, source))) {
+            operations.add(
+                Kind.ALTER_INDEX, "adding index " + index.name() + " under another name");
+          }
         }
       }
     }

@@ -43,8 +43,7 @@ final class RevertCheck {
    * Checks the shards of {@code rollout} other than {@code revertedShards}.
    *
    * @param predatesArchive whether the rollout started when pruning still discarded its changes
-   * @param allowBreaking whether stored values may be discarded or rounded, so that the rows need
-   *     no check
+   * @param allowBreaking whether stored values may be discarded or rounded
    */
   static RevertCheck run(
       RolloutContext context,
@@ -86,15 +85,13 @@ final class RevertCheck {
                 }
                 check.addShard(shard, revert);
                 check.addAffected(revert, history.current().tables());
-                if (!allowBreaking) {
-                  check.addShard(
-                      shard,
-                      new Revert(
-                          List.of(),
-                          List.of(),
-                          ShardRevert.listValueConflicts(
-                              context, shard, revert, history.current().tables())));
-                }
+                check.addShard(
+                    shard,
+                    new Revert(
+                        List.of(),
+                        List.of(),
+                        ShardRevert.listValueConflicts(
+                            context, shard, revert, history.current().tables(), allowBreaking)));
               }
             });
     return check;

@@ -1,9 +1,13 @@
 package io.schemalog.rollout;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.history.SavedChange;
@@ -82,36 +86,66 @@ final class ShardRevert implements ShardTask {
             context.scheduler().now()));
   }
 
-  /** Returns why a stored value of the shard would not survive {@code revert}, if one would not. */
+  /** Returns why the shard would refuse {@code revert} because of its rows. */
   static List<String> listValueConflicts(
-      RolloutContext context, int shard, Revert revert, Map<String, TableVersion> tables) {
-    List<Revert.Change> lossy =
+      RolloutContext context,
+      int shard,
+      Revert revert,
+      Map<String, TableVersion> tables,
+      boolean allowBreaking) {
+    List<Revert.Change> checked =
         revert.changes().stream()
-            .filter(change -> needsValueCheck(context, tables, change))
+            .filter(
+                change -> needsValueCheck(context, tables, change) || addsUniqueKey(tables, change))
             .toList();
+    boolean requiresExactValues =
+        !allowBreaking
+            && checked.stream().anyMatch(change -> needsValueCheck(context, tables, change));
     List<String> conflicts = new ArrayList<>();
     try {
-      for (List<Revert.Change> batch : splitIntoBatches(lossy)) {
+      // On MySQL, foreign keys make a change depend on the others.
+      for (List<Revert.Change> batch :
+          context.followsMysql() && !checked.isEmpty()
+              ? List.of(checked)
+              : splitIntoBatches(checked)) {
         List<ChangeOutcome> outcomes =
             ShardMigration.awaitValidation(
                 context,
                 shard,
                 new ControlRequest.ApplySchemaChanges(
-                    0,
-                    /* validateOnly= */ true,
-                    /* requiresExactValues= */ true,
-                    encodeChanges(batch, null)));
+                    0, /* validateOnly= */ true, requiresExactValues, encodeChanges(batch, null)));
         for (int index = 0; index < batch.size(); index++) {
-          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected) {
+          // A MySQL shard's leader of release 0.4.0 always requires exact values.
+          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected
+              && !(allowBreaking && asksForFlag(rejected))) {
             String table = batch.get(index).tables().getFirst().name();
             conflicts.add("table " + table + ": " + rejected.error().getMessage());
           }
         }
       }
     } catch (SqlException e) {
-      conflicts.add("the rows cannot be checked without --allow-breaking: " + e.getMessage());
+      if (!allowBreaking) {
+        conflicts.add("the rows cannot be checked without --allow-breaking: " + e.getMessage());
+      }
     }
     return conflicts;
+  }
+
+  private static boolean asksForFlag(ChangeOutcome.Rejected rejected) {
+    return String.valueOf(rejected.error().getMessage()).endsWith("--allow-breaking");
+  }
+
+  private static boolean addsUniqueKey(Map<String, TableVersion> tables, Revert.Change change) {
+    return change.tables().stream()
+        .anyMatch(table ->
+            table instanceof TableChange.Alter alter
+                && !requireNonNull(tables.get(alter.sourceName()))
+                    .definition()
+                    .indexes()
+                    .containsAll(
+                        alter.definition().indexes().stream()
+                            .filter(IndexDefinition::isUnique)
+                            .toList()));
   }
 
   /** A MySQL shard decides this itself, by MySQL's conversions. */
@@ -199,7 +233,7 @@ final class ShardRevert implements ShardTask {
       List<ChangeOutcome> outcomes = context.applyChanges(shard, request);
       for (ChangeOutcome outcome : outcomes) {
         if (outcome instanceof ChangeOutcome.Rejected rejected) {
-          throw allowBreaking || !rejected.error().getMessage().endsWith("--allow-breaking")
+          throw allowBreaking || !asksForFlag(rejected)
               ? rejected.error()
               : new SqlException(
                   SqlError.ROLLOUT_STOPPED,

@@ -59,6 +59,7 @@ final class MysqlScriptAnalysisTest {
           ALTER TABLE sale MODIFY n BIGINT                     | compute column sale.day again
           ALTER TABLE purchase MODIFY state ENUM('да') CHARSET latin1 | labels of column purchase.state
           ALTER TABLE purchase MODIFY tags SET('да') CHARSET latin2 | labels of column purchase.tags
+          ALTER TABLE payment CHARACTER SET utf16              | computes the expressions of table payment
           ALTER TABLE sale ALGORITHM=COPY                      | compute column sale.day again
           """)
   void namesBreakingChange(String sql, String description) {

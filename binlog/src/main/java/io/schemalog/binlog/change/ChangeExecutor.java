@@ -55,6 +55,8 @@ public final class ChangeExecutor implements AutoCloseable {
     }
   }
 
+  private record Validation(List<SchemaChange> changes, boolean requiresExactValues) {}
+
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
   private final AgentContext context;
@@ -62,6 +64,10 @@ public final class ChangeExecutor implements AutoCloseable {
 
   /** The latest run of each rollout. */
   private final Map<String, Run> runs = new HashMap<>();
+
+  /** A validation can outlast its request, whose repetition then joins it. */
+  private final Map<Validation, CompletableFuture<List<ChangeOutcome>>> validations =
+      new HashMap<>();
 
   private final List<Thread> guardThreads = new ArrayList<>();
   private boolean hasStarted;
@@ -102,12 +108,28 @@ public final class ChangeExecutor implements AutoCloseable {
     } else if (request.validateOnly()) {
       SchemaHistory history = context.state().getHistory();
       RolloutArchive archive = context.state().getRolloutArchive();
-      Thread.startVirtualThread(() -> {
-        List<ChangeOutcome> outcomes =
-            new ChangeValidator(shard, monitor, log.applied())
-                .validateChanges(history, archive, changes);
-        context.loop().execute(() -> onFinished.accept(outcomes));
-      });
+      Validation validation = new Validation(changes, request.requiresExactValues());
+      var _ =
+          validations
+              .computeIfAbsent(
+                  validation,
+                  _ ->
+                      CompletableFuture.supplyAsync(
+                          () ->
+                              new ChangeValidator(shard, monitor, log.applied())
+                                  .validateChanges(
+                                      history, archive, changes, request.requiresExactValues()),
+                          Thread::startVirtualThread))
+              .whenCompleteAsync(
+                  (outcomes, failure) -> {
+                    validations.remove(validation);
+                    onFinished.accept(
+                        failure == null
+                            ? outcomes
+                            : ChangeValidator.rejectAll(
+                                changes, "the check has failed: " + failure.getCause()));
+                  },
+                  context.loop());
     } else if (changes.isEmpty() || changes.getFirst().rolloutId() == null) {
       onFinished.accept(
           List.of(

@@ -8,13 +8,14 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
-import io.schemalog.catalog.history.ChangeCheck;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +23,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Checks, without locks, that a shard can take changes, and that a revert discards no value. */
+/**
+ * Checks, without locks, that a shard can take changes, and that a revert neither fails nor
+ * discards a value.
+ */
 record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<AppliedSource> applied) {
   /** Outlasts a usual failover, and ends before the request times out. */
   private static final Duration TIMEOUT = Duration.ofSeconds(8);
@@ -31,7 +35,10 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
 
   /** Blocks. Returns at least one outcome if the shard as a whole is refused. */
   List<ChangeOutcome> validateChanges(
-      SchemaHistory history, RolloutArchive archive, List<SchemaChange> changes) {
+      SchemaHistory history,
+      RolloutArchive archive,
+      List<SchemaChange> changes,
+      boolean requiresExactValues) {
     Deadline deadline = Deadline.after(TIMEOUT);
     String problem = applied.get().stopReason();
     problem = problem == null ? null : "the shard is stopped: " + problem;
@@ -40,7 +47,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         List<String> grants =
             ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
         if (grants.isEmpty()) {
-          return checkRows(primary, history, archive, changes, deadline);
+          return checkRows(primary, history, archive, changes, requiresExactValues);
         }
         problem = "rollouts need more privileges: " + String.join("; ", grants);
       } catch (SQLException failure) {
@@ -48,6 +55,10 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         Futures.sleep(RETRY_DELAY);
       }
     }
+    return rejectAll(changes, problem);
+  }
+
+  static List<ChangeOutcome> rejectAll(List<SchemaChange> changes, String problem) {
     return Collections.nCopies(
         Math.max(1, changes.size()),
         new ChangeOutcome.Rejected(new SqlException(SqlError.ROLLOUT_STOPPED, problem)));
@@ -66,23 +77,48 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
     }
   }
 
+  /** Other names that {@code change} expects to be free may be freed by an earlier change. */
+  private static boolean isCurrentUndo(SchemaHistory history, SchemaChange change) {
+    return Revert.isUndo(change.changeId())
+        && change.tables().stream()
+            .allMatch(table -> {
+              TableVersion current = history.findCurrent(table.name());
+              return table.expectedIndex() == TableChange.ABSENT
+                  || (current != null && current.index() == table.expectedIndex());
+            });
+  }
+
   /** A change that is skipped here is still checked when it runs, as all are. */
   private static List<ChangeOutcome> checkRows(
       PrimarySession primary,
       SchemaHistory history,
       RolloutArchive archive,
       List<SchemaChange> changes,
-      Deadline deadline)
+      boolean requiresExactValues)
       throws SQLException {
     primary.useDatabase();
+    List<SchemaChange> undos =
+        changes.stream().filter(change -> isCurrentUndo(history, change)).toList();
+    FailureCheck failures = null;
+    if (!undos.isEmpty()) {
+      primary.extendTimeout(FailureCheck.SCAN_TIMEOUT);
+      failures =
+          new FailureCheck(
+              primary.getSession(),
+              primary.createInspector(),
+              history,
+              undos,
+              !requiresExactValues);
+    }
     List<ChangeOutcome> outcomes = new ArrayList<>();
     for (SchemaChange change : changes) {
       try {
         requireStoredNames(primary, change);
-        if (!deadline.hasPassed() && history.check(change) instanceof ChangeCheck.Applicable) {
-          ValueCheck check = new ValueCheck(history, archive, change);
-          check.checkRows(primary.getSession());
-          check.checkOverflows(primary.getSession());
+        if (failures != null && isCurrentUndo(history, change)) {
+          if (requiresExactValues) {
+            new ValueCheck(history, archive, change).checkRows(primary.getSession());
+          }
+          failures.checkChange(change);
         }
         outcomes.add(new ChangeOutcome.NoEffect());
       } catch (SqlException refusal) {

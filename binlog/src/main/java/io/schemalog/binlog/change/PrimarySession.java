@@ -104,6 +104,13 @@ final class PrimarySession implements AutoCloseable {
     }
   }
 
+  /** Allows for statements that take {@code duration}. */
+  void extendTimeout(Duration duration) throws SQLException {
+    session
+        .getConnection()
+        .setNetworkTimeout(Runnable::run, (int) SERVER_TIMEOUT.plus(duration).toMillis());
+  }
+
   TableInspector createInspector() throws SQLException {
     return new TableInspector(
         session, shard.getConnector(server, SERVER_TIMEOUT), shard.getDatabase());

@@ -36,15 +36,11 @@ import org.jspecify.annotations.Nullable;
 public final class ValueCheck {
   static final Duration LOCK_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(2);
-  private static final int MAX_EXECUTION_TIME_ERROR = 3024;
 
   /** A row of {@code table} that satisfies {@code sql} would lose {@code subject}. */
   private record Condition(String table, String sql, String subject) {}
 
   private final List<Condition> conditions = new ArrayList<>();
-
-  /** The rows for which MySQL refuses the statement, which needs no lock. */
-  private final List<Condition> overflows = new ArrayList<>();
 
   /** MySQL requires a lock on the parent of each foreign key that is added under a lock. */
   private final Set<TableName> parents = new LinkedHashSet<>();
@@ -84,7 +80,8 @@ public final class ValueCheck {
                     || !List.of(alter.sourceName(), alter.name()).contains(parent.name()))
             .forEach(parents::add);
         for (Column column : source.columns()) {
-          if (column.generation() == null) {
+          Column restored = alter.definition().findColumnById(column.id());
+          if (column.generation() == null || (restored != null && restored.generation() == null)) {
             addColumn(history, archive, alter, column);
           }
         }
@@ -108,31 +105,17 @@ public final class ValueCheck {
   }
 
   /** Throws an {@link SqlException} unless the rows show in time that they lose no value. */
-  void checkRows(MysqlSession session) throws SQLException {
+  public void checkRows(MysqlSession session) throws SQLException {
     try {
       String subject = findMatch(session, conditions);
       if (subject != null) {
         throw DataLoss.createError(subject);
       }
     } catch (SQLException failure) {
-      if (failure.getErrorCode() == MAX_EXECUTION_TIME_ERROR) {
+      if (RowScan.isTimeout(failure)) {
         throw createTimeoutError();
       }
       throw failure;
-    }
-  }
-
-  /** Throws an {@link SqlException} if it finds in time a value for which the statement fails. */
-  public void checkOverflows(MysqlSession session) throws SQLException {
-    try {
-      String subject = findMatch(session, overflows);
-      if (subject != null) {
-        throw new SqlException(SqlError.ROLLOUT_STOPPED, subject);
-      }
-    } catch (SQLException failure) {
-      if (failure.getErrorCode() != MAX_EXECUTION_TIME_ERROR) {
-        throw failure;
-      }
     }
   }
 
@@ -142,13 +125,14 @@ public final class ValueCheck {
     for (String table : conditions.stream().map(Condition::table).distinct().toList()) {
       List<Condition> own =
           conditions.stream().filter(condition -> condition.table().equals(table)).toList();
-      String matches = own.stream().map(Condition::sql).collect(joining(", "));
-      String filter = own.stream().map(Condition::sql).collect(joining(" OR "));
-      for (List<String> row :
-          session.queryRows(
-              "SELECT /*+ MAX_EXECUTION_TIME(%d) */ %s FROM %s WHERE %s LIMIT 1"
-                  .formatted(SCAN_TIMEOUT.toMillis(), matches, quoteIdentifier(table), filter))) {
-        return own.get(row.indexOf("1")).subject();
+      int index =
+          RowScan.findMatch(
+              session,
+              quoteIdentifier(table),
+              own.stream().map(Condition::sql).toList(),
+              SCAN_TIMEOUT);
+      if (index >= 0) {
+        return own.get(index).subject();
       }
     }
     return null;
@@ -176,17 +160,9 @@ public final class ValueCheck {
     if (condition != null) {
       conditions.add(new Condition(table, "(" + condition + ")", "The values of column " + name));
     }
-    String overflow = target == null ? null : ValueConditions.findOverflowCondition(column, target);
-    if (overflow != null) {
-      overflows.add(
-          new Condition(
-              table,
-              "(" + overflow + ")",
-              "A value of column " + name + " does not fit its restored definition"));
-    }
   }
 
-  private static String formatName(TableName table) {
+  static String formatName(TableName table) {
     String database = table.database();
     return (database == null ? "" : quoteIdentifier(database) + ".")
         + quoteIdentifier(table.name());

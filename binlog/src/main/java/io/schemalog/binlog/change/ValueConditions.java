@@ -9,7 +9,6 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueText;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -88,47 +87,11 @@ final class ValueConditions {
     return conditions.isEmpty() ? null : String.join(" OR ", conditions);
   }
 
-  /** Returns a condition for values that strict mode refuses; it covers the usual types. */
-  static @Nullable String findOverflowCondition(Column from, Column to) {
-    String name = quoteIdentifier(from.name());
-    ColumnType source = from.type();
-    ColumnType target = to.type();
-    List<String> conditions = new ArrayList<>();
-    if (from.nullable() && !to.nullable()) {
-      conditions.add(name + " IS NULL");
-    }
-    boolean narrows = !TypeConversion.isWidening(source, target);
-    if (narrows && isExactNumber(source) && isExactNumber(target)) {
-      BigDecimal max =
-          (target.kind() == TypeKind.DECIMAL
-                  ? BigDecimal.TEN.pow(target.length())
-                  : BigDecimal.TWO.pow(target.magnitudeBitCount()))
-              .subtract(BigDecimal.ONE)
-              .movePointLeft(target.scale());
-      BigDecimal min = target.kind() == TypeKind.DECIMAL ? max : max.add(BigDecimal.ONE);
-      conditions.add(
-          "%s NOT BETWEEN -%s AND %s"
-              .formatted(name, target.unsigned() ? "0" : min.toPlainString(), max.toPlainString()));
-    } else if (narrows && source.family() == target.family()) {
-      switch (target.kind()) {
-        case CHAR -> conditions.add("CHAR_LENGTH(%s) > %d".formatted(name, target.length()));
-        case VARBINARY -> conditions.add("LENGTH(%s) > %d".formatted(name, target.length()));
-        case BIT -> conditions.add("%s >> %d <> 0".formatted(name, target.length()));
-        case ENUM, SET ->
-            conditions.addAll(
-                listLabelConditions(
-                    from, target, label -> !mayReplaceLabel(label, source, target)));
-        default -> {}
-      }
-    }
-    return conditions.isEmpty() ? null : String.join(" OR ", conditions);
-  }
-
   /**
    * Returns a condition for each label of {@code from} that {@code target} lacks and {@code filter}
    * accepts.
    */
-  private static List<String> listLabelConditions(
+  static List<String> listLabelConditions(
       Column from, ColumnType target, Predicate<String> filter) {
     String name = quoteIdentifier(from.name());
     List<String> labels = from.type().labels();
@@ -146,13 +109,13 @@ final class ValueConditions {
    * Strict mode accepts a missing label that the collation finds equal to another, or that MySQL
    * can read as an index or a bit mask.
    */
-  private static boolean mayReplaceLabel(String label, ColumnType source, ColumnType target) {
+  static boolean mayReplaceLabel(String label, ColumnType source, ColumnType target) {
     return label.matches("[\\s\\h]*[+-]?\\d*[\\s\\h]*")
         || !Objects.equals(source.collation(), target.collation())
         || !Set.copyOf(source.labels()).containsAll(target.labels());
   }
 
-  private static boolean isExactNumber(ColumnType type) {
+  static boolean isExactNumber(ColumnType type) {
     return type.kind().family() == TypeKind.Family.INTEGER || type.kind() == TypeKind.DECIMAL;
   }
 
@@ -163,7 +126,7 @@ final class ValueConditions {
     };
   }
 
-  private static String formatBytes(byte[] bytes) {
+  static String formatBytes(byte[] bytes) {
     return "X'" + HexFormat.of().formatHex(bytes) + "'";
   }
 }

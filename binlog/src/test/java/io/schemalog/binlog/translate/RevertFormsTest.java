@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.binlog.change.ValueCheck;
+import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
@@ -13,6 +14,8 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,6 +38,9 @@ final class RevertFormsTest {
           c TEXT, FULLTEXT f (c) WITH PARSER ngram          | ALTER TABLE t RENAME INDEX f TO g
           c TEXT, FULLTEXT f (c) WITH PARSER ngram          | ALTER TABLE t DROP INDEX f, ADD FULLTEXT f (c), ALGORITHM = COPY
           c TEXT, FULLTEXT (c) WITH PARSER ngram COMMENT 'x' | DROP TABLE t
+          c TEXT, FULLTEXT f (c), FULLTEXT g (c) WITH PARSER ngram | ALTER TABLE t DROP INDEX f, DROP INDEX g
+          c INT PRIMARY KEY, n INT, FOREIGN KEY (n) REFERENCES t (c) | ALTER TABLE t DROP FOREIGN KEY t_ibfk_1
+          c TEXT, g TEXT AS (CONVERT(c USING 'latin1'))     | ALTER TABLE t DROP g
           """)
   void restoresMysqlsOwnDefinition(String elements, String rollout, FollowedDatabase database)
       throws Exception {
@@ -143,6 +149,86 @@ final class RevertFormsTest {
     String problem =
         HistoryErrors.UNKNOWN.findProblem("t", null, database.history.catalog().find("t"));
     assertThat(problem != null).isEqualTo(isRefused);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          c TEXT                    | MODIFY c MEDIUMTEXT     | INSERT t VALUES (1, REPEAT('é', 40000)) | does not fit
+          c VARBINARY(255)          | MODIFY c BLOB           | INSERT t VALUES (1, REPEAT('x', 256))   | does not fit
+          c CHAR(9) CHARSET latin1  | MODIFY c CHAR(9)        | INSERT t VALUES (1, 'Ж')                | does not fit
+          c POINT                   | MODIFY c GEOMETRY       | INSERT t VALUES (1, MULTIPOINT(POINT(1, 1))) | does not fit
+          c TINYINT AS (n) STORED   | DROP c                  | INSERT t VALUES (128)                   | does not fit
+          c DATE NOT NULL           | DROP c                  | INSERT t VALUES (1)                     | have no value
+          c CHAR(9), UNIQUE (c(2))  | DROP KEY c              | INSERT t VALUES (1, 'abc'), (2, 'ABd')  | same value
+          c CHAR(9) UNIQUE          | MODIFY c CHAR(9) BINARY | INSERT t VALUES (1, 'a'), (2, 'A')      | same value
+          UNIQUE k ((ABS(n)))       | DROP KEY k              | INSERT t VALUES (1), (-1)               | same value
+          CONSTRAINT k CHECK (n > 0) | DROP CHECK k, RENAME COLUMN n TO m | INSERT t VALUES (0)         | violates
+          CONSTRAINT k CHECK (n > 0) | DROP CHECK k | CREATE TABLE u (n INT, CONSTRAINT k CHECK (n > 0)) | cannot both
+          KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id) | DROP FOREIGN KEY k | INSERT t VALUES (1) | violates
+          KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id) | DROP FOREIGN KEY k | DROP TABLE p | its parent table
+          c INT        | ADD UNIQUE (c)  | CREATE TABLE u (c INT, FOREIGN KEY (c) REFERENCES t (c))     | their index
+          c INT UNIQUE | MODIFY c BIGINT | CREATE TABLE u (c BIGINT, FOREIGN KEY (c) REFERENCES t (c))  | same types
+          c INT        | RENAME TO u     | CREATE VIEW t AS SELECT 1                                    | a view
+          c INT UNIQUE | DROP KEY c      | ALTER TABLE t PARTITION BY HASH (n)                          | The partitioning
+          """)
+  void revertThatMysqlWouldRejectIsRefusedBeforeItsFirstStatement(
+      String elements, String clauses, String later, String reason, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE p (id INT PRIMARY KEY)", "CREATE TABLE t (n INT, " + elements + ")");
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database))
+        .isNull();
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database, later), false, database))
+        .contains(reason);
+  }
+
+  /** {@code -Dbinlog.statements=N} selects the seeds. */
+  @Test
+  void checkFindsEachValueThatASeededConversionRejects(FollowedDatabase database) throws Exception {
+    List<String> failures = new ArrayList<>();
+    int restoredCount = 0;
+    int seedCount = Integer.getInteger("binlog.statements", 300);
+    for (int seed = 0; seed < seedCount; seed++) {
+      RandomValues values = new RandomValues(new Random(new Random(seed).nextLong()));
+      String create = "CREATE TABLE t (c " + values.pickType().sql() + ")";
+      String alter = "ALTER TABLE t MODIFY c " + values.pickType().sql() + " COMMENT 'changed'";
+      Revert revert;
+      String value;
+      try {
+        database.execute("DROP TABLE IF EXISTS t", create);
+        database.follow(Integer.MAX_VALUE);
+        revert = planRevert(alter, database);
+        value = values.createValue(database.history.catalog().find("t").findColumn("c"));
+        database.execute("INSERT IGNORE t VALUES (" + value + ")");
+      } catch (SQLException | UnfollowableException _) {
+        database.reset();
+        continue;
+      }
+      try {
+        restoredCount += runRevert(revert, true, database) == null ? 1 : 0;
+      } catch (SQLException failure) {
+        failures.add(
+            "Seed %d: %s; %s; %.80s: %s"
+                .formatted(seed, create, alter, value, failure.getMessage()));
+      }
+    }
+    assertThat(String.join("\n", failures)).isEmpty();
+    assertThat(restoredCount).isGreaterThan(seedCount / 4);
+  }
+
+  private static @Nullable String runRevert(
+      Revert revert, boolean allowBreaking, FollowedDatabase database) throws Exception {
+    return revert.conflicts().isEmpty()
+        ? new CheckedRevert(
+                database,
+                revert.changes().stream().map(undo -> undo.toSchemaChange("r2")).toList(),
+                allowBreaking)
+            .runUnlessRefused(_ -> {})
+        : revert.conflicts().getFirst();
   }
 
   private static ValueCheck createCheck(Revert revert, FollowedDatabase database) {

@@ -37,6 +37,8 @@ final class SeededExpressionTest {
           # BETWEEN # AND #; # NOT IN (#, #); (#, #) = (1, 2); # NOT LIKE # ESCAPE '!'; # RLIKE #; # SOUNDS LIKE #; \
           # MEMBER OF (j); CASE # WHEN # THEN # END; CASE WHEN # THEN # ELSE # END; IF(#, #, #); CONCAT(#, #); \
           CAST(# AS REAL); CAST(# AS CHAR(9)); CAST(# AS SIGNED); CONVERT(#, DATE); CONVERT(# USING utf8mb4); \
+          CONVERT(s USING 'latin1'); s COLLATE 'utf8mb4_bin'; CAST(s AS CHAR CHARSET 'latin1'); \
+          CAST(s AS CHAR(3) CHARACTER SET 'ascii'); CHAR(a USING "ascii"); CONVERT(s USING `latin1`); \
           s COLLATE utf8mb4_bin; d + INTERVAL # DAY; DATE_SUB(d, INTERVAL # HOUR_MINUTE); EXTRACT(YEAR FROM #); \
           TIMESTAMPDIFF(DAY, #, d); POSITION(# IN #); TRIM(LEADING # FROM #); SUBSTRING(# FROM # FOR #); \
           JSON_VALUE(j, '$.a' RETURNING SIGNED DEFAULT -1 ON EMPTY ERROR ON ERROR)\

@@ -3,13 +3,10 @@ package io.schemalog.binlog.translate;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
-import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.revert.Revert;
@@ -23,11 +20,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Reverting seeded DDL on a real server restores {@code SHOW CREATE TABLE} and keeps the values of
- * the remaining columns, or is refused. {@code -Dbinlog.seeds=N} selects the seeds.
+ * the remaining columns, or is refused before its first statement. {@code -Dbinlog.seeds=N} and
+ * {@code -Dbinlog.firstSeed=N} select the seeds.
  */
 @ExtendWith(MysqlExtension.class)
 final class SeededRevertTest {
@@ -37,12 +35,13 @@ final class SeededRevertTest {
   private final List<String> executed = new ArrayList<>();
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void revertRestoresDefinitionsAndKeepsValues(boolean usesUncommonText, FollowedDatabase database)
-      throws Exception {
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void revertRestoresDefinitionsAndKeepsValues(
+      boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database) throws Exception {
 
     List<String> failures = new ArrayList<>();
-    for (int seed = 0; seed < Integer.getInteger("binlog.seeds", 3); seed++) {
+    int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
+    for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("binlog.seeds", 3); seed++) {
       database.reset();
       RandomStatements statements = new RandomStatements(seed);
       try {
@@ -51,7 +50,8 @@ final class SeededRevertTest {
           if (usesUncommonText && round % 5 == 0) {
             createUncommonTables(database);
           }
-          outcomeCounts.merge(runRound(database, statements, 1 + round % 3), 1, Integer::sum);
+          outcomeCounts.merge(
+              runRound(database, statements, 1 + round % 3, allowBreaking), 1, Integer::sum);
         }
       } catch (UnfollowableException stop) {
         assertThat(stop).hasMessageContaining("the bytes of the labels");
@@ -79,7 +79,8 @@ final class SeededRevertTest {
     database.follow(Integer.MAX_VALUE);
   }
 
-  private String runRound(FollowedDatabase database, RandomStatements statements, int ddlCount)
+  private String runRound(
+      FollowedDatabase database, RandomStatements statements, int ddlCount, boolean allowBreaking)
       throws Exception {
     executed.clear();
     Map<String, String> original = readDefinitions(database);
@@ -101,36 +102,18 @@ final class SeededRevertTest {
       return "conflict";
     }
     Map<String, String> values = readValues(database);
-    for (Revert.Change undo : revert.changes()) {
-      SchemaChange change = undo.toSchemaChange("r2");
-      executed.add(change.ddl());
-      ValueCheck check = new ValueCheck(database.history, RolloutArchive.EMPTY, change);
-
-      SqlException overflow = null;
-      try {
-        check.checkOverflows(database.session);
-      } catch (SqlException failure) {
-        overflow = failure;
-      }
-      try {
-        if (check.needsLock()) {
-          check.lockAndCheck(database.session);
-        }
-        database.execute(change.ddl());
-      } catch (SqlException _) {
-        return "would discard values";
-      } catch (SQLException failure) {
-        assertThat(failure.getMessage()).doesNotContain("LOCK");
-        return "MySQL error " + failure.getErrorCode();
-      } finally {
-        database.session.execute("UNLOCK TABLES");
-      }
-      assertThat(overflow).as("a value that MySQL has accepted").isNull();
-      database.follow(Integer.MAX_VALUE);
+    List<SchemaChange> changes =
+        revert.changes().stream().map(undo -> undo.toSchemaChange("r2")).toList();
+    String refusal =
+        new CheckedRevert(database, changes, allowBreaking).runUnlessRefused(executed::add);
+    if (refusal != null) {
+      return refusal.endsWith("--allow-breaking") ? "would discard values" : "would fail";
     }
     assertThat(readDefinitions(database)).containsExactlyEntriesOf(original);
-    readValues(database)
-        .forEach((column, text) -> assertThat(text).isEqualTo(values.getOrDefault(column, text)));
+    if (!allowBreaking) {
+      readValues(database)
+          .forEach((column, text) -> assertThat(text).isEqualTo(values.getOrDefault(column, text)));
+    }
     return "restored";
   }
 
@@ -197,7 +180,9 @@ final class SeededRevertTest {
           values.put(
               table.getValue().tableId() + "." + column.id(),
               database.session.queryRows(sql).stream()
-                  .map(row -> row.getFirst().replaceAll("^0+|( 00:00:00)?(\\.0*)?0*$", ""))
+                  .map(row ->
+                      row.getFirst()
+                          .replaceAll("^0+|( 00:00:00)?(\\.0*)?$|(?<=\\.\\d{1,30})0+$", ""))
                   .sorted()
                   .collect(joining(", ")));
         }

@@ -1,9 +1,14 @@
 package io.schemalog.router.usage;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -70,6 +75,20 @@ public final class RouterUsage {
       // This is the router's first start.
     } catch (IOException e) {
       LOG.warn("the recorded uses in {} are ignored: {}", file, e.toString());
+      deleteOutdatedFile();
+    }
+  }
+
+  /** The next process would take the file for complete, although it lacks this one's queries. */
+  private void deleteOutdatedFile() {
+    try {
+      if (Files.isRegularFile(file)) {
+        Files.delete(file);
+        DurableDirectories.syncDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "cannot rewrite or delete the recorded uses in " + file + ": " + e, e);
     }
   }
 

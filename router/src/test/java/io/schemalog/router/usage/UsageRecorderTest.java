@@ -77,7 +77,7 @@ final class UsageRecorderTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stop", "crash", "damage", "restore"})
+  @ValueSource(strings = {"stop", "crash", "damage", "restore", "failed write"})
   void recordsSurviveRestartAndAreCompleteOnlyAfterStop(String end, @TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("usage");
@@ -98,6 +98,10 @@ final class UsageRecorderTest {
     first.close();
     if (end.equals("crash")) {
       new RouterUsage(file, 1 << 30, 1, 0).createRecorder(Runnable::run);
+    } else if (end.equals("failed write")) {
+      Path temporary = Files.createDirectory(directory.resolve("usage.new"));
+      new RouterUsage(file, 1 << 30, 1, 0).close();
+      Files.delete(temporary);
     } else if (end.equals("damage")) {
       Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
     }
@@ -108,7 +112,8 @@ final class UsageRecorderTest {
     RouterResponse.Usage after = second.collectUsage(subjects);
 
     assertThat(before.usages()).allMatch(usages -> usages.size() == 1);
-    assertThat(after.usages().equals(before.usages())).isEqualTo(!end.equals("damage"));
+    assertThat(after.usages().equals(before.usages()))
+        .isEqualTo(!end.matches("damage|failed write"));
     assertThat(after.completeSinceMillis() - before.completeSinceMillis())
         .matches(gapMillis -> end.equals("stop") ? gapMillis == 0 : gapMillis > 0);
   }

@@ -7,6 +7,7 @@ import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -49,6 +50,11 @@ public final class MysqlEffects {
       String table, TableDefinition old, TableDefinition current) {
     List<String> found = new ArrayList<>();
     addChangedResults(table, old, current, found);
+    if (StoredExpression.isRewrittenByCharset(old, current)) {
+      found.add(
+          "computes the expressions of table %s in %s, which can change their results"
+              .formatted(table, current.collation().charset()));
+    }
     for (Constraint constraint : current.constraints()) {
       if (!hasConstraint(old, constraint) && affectsExistingWrites(constraint, old, current)) {
         found.add(

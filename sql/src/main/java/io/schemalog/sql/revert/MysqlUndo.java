@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.ConstraintListBuilder;
 import io.schemalog.sql.ddl.render.AlterClauses;
@@ -188,7 +189,8 @@ final class MysqlUndo {
   /** Returns the statements that turn {@code from} into {@code to}; one, if that is possible. */
   static List<String> listAlterStatements(
       String name, String newName, TableDefinition from, TableDefinition to) {
-    List<String> clauses = new ArrayList<>(AlterClauses.listClauses(from, to));
+    List<String> clauses =
+        new ArrayList<>(AlterClauses.listClauses(from, declareImplicitIndexes(from, to)));
     for (Constraint constraint : listMissing(from, to)) {
       String quoted = quoteIdentifier(constraint.name());
       clauses.addFirst(
@@ -217,7 +219,39 @@ final class MysqlUndo {
     return statements;
   }
 
-  private static List<Constraint> listMissing(TableDefinition table, TableDefinition other) {
+  /**
+   * An added foreign key would replace an index that MySQL once created for it with one of the
+   * key's own name. Returns {@code to} with those indexes declared, so that they stay.
+   */
+  private static TableDefinition declareImplicitIndexes(TableDefinition from, TableDefinition to) {
+    List<IndexDefinition> indexes = new ArrayList<>(to.indexes());
+    for (Constraint key : listMissing(to, from)) {
+      Column first =
+          key.kind() == Constraint.Kind.FOREIGN_KEY
+              ? to.findColumn(ForeignKeySpec.parse(key.sql()).columns().getFirst())
+              : null;
+      indexes.replaceAll(index ->
+          first != null
+                  && index.parts().getFirst().columnId() == first.id()
+                  && !index.name().equals(key.name())
+              ? index.withOrigin(IndexDefinition.Origin.USER)
+              : index);
+    }
+    return TableDefinition.of(
+        to.columns(), indexes, to.constraints(), to.collation(), to.comment());
+  }
+
+  static Constraint findConstraint(
+      TableDefinition source, TableDefinition target, Constraint retained) {
+    Map<String, Constraint> constraints = mapConstraints(target);
+    constraints.values().retainAll(Set.of(retained));
+    return constraints.keySet().stream()
+        .findFirst()
+        .map(mapConstraints(source)::get)
+        .orElse(retained);
+  }
+
+  static List<Constraint> listMissing(TableDefinition table, TableDefinition other) {
     Map<String, Constraint> constraints = mapConstraints(table);
     Map<String, Constraint> others = mapConstraints(other);
     constraints.entrySet().removeIf(entry -> isSame(entry.getValue(), others.get(entry.getKey())));

@@ -1,7 +1,9 @@
 package io.schemalog.sql.revert;
 
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
@@ -36,6 +38,18 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
   /** Returns whether {@code changeId} is that of a {@link Change}. */
   public static boolean isUndo(String changeId) {
     return changeId.contains(TableTimeline.UNDO_MARKER);
+  }
+
+  /** Returns the constraints that the statement from {@code source} to {@code target} adds. */
+  public static List<Constraint> listAddedConstraints(
+      TableDefinition source, TableDefinition target) {
+    return MysqlUndo.listMissing(target, source);
+  }
+
+  /** Returns a {@code retained} constraint of {@code target} as {@code source} has it. */
+  public static Constraint findConstraint(
+      TableDefinition source, TableDefinition target, Constraint retained) {
+    return MysqlUndo.findConstraint(source, target, retained);
   }
 
   /**

@@ -55,8 +55,14 @@ public final class AlterClauses {
                 + (index.visible() ? " VISIBLE" : " INVISIBLE"));
       }
     }
-    if (to.indexes().stream().anyMatch(index -> changesParser(from, index))) {
-      // Otherwise MySQL keeps the old index.
+    long addedFulltextCount =
+        to.indexes().stream()
+            .filter(index ->
+                index.kind() == IndexDefinition.Kind.FULLTEXT && !isRetained(index, from, to))
+            .count();
+    if (addedFulltextCount > 1
+        || to.indexes().stream().anyMatch(index -> changesParser(from, index))) {
+      // In place, MySQL adds one FULLTEXT index at most, and ignores a new parser.
       clauses.add("ALGORITHM=COPY");
     }
     if (!from.collation().equals(to.collation())) {

@@ -28,6 +28,9 @@ public final class InexactText {
    * @param from null if the DDL creates the table
    */
   public static @Nullable String findProblem(@Nullable TableDefinition from, TableDefinition to) {
+    if (from != null && StoredExpression.isRewrittenByCharset(from, to)) {
+      return "MySQL rewrites expressions for a default character set of ucs2, utf16 or utf32";
+    }
     List<String> expressions = new ArrayList<>(StoredExpression.listSql(to));
     expressions.removeAll(from == null ? List.of() : StoredExpression.listSql(from));
     for (Column column :
@@ -55,6 +58,10 @@ public final class InexactText {
       Token previous, Token token, Token next, TableDefinition table) {
     if (token.matches("|") && next.matches("|")) {
       return "|| may be OR or a concatenation";
+    } else if (next.kind() == Token.Kind.STRING
+        && token.value().startsWith("_")
+        && NAME_KEYWORDS.stream().anyMatch(previous::matches)) {
+      return "the name " + next.value() + " is recorded as a literal";
     } else if (token.kind() == Token.Kind.STRING && mayBeLossy(previous.value(), token.value())) {
       return "\"?\" may stand for a character that MySQL does not show";
     } else if (token.kind() == Token.Kind.QUOTED_IDENTIFIER

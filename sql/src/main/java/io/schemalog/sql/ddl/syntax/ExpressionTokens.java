@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Rewrites the tokens of an expression so that they mean the same in a default session. In the
@@ -79,6 +80,11 @@ final class ExpressionTokens {
         && KnownCollations.findIntroducedCharacterSet(token.value()) != null;
   }
 
+  /** Returns whether {@code token} precedes a character set or collation, which may be a string. */
+  private static boolean expectsCharsetName(Token token) {
+    return Stream.of("USING", "CHARSET", "SET", "COLLATE").anyMatch(token::matches);
+  }
+
   static boolean isTemporalPrefix(Token token) {
     return token.matches("DATE") || token.matches("TIME") || token.matches("TIMESTAMP");
   }
@@ -110,7 +116,13 @@ final class ExpressionTokens {
         continue;
       }
       switch (token.kind()) {
-        case STRING -> addString(token);
+        case STRING -> {
+          if (expectsCharsetName(getPrevious(1))) {
+            addWord(copyToken(token, Kind.WORD, token.value()));
+          } else {
+            addString(token);
+          }
+        }
         case WORD -> addWord(token);
         case SYMBOL -> addSymbol(token);
         default -> addToken(token, true);

@@ -8,6 +8,7 @@ import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
@@ -44,6 +45,18 @@ public record StoredExpression(List<Token> tokens) {
     return column.defaultValue() instanceof ColumnDefault.Expression expression
         ? List.of(ExpressionText.toSql(expression.sql()))
         : generation == null ? List.of() : List.of(generation);
+  }
+
+  /**
+   * Returns whether the tables share an expression, and only one has a default character set that
+   * is no superset of ASCII. MySQL converts the numbers in string functions to such a character
+   * set, and keeps that conversion in the expression.
+   */
+  public static boolean isRewrittenByCharset(TableDefinition from, TableDefinition to) {
+    return !from.collation().charset().equals(to.collation().charset())
+        && Stream.of(from, to)
+            .anyMatch(table -> table.collation().charset().matches("ucs2|utf16.*|utf32"))
+        && !Collections.disjoint(listSql(from), listSql(to));
   }
 
   /** Returns the columns that the expression may read. Release 0.4.0 left some names unquoted. */

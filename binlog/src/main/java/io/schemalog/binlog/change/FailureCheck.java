@@ -1,0 +1,346 @@
+package io.schemalog.binlog.change;
+
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import io.schemalog.binlog.schema.TableInspector;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.history.DataLoss;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.innodb.AlterAlgorithm;
+import io.schemalog.innodb.AlterCost;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.TableStorage;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import io.schemalog.sql.ddl.syntax.PartitionScheme;
+import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.revert.Revert;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds, before any shard changes, the rows and tables for which MySQL would refuse a statement of
+ * a revert. Takes no lock. Confined to one thread.
+ */
+public final class FailureCheck {
+  static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
+
+  private final MysqlSession session;
+  private final TableInspector inspector;
+  private final boolean allowsTimeout;
+  private final Map<String, TableVersion> before;
+  private final Map<String, String> foreignKeyProblems;
+
+  /** By the name after the revert. */
+  private final Map<String, RestoredRows> alteredTables = new HashMap<>();
+
+  private final Set<String> createdTables = new HashSet<>();
+
+  /** The tables that have each constraint's name after the revert. */
+  private final Map<String, Set<String>> tablesByConstraint = new HashMap<>();
+
+  /**
+   * Prepares to check {@code changes}, which must apply to {@code history} in their order.
+   *
+   * @param allowsTimeout whether a scan that times out counts as having found nothing
+   */
+  public FailureCheck(
+      MysqlSession session,
+      TableInspector inspector,
+      SchemaHistory history,
+      List<SchemaChange> changes,
+      boolean allowsTimeout) {
+    this.session = session;
+    this.inspector = inspector;
+    this.allowsTimeout = allowsTimeout;
+    before = history.getVersionsAt(history.knownIndex());
+    InMemorySchema after = new InMemorySchema(before);
+    Map<String, String> namesAfter = new HashMap<>();
+    before.keySet().forEach(name -> namesAfter.put(name, name));
+    for (SchemaChange change : changes) {
+      after.applyChanges(change.tables());
+      DataLoss.listDiscardedTables(change.tables()).forEach(namesAfter::remove);
+      for (TableChange table : change.tables()) {
+        if (table instanceof TableChange.Alter alter) {
+          namesAfter.put(alter.sourceName(), alter.name());
+          alteredTables.put(
+              alter.name(),
+              new RestoredRows(
+                  alter.sourceName(),
+                  requireNonNull(before.get(alter.sourceName())).definition(),
+                  alter.definition()));
+        } else if (table instanceof TableChange.Create) {
+          createdTables.add(table.name());
+        }
+      }
+    }
+    foreignKeyProblems = new ForeignKeyCheck(before, after.getTables(), namesAfter).mapProblems();
+    after
+        .getTables()
+        .forEach((name, version) ->
+            version.definition().constraints().stream()
+                .filter(constraint -> constraint.kind() != Constraint.Kind.ENGINE)
+                .forEach(constraint ->
+                    tablesByConstraint
+                        .computeIfAbsent(
+                            DefinitionParts.formatName(constraint), _ -> new TreeSet<>())
+                        .add(name)));
+  }
+
+  /** Throws an {@link SqlException} with the reason if MySQL would refuse {@code change}. */
+  public void checkChange(SchemaChange change) throws SQLException {
+    for (TableChange table : change.tables()) {
+      String problem = foreignKeyProblems.get(table.name());
+      if (problem != null) {
+        throw createError(problem);
+      }
+      if (!before.containsKey(table.name())
+          && !session
+              .queryRows(
+                  "SELECT 1 FROM information_schema.tables WHERE table_schema = DATABASE() AND table_name = ?",
+                  table.name())
+              .isEmpty()) {
+        throw createError("a view or an unsaved table has the name " + table.name());
+      }
+      switch (table) {
+        case TableChange.Alter alter ->
+            checkAlter(change.ddl(), requireNonNull(alteredTables.get(alter.name())));
+        case TableChange.Create create ->
+            create.definition().constraints().forEach(this::requireUniqueName);
+        case TableChange.Drop _ -> {}
+      }
+    }
+  }
+
+  private void checkAlter(String ddl, RestoredRows rows) throws SQLException {
+    if (!(DdlParser.parseStatement(ddl) instanceof DdlStatement.AlterTable statement)) {
+      return;
+    }
+    PartitionScheme scheme =
+        TableStorage.parse(inspector.inspectTable(rows.table(), null).options()).getScheme();
+    checkPartitioning(rows, scheme);
+    checkColumns(
+        rows,
+        AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm()
+            == AlterAlgorithm.COPY);
+    for (IndexDefinition index : rows.target().indexes()) {
+      checkUniqueness(rows, index);
+    }
+    for (Constraint constraint : Revert.listAddedConstraints(rows.source(), rows.target())) {
+      requireUniqueName(constraint);
+      String sql = constraint.sql();
+      requireNoRow(
+          rows.formatTable(),
+          switch (constraint.kind()) {
+            case CHECK ->
+                sql.endsWith(")") ? List.of("NOT " + sql.substring(sql.indexOf('('))) : List.of();
+            case FOREIGN_KEY -> List.of(formatOrphanCondition(ForeignKeySpec.parse(sql)));
+            case ENGINE -> List.of();
+          },
+          "A row violates the restored " + DefinitionParts.formatName(constraint));
+    }
+  }
+
+  private void checkColumns(RestoredRows rows, boolean copiesTable) throws SQLException {
+    Map<String, String> messagesByCondition = new LinkedHashMap<>();
+    for (Column column : rows.target().columns()) {
+      Column old = rows.source().findColumnById(column.id());
+      String name = rows.table() + "." + Objects.requireNonNullElse(old, column).name();
+      String message = "A value of column " + name + " does not fit its restored definition";
+      TypeKind kind = column.type().kind();
+      if (rows.findExpression(column) != null) {
+        if (copiesTable || isIndexed(column, rows.target())) {
+          requireNoRow(rows.formatTable(), RejectedValues.listResultConditions(column), message);
+        }
+      } else if (old != null) {
+        RejectedValues.listConditions(old, column)
+            .forEach(condition -> messagesByCondition.put(condition, message));
+        if (copiesTable && hasDate(old) && hasDate(column)) {
+          messagesByCondition.put(
+              RejectedValues.formatInvalidDate(quoteIdentifier(old.name())),
+              "MySQL cannot copy the zero or invalid dates of column " + name);
+        }
+      } else if (!column.nullable()
+          && column.defaultValue().equals(ColumnDefault.NONE)
+          && AlterCost.KINDS_WITHOUT_IMPLICIT_DEFAULT.contains(kind)) {
+        messagesByCondition.put(
+            "TRUE", "Existing rows have no value for the restored column " + name);
+      }
+    }
+    List<String> conditions = List.copyOf(messagesByCondition.keySet());
+    int index = findMatch(quoteIdentifier(rows.table()), conditions);
+    if (index >= 0) {
+      throw createError(requireNonNull(messagesByCondition.get(conditions.get(index))));
+    }
+  }
+
+  private void checkUniqueness(RestoredRows rows, IndexDefinition index) throws SQLException {
+    boolean isImplied =
+        rows.source().indexes().stream()
+            .anyMatch(old ->
+                old.isUnique()
+                    && index.parts().containsAll(old.parts())
+                    && old.parts().stream()
+                        .allMatch(part ->
+                            part.expression() != null
+                                || rows.keepsValuesDistinct(part.columnId())));
+    if (!index.isUnique() || isImplied) {
+      return;
+    }
+    List<String> values = new ArrayList<>();
+    for (IndexDefinition.KeyPart part : index.parts()) {
+      Column column = rows.target().findColumnById(part.columnId());
+      // Of a multi-valued part, only whole arrays are compared.
+      String value =
+          column == null
+              ? "("
+                  + requireNonNull(part.expression())
+                      .replaceFirst(" as [a-z0-9(), ]+ array\\)$", " as json)")
+                  + ")"
+              : quoteIdentifier(column.name());
+      if (column != null && rows.findExpression(column) != null) {
+        value = RestoredRows.formatConversion(value, column.type());
+      }
+      values.add(
+          part.prefixLength() == 0 ? value : "LEFT(%s, %d)".formatted(value, part.prefixLength()));
+    }
+    String groups =
+        "(SELECT COUNT(*) AS row_count FROM %s AS r WHERE %s IS NOT NULL GROUP BY %s)"
+            .formatted(
+                rows.formatTable(),
+                String.join(" IS NOT NULL AND ", values),
+                String.join(", ", values));
+    requireNoRow(
+        groups,
+        List.of("row_count > 1"),
+        "Two rows have the same value for the restored key " + index.name());
+  }
+
+  /** A revert leaves the partitioning as it is. */
+  private static void checkPartitioning(RestoredRows rows, @Nullable PartitionScheme scheme) {
+    if (scheme == null) {
+      return;
+    }
+    checkPartitioning(rows, scheme.subpartitioning());
+    TableDefinition target = rows.target();
+    for (String name : scheme.columns()) {
+      Column column = target.findColumn(name);
+      if (rows.source().findColumn(name) != null
+          && (column == null
+              || target.indexes().stream()
+                  .anyMatch(index -> index.isUnique() && !hasColumn(index, column)))) {
+        throw createError("The partitioning needs column " + name + ", also in each unique key");
+      }
+    }
+    if (target.constraints().stream().anyMatch(other -> other.kind() != Constraint.Kind.CHECK)
+        || target.columnTypes().stream().anyMatch(type -> type.kind() == TypeKind.SPATIAL)
+        || target.indexes().stream()
+            .anyMatch(index -> index.kind() == IndexDefinition.Kind.FULLTEXT)) {
+      throw createError(
+          "A partitioned table cannot have a foreign key, a FULLTEXT index, a spatial column or another engine");
+    }
+  }
+
+  private String formatOrphanCondition(ForeignKeySpec key) {
+    String hasValues =
+        key.columns().stream()
+            .map(name -> "r." + quoteIdentifier(name) + " IS NOT NULL")
+            .collect(joining(" AND "));
+    TableName parent = key.parent();
+    if (parent.database() == null && createdTables.contains(parent.name())) {
+      return hasValues;
+    }
+    RestoredRows parentRows = parent.database() == null ? alteredTables.get(parent.name()) : null;
+    return "%s AND NOT EXISTS (SELECT 1 FROM %s AS parent WHERE %s)"
+        .formatted(
+            hasValues,
+            parentRows == null ? ValueCheck.formatName(parent) : parentRows.formatTable(),
+            IntStream.range(0, key.columns().size())
+                .mapToObj(index ->
+                    "parent.%s = r.%s"
+                        .formatted(
+                            quoteIdentifier(key.parentColumns().get(index)),
+                            quoteIdentifier(key.columns().get(index))))
+                .collect(joining(" AND ")));
+  }
+
+  private void requireUniqueName(Constraint constraint) {
+    String name = DefinitionParts.formatName(constraint);
+    Set<String> tables = tablesByConstraint.getOrDefault(name, Set.of());
+    if (tables.size() > 1) {
+      throw createError(
+          "The tables %s cannot both have a %s".formatted(String.join(" and ", tables), name));
+    }
+  }
+
+  private void requireNoRow(String table, List<String> conditions, String message)
+      throws SQLException {
+    if (findMatch(table, conditions) >= 0) {
+      throw createError(message);
+    }
+  }
+
+  /** Returns the index of a condition that a row of {@code table} satisfies, or -1. */
+  private int findMatch(String table, List<String> conditions) throws SQLException {
+    try {
+      return RowScan.findMatch(session, table + " AS r", conditions, SCAN_TIMEOUT);
+    } catch (SQLException failure) {
+      if (String.valueOf(failure.getSQLState()).startsWith("22")) {
+        throw createError(
+            "MySQL error %d: %s"
+                .formatted(failure.getErrorCode(), TopologyMonitor.describeFailure(failure)));
+      } else if (!RowScan.isTimeout(failure)) {
+        throw failure;
+      } else if (!allowsTimeout) {
+        throw createError(
+            "MySQL cannot show in %d s that the rows fit the restored definition; reverting without that check needs --allow-breaking"
+                .formatted(SCAN_TIMEOUT.toSeconds()));
+      }
+      return -1;
+    }
+  }
+
+  private static boolean hasDate(Column column) {
+    return column.type().kind() == TypeKind.DATE
+        || column.type().family() == TypeKind.Family.DATETIME;
+  }
+
+  private static boolean isIndexed(Column column, TableDefinition table) {
+    return table.indexes().stream().anyMatch(index -> hasColumn(index, column));
+  }
+
+  private static boolean hasColumn(IndexDefinition index, Column column) {
+    return index.parts().stream().anyMatch(part -> part.columnId() == column.id());
+  }
+
+  private static SqlException createError(String message) {
+    return new SqlException(SqlError.ROLLOUT_STOPPED, message);
+  }
+}

@@ -1,0 +1,68 @@
+package io.schemalog.binlog.translate;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.binlog.change.FailureCheck;
+import io.schemalog.binlog.change.ValueCheck;
+import io.schemalog.binlog.schema.TableInspector;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.RolloutArchive;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Checks and executes the changes of a revert in the order in which a cluster does. */
+record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, boolean allowBreaking) {
+  /**
+   * Returns the reason for a refusal, or null once all changes have run. Throws if MySQL rejects a
+   * change that the check has passed or, without the flag, accepts those that it has said would
+   * fail.
+   */
+  @Nullable String runUnlessRefused(Consumer<String> statementListener) throws Exception {
+    changes.forEach(change -> statementListener.accept(change.ddl()));
+    FailureCheck failures =
+        new FailureCheck(
+            database.session,
+            new TableInspector(database.session, database.mysql, "orders"),
+            database.history,
+            changes,
+            allowBreaking);
+    try {
+      for (SchemaChange change : allowBreaking ? List.<SchemaChange>of() : changes) {
+        new ValueCheck(database.history, RolloutArchive.EMPTY, change).checkRows(database.session);
+      }
+    } catch (SqlException refusal) {
+      return refusal.getMessage();
+    }
+    try {
+      for (SchemaChange change : changes) {
+        failures.checkChange(change);
+      }
+    } catch (SqlException refusal) {
+      if (!allowBreaking) {
+        assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", refusal.getMessage())
+            .isInstanceOf(SQLException.class);
+      }
+      return refusal.getMessage();
+    }
+    executeChanges();
+    return null;
+  }
+
+  private void executeChanges() throws Exception {
+    for (SchemaChange change : changes) {
+      ValueCheck check = new ValueCheck(database.history, RolloutArchive.EMPTY, change);
+      try {
+        if (!allowBreaking && check.needsLock()) {
+          check.lockAndCheck(database.session);
+        }
+        database.execute(change.ddl());
+      } finally {
+        database.execute("UNLOCK TABLES");
+      }
+      database.follow(Integer.MAX_VALUE);
+    }
+  }
+}
