@@ -11,7 +11,13 @@ import io.schemalog.kafka.shard.ShardRun;
 import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.StreamMessage;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
@@ -131,7 +137,7 @@ final class ShardPollerTest {
             new ShardRun(
                 stored,
                 offset -> new OffsetMigration(loop, offset, target),
-                offset -> openPoller("rewound", offset))) {
+                offset -> openPoller(loop, "rewound", offset))) {
       for (int count : List.of(2, 3)) {
         waitUntil(
             count + " events are polled",
@@ -146,6 +152,71 @@ final class ShardPollerTest {
     }
   }
 
+  @Test
+  void changesContinueWhileAnInterruptedRefreshCannotRestart() throws Exception {
+    List<String> globs = List.of("stalled");
+    ShardOffset stored =
+        sendSnapshot("stalled").withSelection(TableSelection.of(globs).withStaleTables(globs));
+
+    var failingLoop = new SnapshotFailingLoop();
+    try (Run run = new Run(failingLoop, "stalled", stored)) {
+      run.pollUntil(() -> failingLoop.hasFailed);
+      cluster.execute("orders", "INSERT INTO stalled VALUES (4)");
+      run.pollUntil(() -> run.events.contains("INSERT 4"));
+      assertThat(run.offsets.getLast().topics().selection().listRefreshGlobs()).isEqualTo(globs);
+    }
+  }
+
+  /**
+   * Closes the connection of the first snapshot before its end, and of later ones at their start.
+   */
+  private static final class SnapshotFailingLoop implements EventLoop {
+    private volatile boolean hasFailed;
+
+    @Override
+    public <M> Connection<M> connect(
+        NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
+      return loop.connect(
+          node,
+          protocol,
+          new ConnectionHandler<M>() {
+            @Override
+            public void onMessage(Connection<M> connection, M message) {
+              // A reader that resumes at a position gets no passed changes.
+              if (message instanceof StreamMessage.SnapshotEnd
+                  || (hasFailed
+                      && message instanceof StreamMessage.Subscribed accepted
+                      && !accepted.passedChangeIds().isEmpty())) {
+                hasFailed = true;
+                handler.onClose(connection, null);
+              } else {
+                handler.onMessage(connection, message);
+              }
+            }
+
+            @Override
+            public void onClose(Connection<M> connection, Throwable cause) {
+              handler.onClose(connection, cause);
+            }
+          });
+    }
+
+    @Override
+    public void execute(Runnable task) {
+      loop.execute(task);
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+      return loop.schedule(delay, task);
+    }
+
+    @Override
+    public long nanoTime() {
+      return loop.nanoTime();
+    }
+  }
+
   /** Creates {@code table}, and returns the offset after its snapshot. */
   private static ShardOffset sendSnapshot(String table) throws Exception {
     createTable(table);
@@ -156,11 +227,11 @@ final class ShardPollerTest {
     }
   }
 
-  private static ShardPoller openPoller(String table, ShardOffset stored)
+  private static ShardPoller openPoller(EventLoop readerLoop, String table, ShardOffset stored)
       throws StreamRefusedException {
     ShardOffset parsed = stored == null ? null : ShardOffset.parse(0, stored.toMap());
     return new ShardPoller(
-        loop,
+        readerLoop,
         cluster.getDirectory().config(),
         0,
         () -> new ReaderOptions("test").from(StartPoint.SNAPSHOT).tables(List.of(table)),
@@ -184,7 +255,11 @@ final class ShardPollerTest {
     private final ShardPoller poller;
 
     Run(String table, ShardOffset stored) throws Exception {
-      poller = openPoller(table, stored);
+      this(loop, table, stored);
+    }
+
+    Run(EventLoop readerLoop, String table, ShardOffset stored) throws Exception {
+      poller = openPoller(readerLoop, table, stored);
     }
 
     /** Also checks that no row precedes the commit. */
