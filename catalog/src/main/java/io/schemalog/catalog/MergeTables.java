@@ -15,6 +15,10 @@ public final class MergeTables {
     return hasEngine(table, "ENGINE=MRG_MYISAM");
   }
 
+  public static boolean isMyIsamTable(TableDefinition table) {
+    return hasEngine(table, "ENGINE=MYISAM");
+  }
+
   /** Returns whether the rows of {@code table} are those of other tables, or of another server. */
   public static boolean hasExternalRows(TableDefinition table) {
     return isMergeTable(table) || hasEngine(table, "ENGINE=FEDERATED");
@@ -22,7 +26,7 @@ public final class MergeTables {
 
   /** Returns whether {@code table} can be a member of the MERGE table {@code merge}. */
   public static boolean mayBeMember(TableDefinition table, TableDefinition merge) {
-    return hasEngine(table, "ENGINE=MYISAM") && table.columns().size() == merge.columns().size();
+    return isMyIsamTable(table) && table.columns().size() == merge.columns().size();
   }
 
   /** Returns a test of whether one of {@code tables} may share its rows with another table. */

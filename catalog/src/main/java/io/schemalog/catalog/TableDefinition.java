@@ -91,6 +91,10 @@ public final class TableDefinition {
     return of(newColumns, indexes, constraints, collation, comment);
   }
 
+  public TableDefinition withIndexes(List<IndexDefinition> newIndexes) {
+    return of(columns, newIndexes, constraints, collation, comment);
+  }
+
   public TableDefinition withConstraints(List<Constraint> newConstraints) {
     return newConstraints.equals(constraints)
         ? this

@@ -18,12 +18,16 @@ public final class BinlogEvent {
   /** Covers a row event's table id, and the fields before a compressed payload. */
   private static final int MAX_HEAD_BYTES = 64 << 10;
 
+  private static final int END_POSITION_OFFSET = 13;
+  private static final int FLAGS_OFFSET = 17;
+
   private final byte[] array;
   private final int offset;
   private final int headLength;
   private final long length;
   private final InputStream input;
   private long unreadBytes;
+  private String fileName = "";
 
   /** Creates an event that is in memory as a whole. */
   public BinlogEvent(byte[] array, int offset, int length) {
@@ -64,6 +68,20 @@ public final class BinlogEvent {
 
   public long getEpochSecond() {
     return new EventReader(array, offset, headLength).readLittleEndian(4);
+  }
+
+  public int getFlags() {
+    return new EventReader(array, offset + FLAGS_OFFSET, 2).readSize(2);
+  }
+
+  public void setFileName(String name) {
+    fileName = name;
+  }
+
+  /** Returns where the next event starts. An event in a compressed transaction has no offset. */
+  public BinlogOffset getEndOffset() {
+    return new BinlogOffset(
+        fileName, new EventReader(array, offset + END_POSITION_OFFSET, 4).readLittleEndian(4));
   }
 
   public long getBodyLength() {

@@ -57,6 +57,13 @@ public final class EventReader extends BoundedReader {
     return toSize(readPackedLong());
   }
 
+  /** Reads the name of a database or table in a table map. */
+  public String readName() {
+    String name = readString(readPackedSize());
+    skip(1);
+    return name;
+  }
+
   /** Consumes {@code length} bytes, and returns a reader of them. */
   public EventReader readSlice(int length) {
     return new EventReader(array, skip(length), length);

@@ -1,7 +1,12 @@
 package io.schemalog.binlog.event;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.schemalog.codec.MalformedDataException;
+import java.io.ByteArrayOutputStream;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param timeZone null unless the statement used it
  * @param hasXid whether MySQL committed the statement as atomic DDL, which one without effect is
  *     not
+ * @param accessedDatabases those whose tables it read or wrote, or empty if they are unknown
  * @param text in the character set of {@code clientCollation}
  */
 public record QueryEvent(
@@ -26,13 +32,17 @@ public record QueryEvent(
     boolean hasExplicitTimestampDefaults,
     @Nullable String timeZone,
     boolean hasXid,
+    boolean usesTemporaryTable,
+    List<String> accessedDatabases,
     byte[] text) {
 
   /** The count of updated databases which says that there are too many to list. */
   private static final int UNLISTED_DATABASES = 254;
 
-  /** Parses the body of an event whose header has the time {@code epochSecond}. */
-  public static QueryEvent parse(long epochSecond, EventReader body) {
+  private static final int THREAD_SPECIFIC_FLAG = 4;
+
+  /** Parses the whole {@code body} of {@code event}. */
+  public static QueryEvent parse(BinlogEvent event, EventReader body) {
     long connectionId = body.readLittleEndian(4);
     long durationSeconds = body.readLittleEndian(4);
     int databaseLength = body.readByte();
@@ -47,6 +57,7 @@ public record QueryEvent(
     boolean hasExplicitTimestampDefaults = true;
     String timeZone = null;
     boolean hasXid = false;
+    List<String> accessedDatabases = List.of();
     while (variables.remaining() > 0) {
       int code = variables.readByte();
       hasXid |= code == 17;
@@ -54,6 +65,7 @@ public record QueryEvent(
         case 1 -> sqlMode = variables.readLittleEndian(8);
         case 4 -> collations = variables.readLittleEndian(6);
         case 5 -> timeZone = variables.readString(variables.readByte());
+        case 12 -> accessedDatabases = readDatabases(variables);
         case 13 -> micros = variables.readLittleEndian(3);
         case 16 -> hasExplicitTimestampDefaults = variables.readByte() != 0;
         case 18 -> utf8mb4Collation = variables.readSize(2);
@@ -62,7 +74,7 @@ public record QueryEvent(
     }
     return new QueryEvent(
         connectionId,
-        Instant.ofEpochSecond(epochSecond, micros * 1000),
+        Instant.ofEpochSecond(event.getEpochSecond(), micros * 1000),
         durationSeconds,
         database.isEmpty() ? null : database,
         errorCode,
@@ -74,7 +86,22 @@ public record QueryEvent(
         hasExplicitTimestampDefaults,
         timeZone,
         hasXid,
+        (event.getFlags() & THREAD_SPECIFIC_FLAG) != 0,
+        accessedDatabases,
         body.readRaw(body.remaining()));
+  }
+
+  private static List<String> readDatabases(EventReader variables) {
+    int count = variables.readByte();
+    List<String> names = new ArrayList<>();
+    while (count != UNLISTED_DATABASES && names.size() < count) {
+      ByteArrayOutputStream name = new ByteArrayOutputStream();
+      for (int unit = variables.readByte(); unit != 0; unit = variables.readByte()) {
+        name.write(unit);
+      }
+      names.add(name.toString(UTF_8));
+    }
+    return names;
   }
 
   private static void skipVariable(int code, EventReader variables) {
@@ -87,12 +114,6 @@ public record QueryEvent(
       case 11 -> {
         variables.skip(variables.readByte());
         variables.skip(variables.readByte());
-      }
-      case 12 -> {
-        int count = variables.readByte();
-        for (int remaining = count == UNLISTED_DATABASES ? 0 : count; remaining > 0; ) {
-          remaining -= variables.readByte() == 0 ? 1 : 0;
-        }
       }
       default -> throw new MalformedDataException("unknown session variable code " + code);
     }

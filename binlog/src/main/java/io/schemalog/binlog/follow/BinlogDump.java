@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.event.BinlogEvent;
+import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
@@ -43,6 +44,7 @@ final class BinlogDump {
   private static final int COM_BINLOG_DUMP = 0x12;
   private static final int COM_BINLOG_DUMP_GTID = 0x1e;
   private static final int FIRST_EVENT_POSITION = 4;
+  private static final short NON_BLOCKING_FLAG = 1;
   private static final int OK_HEADER = 0;
   private static final int ERROR_HEADER = 0xff;
   private static final int CANNOT_READ_BINLOG = 1236;
@@ -58,10 +60,20 @@ final class BinlogDump {
   /** When a file was created, and whether by the start of its server. */
   record FileHeader(long epochSecond, boolean isFirstAfterStart) {}
 
+  /** The server has ended the dump in an orderly way. */
+  static final class EndOfLogException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    private EndOfLogException() {
+      super("the server has ended the binary log");
+    }
+  }
+
   private final Reader reader;
   private final Context context;
   private final CRC32 checksum = new CRC32();
   private boolean hasChecksums;
+  private String fileName = "";
   private @Nullable FileHeader fileHeader;
   private BinlogEvent event = new BinlogEvent(new byte[0], 0, 0);
 
@@ -70,7 +82,12 @@ final class BinlogDump {
 
   /** Requests all transactions but {@code excluded}. Only closing {@code session} ends the dump. */
   BinlogDump(MysqlSession session, GtidSet excluded) throws SQLException {
-    this(session, new Request(excluded, ""));
+    this(session, new Request(excluded, new BinlogOffset("", FIRST_EVENT_POSITION)));
+  }
+
+  /** Requests the events from {@code start} to the current end of the log. */
+  BinlogDump(MysqlSession session, BinlogOffset start) throws SQLException {
+    this(session, new Request(GtidSet.EMPTY, start));
   }
 
   private BinlogDump(MysqlSession session, Request request) throws SQLException {
@@ -89,7 +106,7 @@ final class BinlogDump {
   static FileHeader readFileHeader(MysqlSession session, String name)
       throws IOException, SQLException, UnfollowableException {
     try {
-      BinlogDump dump = new BinlogDump(session, new Request(GtidSet.EMPTY, name));
+      BinlogDump dump = new BinlogDump(session, new BinlogOffset(name, FIRST_EVENT_POSITION));
       while (dump.fileHeader == null) {
         dump.readEvent();
       }
@@ -115,7 +132,7 @@ final class BinlogDump {
       }
       throw new IOException(error.getMessage());
     } else if (header != OK_HEADER) {
-      throw new IOException("the server has ended the binary log");
+      throw new EndOfLogException();
     }
     if (packet.readableBytes() == PacketInput.MAX_PACKET_BYTES) {
       packet.skip();
@@ -131,6 +148,12 @@ final class BinlogDump {
     int offset = packet.pos() + 1;
     int length = packet.readableBytes() - 1;
     int type = array[offset + EventTypes.TYPE_OFFSET];
+    if (type == EventTypes.ROTATE) {
+      EventReader body =
+          new BinlogEvent(array, offset, length - (hasChecksums ? CHECKSUM_BYTES : 0)).getHead();
+      body.skip(Long.BYTES);
+      fileName = body.readString(body.remaining());
+    }
     if (type == EventTypes.HEARTBEAT || type == EventTypes.ROTATE) {
       return false;
     }
@@ -155,6 +178,7 @@ final class BinlogDump {
 
   /** Returns the event, which is valid until {@link #finishEvent} or the next read. */
   BinlogEvent getEvent() {
+    event.setFileName(fileName);
     return event;
   }
 
@@ -217,12 +241,12 @@ final class BinlogDump {
   /** The command, which takes the driver's packet reader instead of reading a result. */
   private static final class Request implements ClientMessage, Completion {
     private final GtidSet excluded;
-    private final String fileName;
+    private final BinlogOffset start;
     private @Nullable Reader responseReader;
 
-    /** Unless {@code fileName} is empty, the dump starts at that file and excludes nothing. */
-    Request(GtidSet excluded, String fileName) {
-      this.fileName = fileName;
+    /** If {@code start} names a file, the dump excludes nothing, and ends at the end of the log. */
+    Request(GtidSet excluded, BinlogOffset start) {
+      this.start = start;
       this.excluded = excluded;
     }
 
@@ -231,7 +255,7 @@ final class BinlogDump {
       // With the server id 0, the server would end the dump at the end of its log.
       int serverId = ThreadLocalRandom.current().nextInt(1 << 30, Integer.MAX_VALUE);
       writer.initPacket();
-      if (fileName.isEmpty()) {
+      if (start.fileName().isEmpty()) {
         byte[] set = encodeSet(excluded);
         writer.writeByte(COM_BINLOG_DUMP_GTID);
         writer.writeShort((short) 0);
@@ -243,10 +267,10 @@ final class BinlogDump {
         writer.writeBytes(set);
       } else {
         writer.writeByte(COM_BINLOG_DUMP);
-        writer.writeInt(FIRST_EVENT_POSITION);
-        writer.writeShort((short) 0);
+        writer.writeInt((int) start.offset());
+        writer.writeShort(NON_BLOCKING_FLAG);
         writer.writeInt(serverId);
-        writer.writeBytes(fileName.getBytes(UTF_8));
+        writer.writeBytes(start.fileName().getBytes(UTF_8));
       }
       writer.flush();
       return 1;

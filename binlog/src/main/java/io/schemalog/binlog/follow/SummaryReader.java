@@ -106,7 +106,7 @@ final class SummaryReader implements AutoCloseable {
         }
       }
       case EventTypes.QUERY -> {
-        return acceptQuery(QueryEvent.parse(event.getEpochSecond(), body));
+        return acceptQuery(QueryEvent.parse(event, body));
       }
       case EventTypes.TRANSACTION_PAYLOAD -> {
         try (CompressedEvents events = new CompressedEvents(event)) {

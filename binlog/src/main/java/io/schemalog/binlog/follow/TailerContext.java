@@ -50,6 +50,7 @@ record TailerContext(
     return new BinlogTranslator(
         shard.getDatabase(),
         shard.getConnector(server, Tailer.QUERY_TIMEOUT),
+        new DumpScanner(shard.getConnector(server, Tailer.QUERY_TIMEOUT)),
         history,
         () -> applied.get().attempts(),
         start,

@@ -13,10 +13,12 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.catalog.value.ZeroDates;
 import io.schemalog.sql.breaking.GeneratedValues;
+import io.schemalog.sql.ddl.DefaultLiterals;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
@@ -27,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,7 +84,7 @@ final class ExistingRows {
       return null;
     }
     if (column.defaultValue() instanceof ColumnDefault.Expression expression) {
-      return evaluateConstant(expression.sql(), column);
+      return evaluateConstant(expression.sql(), column, session);
     }
     for (FillValue fill : utcValues) {
       if (fill.columnId() == column.id()) {
@@ -94,7 +97,14 @@ final class ExistingRows {
     return column.nullable() ? null : ZeroDates.findValue("0", column.type());
   }
 
-  private static @Nullable Object evaluateConstant(String expression, Column column) {
+  private static @Nullable Object evaluateConstant(
+      String expression, Column column, LoggedSession session) {
+    if (column.type().collation() == null
+        && !CharacterSets.isUtf8Subset(session.dialect().characterSet())
+        && !CharacterSets.canEncode(expression, "ascii")) {
+      // The recorded expression has the characters of the literal, and not its bytes.
+      return null;
+    }
     Object value = CONSTANT_CALLS.get(expression);
     if (DdlParser.parseDefaultExpression(expression) instanceof DefaultSpec.Literal literal) {
       value = literal.value();
@@ -102,7 +112,10 @@ final class ExistingRows {
     try {
       return value == null || isTemporal(column.type())
           ? null
-          : ValueCoercion.coerce(value, column.type(), column.name());
+          : ValueCoercion.coerce(
+              DefaultLiterals.resolveEncoding(value, column.type(), null),
+              column.type(),
+              column.name());
     } catch (SqlException _) {
       // Outside strict mode, MySQL has truncated the value.
       return null;
@@ -168,10 +181,26 @@ final class ExistingRows {
     }
     return switch (to.family()) {
       case STRING, BYTES -> true;
+      case ENUM, SET -> from.family() == to.family() && matchesLabelsAlike(from, to);
       case INTEGER, DECIMAL, FLOAT, DOUBLE ->
           from.family() != TypeKind.Family.BYTES && !from.kind().isLargeObject();
       default -> from.family() == to.family();
     };
+  }
+
+  /**
+   * MySQL gives a removed label's rows one that is equal in the collation, or under {@code CONVERT
+   * TO} in its bytes.
+   */
+  private static boolean matchesLabelsAlike(ColumnType from, ColumnType to) {
+    Collation collation = requireNonNull(to.collation());
+    boolean isPlainText =
+        Stream.concat(from.labels().stream(), to.labels().stream())
+            .allMatch(label -> label.matches("\\p{Print}*"));
+    return to.labels().containsAll(from.labels())
+        || (collation.isComparable() && (isPlainText || collation.equals(from.collation())))
+        || (isPlainText
+            && collation.name().matches(".*_(bin|general_ci|unicode_ci|unicode_520_ci)"));
   }
 
   private static boolean isTemporal(ColumnType type) {

@@ -7,7 +7,6 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
@@ -38,6 +37,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -47,29 +47,21 @@ import org.jspecify.annotations.Nullable;
  * thread.
  */
 public final class LoggedDdl {
-  /** Starts the name of a table in another database. MySQL's names cannot hold this character. */
-  private static final String FOREIGN_PREFIX = "\uFFFF";
-
-  private final String database;
-  private final boolean foldsNames;
+  private final TableNames names;
   private final LoggedSession session;
   private final DdlRules rules;
-  private final Map<TableName, String> foreignNames = new HashMap<>();
+
+  /** The tables that the statement copies or moves from another database. */
+  private final Set<String> importedNames = new TreeSet<>();
+
   private final Set<Long> scannedTableIds = new HashSet<>();
 
   /** {@code foldsNames} is whether {@code lower_case_table_names} is set. */
   public LoggedDdl(
       String database, boolean foldsNames, Collation databaseCollation, LoggedSession session) {
-    this.database = database;
-    this.foldsNames = foldsNames;
+    this.names = new TableNames(database, session.database(), foldsNames);
     this.session = session;
     this.rules = new DdlRules(true, 1, databaseCollation, session);
-  }
-
-  /** Returns whether {@code name}, or the default database if that is null, is the tracked one. */
-  public boolean isTrackedDatabase(@Nullable String name) {
-    String effective = name == null ? session.database() : name;
-    return effective != null && foldName(effective).equals(foldName(database));
   }
 
   /** Returns the database's collation after {@code CREATE DATABASE} or {@code ALTER DATABASE}. */
@@ -104,10 +96,10 @@ public final class LoggedDdl {
       return false;
     }
     TableName table = cursor.readTableName();
-    String name = foldName(table.name());
-    return isTrackedDatabase(table.database())
+    String name = names.mapName(table).name();
+    return names.isTrackedDatabase(table.database())
         && history.findCurrent(name) == null
-        && "".equals(session.server().findEngine(name));
+        && session.server().isView(name);
   }
 
   /**
@@ -115,10 +107,12 @@ public final class LoggedDdl {
    *
    * @param isRollout whether a rollout has sent it, which turns {@code old_alter_table} off
    */
-  public List<TableChange> resolve(String sql, SchemaHistory history, boolean isRollout) {
+  List<TableChange> resolve(
+      String sql, SchemaHistory history, boolean isRollout, UnloggedSettings settings) {
+    LogLookahead lookahead = settings.getLookahead();
     TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
-    TableCopies copies = new TableCopies(session, isRollout, scannedTableIds);
+    TableCopies copies = new TableCopies(session, lookahead, isRollout, scannedTableIds);
     boolean isRepair = cursor.isAt("REPAIR");
     if (cursor.acceptAny("OPTIMIZE", "REPAIR")) {
       cursor.expectAny("TABLE", "TABLES");
@@ -135,11 +129,18 @@ public final class LoggedDdl {
       return changes;
     }
     DdlStatement parsed = DdlParser.parseStatement(cursor);
-    DdlStatement statement = selectTracked(parsed, history);
+    DdlStatement statement = selectTracked(parsed, history, settings);
     if (statement != null) {
       Map<String, TableVersion> tables = new HashMap<>();
       for (String name : statement.listTableNames()) {
         tables.compute(name, (_, _) -> history.findCurrent(name));
+      }
+      if (statement instanceof AlterTable alter) {
+        tables.computeIfPresent(
+            alter.table().name(),
+            (name, version) ->
+                ForeignKeyIndexes.inferOrigins(
+                    name, version, new TableTrace.Alteration(alter.clauses(), rules), lookahead));
       }
       for (TableChange change :
           new DdlResolver(statement, rules).resolve(tables, session.startTime())) {
@@ -161,14 +162,19 @@ public final class LoggedDdl {
             history,
             changes,
             (source, change) ->
-                addUnloggedSettings(
+                settings.completeAlter(
                     source.definition(), copies.markCopy(alter.clauses(), source, change)));
       }
     } else if (parsed instanceof CreateTable create) {
+      changes.replaceAll(change ->
+          change instanceof TableChange.Create created ? settings.completeCreate(created) : change);
       addUnloggedChanges(create.table(), create.clauses(), history, changes);
     }
-    ForeignKeyReferences.updateReferences(changes, history, this::mapParent, this::findForeignName);
-    changes.removeIf(change -> change.name().startsWith(FOREIGN_PREFIX));
+    importedNames.removeIf(TableNames::isForeignName);
+    importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
+    ForeignKeyReferences.updateReferences(
+        changes, history, names::mapParent, names::findForeignName);
+    changes.removeIf(change -> TableNames.isForeignName(change.name()));
     return changes;
   }
 
@@ -181,7 +187,7 @@ public final class LoggedDdl {
   public List<TableChange> listNeutralChanges(String sql, SchemaHistory history) {
     String name =
         DdlParser.parseStatement(createCursor(sql)) instanceof AlterTable alter
-            ? mapName(alter.table()).name()
+            ? names.mapName(alter.table()).name()
             : "";
     TableVersion version = history.findCurrent(name);
     // AUTO_INCREMENT = 1 changes nothing, and makes the history keep the change.
@@ -192,37 +198,47 @@ public final class LoggedDdl {
   }
 
   /** Returns the part of {@code statement} that concerns tracked tables, with unqualified names. */
-  private @Nullable DdlStatement selectTracked(DdlStatement statement, SchemaHistory history) {
-    if (statement.listTables().stream().noneMatch(table -> isTrackedDatabase(table.database()))) {
+  private @Nullable DdlStatement selectTracked(
+      DdlStatement statement, SchemaHistory history, UnloggedSettings settings) {
+    if (statement.listTables().stream()
+        .noneMatch(table -> names.isTrackedDatabase(table.database()))) {
       return null;
     }
     return switch (statement) {
       case CreateTable create -> {
-        TableName table = mapName(create.table());
+        TableName table = names.mapName(create.table());
         yield new CreateTable(
             table,
             create.ifNotExists(),
             history.findCurrent(table.name()) != null
                 ? create.clauses()
-                : UnloggedSettings.addDefaultEngine(
-                    table.name(), create.clauses(), session.server()));
+                : settings.addTableOptions(table.name(), create.clauses()));
       }
-      case CreateTableLike create ->
-          isTrackedDatabase(create.table().database())
-                  && !(create.ifNotExists()
-                      && history.findCurrent(mapName(create.table()).name()) != null)
-              ? new CreateTableLike(
-                  mapName(create.table()), create.ifNotExists(), mapSourceName(create.source()))
-              : null;
+      case CreateTableLike create -> {
+        TableName table = names.mapName(create.table());
+        if (TableNames.isForeignName(table.name())
+            || (create.ifNotExists() && history.findCurrent(table.name()) != null)) {
+          yield null;
+        } else if (!names.isTrackedDatabase(create.source().database())) {
+          importedNames.add(table.name());
+          yield null;
+        }
+        yield new CreateTableLike(table, create.ifNotExists(), names.mapName(create.source()));
+      }
+      case AlterTable alter when !names.isTrackedDatabase(alter.table().database()) -> {
+        importedNames.add(names.mapName(alter.newName()).name());
+        yield null;
+      }
       case AlterTable alter ->
-          history.findCurrent(mapSourceName(alter.table()).name()) == null
+          history.findCurrent(names.mapName(alter.table()).name()) == null
                   && alter.clauses().isEmpty()
               ? null
-              : new AlterTable(mapName(alter.table()), mapName(alter.newName()), alter.clauses());
+              : new AlterTable(
+                  names.mapName(alter.table()), names.mapName(alter.newName()), alter.clauses());
       case DropTables drop ->
-          new DropTables(drop.tables().stream().map(this::mapName).distinct().toList(), true);
+          new DropTables(drop.tables().stream().map(names::mapName).distinct().toList(), true);
       case RenameTables rename -> selectSteps(rename, history);
-      case TruncateTable truncate -> new TruncateTable(mapName(truncate.table()));
+      case TruncateTable truncate -> new TruncateTable(names.mapName(truncate.table()));
       case Temporary(DropTables _) -> null;
       case Temporary _, CreateTableAsSelect _ ->
           throw DdlErrors.create(
@@ -230,18 +246,19 @@ public final class LoggedDdl {
     };
   }
 
-  /** Omits the steps that rename a view, or a table that stays in another database. */
+  /** Omits the steps that rename a view, or a table that comes from another database. */
   private RenameTables selectSteps(RenameTables rename, SchemaHistory history) {
     Set<String> tables = new HashSet<>();
-    rename.listTables().forEach(table -> tables.add(mapName(table).name()));
+    rename.listTables().forEach(table -> tables.add(names.mapName(table).name()));
     tables.removeIf(name -> history.findCurrent(name) == null);
     List<RenameTables.Step> steps = new ArrayList<>();
     for (RenameTables.Step step : rename.steps()) {
-      if (tables.remove(mapName(step.from()).name())) {
-        tables.add(mapName(step.to()).name());
-        steps.add(new RenameTables.Step(mapName(step.from()), mapName(step.to())));
-      } else if (isTrackedDatabase(step.to().database())) {
-        var _ = mapSourceName(step.from());
+      if (tables.remove(names.mapName(step.from()).name())) {
+        tables.add(names.mapName(step.to()).name());
+        steps.add(new RenameTables.Step(names.mapName(step.from()), names.mapName(step.to())));
+      } else if (importedNames.remove(names.mapName(step.from()).name())
+          || !names.isTrackedDatabase(step.from().database())) {
+        importedNames.add(names.mapName(step.to()).name());
       }
     }
     return new RenameTables(steps);
@@ -277,25 +294,25 @@ public final class LoggedDdl {
         : change;
   }
 
-  private TableChange.Alter addUnloggedSettings(TableDefinition source, TableChange.Alter change) {
-    TableDefinition target =
-        UnloggedSettings.copyConvertedConstants(
-            source,
-            UnloggedSettings.addImplicitOnUpdate(
-                change.name(), source, change.definition(), session.server()),
-            () -> readShownTable(change.name()));
-    return new TableChange.Alter(
-        change.name(), change.expectedIndex(), change.sourceName(), target, change.fillValues());
-  }
-
-  private @Nullable TableDefinition readShownTable(String table) {
-    String sql = session.server().showTable(table);
-    try {
-      return sql == null ? null : resolveShownTable(sql);
-    } catch (SqlException _) {
-      // A later statement has made it a view, or unreadable.
-      return null;
+  /** A table from another database has the definition that the server shows. A view is omitted. */
+  private void addImportedTable(
+      String name, SchemaHistory history, LogLookahead lookahead, List<TableChange> changes) {
+    ShownTable shown = lookahead.readTable(name);
+    if (shown != null && shown.isView()) {
+      return;
     }
+    TableDefinition definition = shown == null ? null : shown.undoAlterations();
+    if (definition == null) {
+      throw DdlErrors.create(
+          SqlError.NOT_SUPPORTED,
+          "table '%s' comes from another database, and was redefined or dropped before its definition could be read",
+          name);
+    }
+    TableVersion replaced = history.findCurrent(name);
+    changes.removeIf(change -> change.name().equals(name));
+    changes.add(
+        new TableChange.Create(
+            name, replaced == null ? TableChange.ABSENT : replaced.index(), definition));
   }
 
   /**
@@ -306,7 +323,7 @@ public final class LoggedDdl {
       SchemaHistory history,
       List<TableChange> changes,
       BiFunction<TableVersion, TableChange.Alter, TableChange.Alter> updater) {
-    String name = mapName(table).name();
+    String name = names.mapName(table).name();
     TableVersion version = history.findCurrent(name);
     if (version == null) {
       return;
@@ -324,48 +341,6 @@ public final class LoggedDdl {
     if (!updated.equals(neutral)) {
       changes.add(updated);
     }
-  }
-
-  private TableName mapSourceName(TableName table) {
-    if (!isTrackedDatabase(table.database())) {
-      throw DdlErrors.create(
-          SqlError.NOT_SUPPORTED,
-          "table '%s' comes from database '%s', whose definitions are not tracked",
-          table.name(),
-          String.valueOf(table.database() == null ? session.database() : table.database()));
-    }
-    return mapName(table);
-  }
-
-  private TableName mapName(TableName table) {
-    if (isTrackedDatabase(table.database())) {
-      return new TableName(null, foldName(table.name()));
-    }
-    TableName qualified =
-        new TableName(
-            table.database() == null ? session.database() : table.database(), table.name());
-    return new TableName(
-        null, foreignNames.computeIfAbsent(qualified, _ -> FOREIGN_PREFIX + foreignNames.size()));
-  }
-
-  /** The parent of a foreign key is in the child's database unless it names another. */
-  private TableName mapParent(TableName parent) {
-    return parent.database() == null || isTrackedDatabase(parent.database())
-        ? new TableName(null, foldName(parent.name()))
-        : parent;
-  }
-
-  /** Reverses {@link #mapName}. */
-  private TableName findForeignName(String name) {
-    return foreignNames.entrySet().stream()
-        .filter(entry -> entry.getValue().equals(name))
-        .map(Map.Entry::getKey)
-        .findFirst()
-        .orElse(new TableName(null, name));
-  }
-
-  private String foldName(String name) {
-    return foldsNames ? TableName.foldCase(name) : name;
   }
 
   private TokenCursor createCursor(String sql) {

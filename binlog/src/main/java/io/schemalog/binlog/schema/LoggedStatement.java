@@ -16,14 +16,21 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.Gtid;
+import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.parser.TokenCursor;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +50,9 @@ public final class LoggedStatement {
   private static final Set<String> VERBS = Set.of("CREATE", "ALTER", "DROP", "RENAME");
   private static final Set<String> MODIFIERS = Set.of("TEMPORARY", "UNIQUE", "FULLTEXT", "SPATIAL");
   private static final int MAX_QUOTED_LENGTH = 300;
+  private static final Pattern GENERATED_TEXT =
+      Pattern.compile(
+          "\n\\)( /\\*.*\\*/)? START TRANSACTION|\\(\n  [`\"]?my_row_id[`\"]? bigint unsigned NOT NULL AUTO_INCREMENT /\\*!80023 INVISIBLE \\*/");
 
   /** The collation of the tracked database while it does not exist. */
   static final Collation ABSENT_DATABASE = new Collation("");
@@ -65,8 +75,9 @@ public final class LoggedStatement {
   private final String verb;
   private final Subject subject;
 
-  /** Is after the words that give the subject. */
-  private final SqlLexer lexer;
+  private final TableNames names;
+  private final boolean isGenerated;
+  private @Nullable DdlStatement parsedDdl;
 
   private ScannedTables scannedTables = ScannedTables.EMPTY;
 
@@ -76,7 +87,8 @@ public final class LoggedStatement {
     this.event = event;
     this.server = server;
     long mode = event.sqlMode();
-    boolean isGenerated = isGenerated(new String(event.text(), UTF_8));
+    names = new TableNames(database, event.database(), server.foldsNames());
+    isGenerated = isGenerated(event);
     session =
         new LoggedSession(
             event.database(),
@@ -105,17 +117,21 @@ public final class LoggedStatement {
                 .toUtf8(event.text());
     sql = new String(utf8, UTF_8);
     isValidText = Arrays.equals(sql.getBytes(UTF_8), utf8);
-    lexer = session.dialect().createLexer(sql);
-    verb = readWord();
+    SqlLexer lexer = session.dialect().createLexer(sql);
+    verb = readWord(lexer);
     subject =
         verb.equals("TRUNCATE") || verb.equals("OPTIMIZE") || verb.equals("REPAIR")
             ? Subject.TABLE
-            : VERBS.contains(verb) ? readSubject() : Subject.OTHER;
+            : VERBS.contains(verb) ? readSubject(lexer) : Subject.OTHER;
   }
 
   /** Returns whether the statement is table DDL, in any database. */
   public boolean isDdl() {
     return subject == Subject.TABLE;
+  }
+
+  public boolean mayRenameTables() {
+    return isDdl() && (verb.equals("RENAME") || verb.equals("ALTER"));
   }
 
   public String abbreviate() {
@@ -124,37 +140,54 @@ public final class LoggedStatement {
 
   /** Returns the statement's effect on the current tables of {@code history}, or null for none. */
   public @Nullable SchemaChange resolveChange(
-      SchemaHistory history, Collation databaseCollation, Attempts attempts)
+      SchemaHistory history, Collation databaseCollation, Attempts attempts, LogLookahead lookahead)
       throws UnfollowableException {
     List<TableChange> changes = List.of();
     LoggedDdl ddl = createResolver(databaseCollation);
     StatementAttempt attempt = attempts.findOrigin(gtid, event);
-    if (subject == Subject.DATABASE && verb.equals("DROP") && ddl.isTrackedDatabase(null)) {
+    if (subject == Subject.DATABASE && verb.equals("DROP") && names.isTrackedDatabase(null)) {
       changes =
           history.getVersionsAt(history.knownIndex()).entrySet().stream()
               .<TableChange>map(
                   table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
               .toList();
-    } else if (subject == Subject.TABLE && mayNameTrackedTable(ddl)) {
-      if (event.errorCode() != 0 || !isValidText) {
+    } else if (subject == Subject.TABLE && mayNameTrackedTable()) {
+      if (event.errorCode() != 0) {
         throw createUnreadable(
-            isValidText
-                ? "it failed with error " + event.errorCode() + " after taking effect in part"
-                : "it has bytes that are invalid in its character set");
+            "it failed with error " + event.errorCode() + " after taking effect in part");
+      } else if (!isValidText
+          && streamTokens().anyMatch(token -> token.value().contains("\uFFFD"))) {
+        throw createUnreadable("it has bytes that are invalid in its character set");
       }
-      if ((event.sqlMode() & ANSI) != 0 && isGenerated(sql)) {
-        throw createUnreadable("with sql_mode=ANSI, MySQL logs it without its table options");
-      }
+      UnloggedSettings.TextOrigin origin =
+          !isGenerated
+              ? UnloggedSettings.TextOrigin.CLIENT
+              : (event.sqlMode() & ANSI) == 0
+                  ? UnloggedSettings.TextOrigin.SERVER
+                  : UnloggedSettings.TextOrigin.SERVER_WITHOUT_OPTIONS;
       try {
         changes =
             !event.hasXid() && ddl.createsTableOverView(sql, history)
                 ? List.of()
-                : ddl.resolve(sql, history, attempt != null);
+                : ddl.resolve(
+                    StringLiterals.rewriteLiterals(
+                        sql, server.getCollation(event.clientCollation()).charset(), session),
+                    history,
+                    attempt != null,
+                    new UnloggedSettings(session, lookahead, origin));
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }
     }
 
+    if (verb.equals("TRUNCATE")
+        && !event.hasXid()
+        && findParsedDdl() instanceof TruncateTable(TableName table)
+        && !names.isTrackedDatabase(table.database())) {
+      changes =
+          new ForeignWrites(database, names, server)
+              .markTruncatedMembers(table, history, lookahead);
+    }
     if (!ddl.getScannedTableIds().isEmpty()) {
       scannedTables =
           new ScannedTables(ddl.getScannedTableIds(), server.query(MysqlSession::queryExecutedSet));
@@ -169,6 +202,66 @@ public final class LoggedStatement {
     return history.check(change) instanceof ChangeCheck.Applicable ? change : null;
   }
 
+  /**
+   * Returns why this statement-format write may have changed a tracked table, or null if it has
+   * not.
+   */
+  public @Nullable String findTrackedWrite(SchemaHistory history, LogLookahead lookahead) {
+    return new ForeignWrites(database, names, server)
+        .findTrackedWrite(
+            event.accessedDatabases(),
+            () -> new TokenCursor(sql, session.dialect()),
+            history,
+            lookahead);
+  }
+
+  TableNames getTableNames() {
+    return names;
+  }
+
+  int getTextLength() {
+    return event.text().length;
+  }
+
+  DdlRules createRules(Collation databaseCollation) {
+    return new DdlRules(true, 1, databaseCollation, session);
+  }
+
+  /** Returns whether the statement alters, renames or drops tables or triggers, in any database. */
+  boolean changesExistingTables() {
+    return subject == Subject.TABLE
+        ? VERBS.contains(verb)
+            && (!verb.equals("CREATE")
+                || streamTokens().limit(3).anyMatch(token -> token.matches("INDEX")))
+        : verb.equals("DROP");
+  }
+
+  /** Returns whether a statement of {@link #changesExistingTables} may concern a tracked table. */
+  boolean mayChangeTrackedTables() {
+    return subject == Subject.TABLE
+        ? mayNameTrackedTable()
+        : subject == Subject.DATABASE && names.isTrackedDatabase(null);
+  }
+
+  /** Returns whether the statement may drop or rename an object of the database {@code name}. */
+  boolean mayRemoveObject(String name) {
+    return streamTokens().anyMatch(token -> token.matches("DROP") || token.matches("RENAME"))
+        && (name.equalsIgnoreCase(event.database())
+            || streamTokens().anyMatch(token -> token.value().equalsIgnoreCase(name)));
+  }
+
+  /** Returns null unless the statement is readable table DDL. */
+  @Nullable DdlStatement findParsedDdl() {
+    if (parsedDdl == null && subject == Subject.TABLE) {
+      try {
+        parsedDdl = DdlParser.parseStatement(new TokenCursor(sql, session.dialect()));
+      } catch (SqlException _) {
+        return null;
+      }
+    }
+    return parsedDdl;
+  }
+
   /** Returns what {@link #resolveChange} has scanned. */
   public ScannedTables getScannedTables() {
     return scannedTables;
@@ -176,7 +269,7 @@ public final class LoggedStatement {
 
   /** Returns the tracked database's default collation after the statement. */
   public Collation resolveDatabaseCollation(Collation current) {
-    if (subject != Subject.DATABASE || !createResolver(current).isTrackedDatabase(null)) {
+    if (subject != Subject.DATABASE || !names.isTrackedDatabase(null)) {
       return current;
     }
     return switch (verb) {
@@ -192,21 +285,21 @@ public final class LoggedStatement {
   }
 
   /**
-   * For {@code CREATE TABLE ... SELECT} and a generated primary key, the server logs the text of
-   * {@code SHOW CREATE TABLE}, which is in UTF-8 and has backslash escapes in any session.
+   * For {@code CREATE TABLE ... SELECT}, {@code LIKE} a temporary table, and a generated primary
+   * key, the server logs the text of {@code SHOW CREATE TABLE}, which is in UTF-8 and has backslash
+   * escapes in any session.
    */
-  private static boolean isGenerated(String text) {
+  private static boolean isGenerated(QueryEvent event) {
+    String text = new String(event.text(), UTF_8);
     return text.startsWith("CREATE TABLE ")
-        && (text.endsWith(" START TRANSACTION")
-            || text.replace('"', '`')
-                .contains(
-                    "(\n  `my_row_id` bigint unsigned NOT NULL AUTO_INCREMENT /*!80023 INVISIBLE */"));
+        && text.contains(" (\n  ")
+        && (event.usesTemporaryTable() || GENERATED_TEXT.matcher(text).find());
   }
 
-  private Subject readSubject() {
-    String word = readWord();
+  private static Subject readSubject(SqlLexer lexer) {
+    String word = readWord(lexer);
     if (MODIFIERS.contains(word)) {
-      word = readWord();
+      word = readWord(lexer);
     }
     return switch (word) {
       case "TABLE", "TABLES", "INDEX" -> Subject.TABLE;
@@ -216,18 +309,21 @@ public final class LoggedStatement {
   }
 
   /** DDL that cannot concern the tracked database is not parsed, so that it cannot stop a shard. */
-  private boolean mayNameTrackedTable(LoggedDdl ddl) {
-    return ddl.isTrackedDatabase(null)
-        || Stream.generate(lexer::readToken)
-            .takeWhile(token -> token.kind() != Token.Kind.END)
-            .anyMatch(token -> ddl.isTrackedDatabase(token.value()));
+  private boolean mayNameTrackedTable() {
+    return names.isTrackedDatabase(null)
+        || streamTokens().anyMatch(token -> names.isTrackedDatabase(token.value()));
+  }
+
+  private Stream<Token> streamTokens() {
+    return Stream.generate(session.dialect().createLexer(sql)::readToken)
+        .takeWhile(token -> token.kind() != Token.Kind.END);
   }
 
   private LoggedDdl createResolver(Collation databaseCollation) {
     return new LoggedDdl(database, server.foldsNames(), databaseCollation, session);
   }
 
-  private String readWord() {
+  private static String readWord(SqlLexer lexer) {
     Token token = lexer.readToken();
     return token.kind() == Token.Kind.WORD ? token.value().toUpperCase(Locale.ROOT) : "";
   }

@@ -1,12 +1,11 @@
 package io.schemalog.binlog.schema;
 
-import static java.util.stream.Collectors.groupingBy;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.LoggedSession.DateScan;
@@ -15,7 +14,6 @@ import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -84,32 +82,38 @@ record SessionServer(
   }
 
   @Override
-  public Map<String, List<String>> listIndexes(String table) {
-    return server.query(session -> {
-      waitForStatement(session);
-      return session
-          .queryRows(
-              "SELECT index_name, column_name FROM information_schema.statistics WHERE table_schema = ? AND table_name = ? ORDER BY seq_in_index",
-              database,
-              table)
-          .stream()
-          .collect(groupingBy(List::getFirst, mapping(List::getLast, toList())));
-    });
+  public byte[] encodeText(String text, String charset) {
+    if (CharacterSets.isUtf8Subset(charset)) {
+      return text.getBytes(UTF_8);
+    }
+    String digits =
+        server.query(
+            session -> session.queryValue("SELECT HEX(CONVERT(? USING " + charset + "))", text));
+    return HexFormat.of().parseHex(digits);
   }
 
   @Override
-  public DateScan scanDates(String table, List<String> columns) {
-    long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND;
+  public String normalizeDateTime(String text) {
+    String normalized =
+        server.query(session -> {
+          session.execute("SET sql_mode = 'ALLOW_INVALID_DATES'");
+          return session.queryValue("SELECT CAST(CAST(? AS DATETIME(6)) AS CHAR)", text);
+        });
+    return normalized.isEmpty() ? text : normalized;
+  }
+
+  @Override
+  public DateScan scanDates(String table, List<String> columns, long insertedRowCount) {
+    long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND + insertedRowCount;
     String sql =
-        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_zero), COUNT(*) < %d FROM (SELECT %s AS is_zero FROM %s.%s LIMIT %2$d) AS scanned"
+        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_zero), COUNT(*) < %d FROM (SELECT %s AS is_zero FROM %s LIMIT %2$d) AS scanned"
             .formatted(
                 SCAN_TIMEOUT_MILLIS,
                 maxRowCount,
                 columns.stream()
                     .map(name -> SqlText.quoteIdentifier(name) + " = 0")
                     .collect(joining(" OR ")),
-                SqlText.quoteIdentifier(database),
-                SqlText.quoteIdentifier(table));
+                quoteTable(database, table));
     List<List<String>> rows = queryAfterStatement(sql);
     if (!rows.isEmpty() && rows.getFirst().getLast().equals("0")) {
       return DateScan.NOT_COPIED;
@@ -135,46 +139,35 @@ record SessionServer(
   }
 
   @Override
-  public @Nullable String findEngine(String table) {
-    List<List<String>> rows =
-        queryAfterStatement(
-            "SELECT engine FROM information_schema.tables WHERE table_schema = ? AND table_name = ?",
-            database,
-            table);
-    return rows.isEmpty() ? null : rows.getFirst().getFirst();
-  }
-
-  @Override
-  public boolean hasOnlyOnUpdate(String table, String column) {
+  public boolean isView(String name) {
     return !queryAfterStatement(
-            "SELECT 1 FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND column_name = ? AND column_default IS NULL AND extra LIKE '%on update%'",
-            database, table, column)
+            "SELECT 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND table_type = 'VIEW'",
+            database,
+            name)
         .isEmpty();
   }
 
-  @Override
-  public @Nullable String showTable(String table) {
-    List<List<String>> rows =
-        queryAfterStatement(
-            "SHOW CREATE TABLE "
-                + SqlText.quoteIdentifier(database)
-                + "."
-                + SqlText.quoteIdentifier(table));
-    return rows.isEmpty() ? null : rows.getFirst().get(1);
+  static String quoteTable(String database, String table) {
+    return SqlText.quoteIdentifier(database) + "." + SqlText.quoteIdentifier(table);
   }
 
   /** Returns no rows after one of the {@link #INCONCLUSIVE_ERRORS}. */
+  static List<List<String>> queryIfPresent(MysqlSession session, String sql, String... parameters)
+      throws SQLException {
+    try {
+      return session.queryRows(sql, parameters);
+    } catch (SQLException failure) {
+      if (INCONCLUSIVE_ERRORS.contains(failure.getErrorCode())) {
+        return List.of();
+      }
+      throw failure;
+    }
+  }
+
   private List<List<String>> queryAfterStatement(String sql, String... parameters) {
     return server.query(session -> {
       waitForStatement(session);
-      try {
-        return session.queryRows(sql, parameters);
-      } catch (SQLException failure) {
-        if (INCONCLUSIVE_ERRORS.contains(failure.getErrorCode())) {
-          return List.of();
-        }
-        throw failure;
-      }
+      return queryIfPresent(session, sql, parameters);
     });
   }
 

@@ -32,9 +32,13 @@ import org.jspecify.annotations.Nullable;
  * @param isRollout whether {@code old_alter_table} is known to be off
  * @param scannedTableIds gets each table that may have been copied, and has no zero date now
  */
-record TableCopies(LoggedSession session, boolean isRollout, Set<Long> scannedTableIds) {
+record TableCopies(
+    LoggedSession session, LogLookahead lookahead, boolean isRollout, Set<Long> scannedTableIds) {
   /** The clauses of {@code OPTIMIZE TABLE}, which ignores strict mode. */
   static final List<TableClause> OPTIMIZE = List.of(new StorageOption("OPTIMIZE", "PARTITION"));
+
+  /** The margin of the scan's row limit covers these inserts. */
+  private static final long MAX_UNCOUNTED_ROWS = 200_000;
 
   /** Returns {@code change}, marked as unlogged if a copy may have changed values. */
   TableChange.Alter markCopy(
@@ -59,8 +63,8 @@ record TableCopies(LoggedSession session, boolean isRollout, Set<Long> scannedTa
     }
     List<Column> zoned = GeneratedValues.listDependentColumns(source, target, Dependency.TIME_ZONE);
     boolean usesTimeZone = session.server().usesTimeZone();
-    if (!AlterCost.mayCopy(clauses, source, target)) {
-      return usesTimeZone && !isRollout ? zoned : List.of();
+    if (isRollout && !AlterCost.mayCopy(clauses, source, target)) {
+      return List.of();
     }
     boolean affectsAnyExpression = session.padsChars() || session.truncatesFractions();
     return GeneratedValues.listDependentColumns(
@@ -99,12 +103,43 @@ record TableCopies(LoggedSession session, boolean isRollout, Set<Long> scannedTa
         return "copying dates outside strict mode";
       }
     }
-    DateScan scan =
-        session.server().scanDates(change.name(), dates.stream().map(Column::name).toList());
+    DateScan scan = scanDates(change, dates);
     if (scan == DateScan.NO_ZERO_DATE) {
       scannedTableIds.add(version.tableId());
     }
     return scan == DateScan.MAY_HAVE_ZERO_DATE ? ScannedTables.UNLOGGED_CAUSE : null;
+  }
+
+  /** Scans {@code dates} under their current names. A table that is gone has no rows to differ. */
+  private DateScan scanDates(TableChange.Alter change, List<Column> dates) {
+    long insertedRowCount = 0;
+    while (true) {
+      long assumedRowCount = insertedRowCount;
+      DateScan scan =
+          lookahead.queryTable(
+              change.name(),
+              (table, trace) -> {
+                List<String> columns =
+                    dates.stream()
+                        .flatMap(date ->
+                            Stream.ofNullable(
+                                trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
+                        .toList();
+                return columns.isEmpty()
+                    ? DateScan.NO_ZERO_DATE
+                    : session.server().scanDates(table, columns, assumedRowCount);
+              });
+      if (scan == DateScan.NOT_COPIED) {
+        // An inserted row has at least one byte.
+        insertedRowCount = lookahead.countInsertedBytes(lookahead.traceTable(change.name()));
+      }
+      if (!lookahead.isComplete()) {
+        return DateScan.MAY_HAVE_ZERO_DATE;
+      } else if (insertedRowCount <= assumedRowCount + MAX_UNCOUNTED_ROWS) {
+        return scan == null ? DateScan.NO_ZERO_DATE : scan;
+      }
+      insertedRowCount *= 2;
+    }
   }
 
   private static boolean mayCopy(TableClause clause) {

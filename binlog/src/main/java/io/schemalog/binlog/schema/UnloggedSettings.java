@@ -3,16 +3,20 @@ package io.schemalog.binlog.schema;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,25 +32,144 @@ final class UnloggedSettings {
           TypeKind.TIMESTAMP,
           TypeKind.BIGINT);
 
-  private UnloggedSettings() {}
+  /** Who wrote the text of a logged statement. */
+  enum TextOrigin {
+    CLIENT,
+    /** MySQL, as for {@code SHOW CREATE TABLE}. */
+    SERVER,
+    /** MySQL, which under {@code sql_mode=ANSI} omits the options of the table and its indexes. */
+    SERVER_WITHOUT_OPTIONS
+  }
+
+  /** The longest key part of the row formats {@code COMPACT} and {@code REDUNDANT}. */
+  private static final int MAX_COMPACT_KEY_BYTES = 767;
+
+  private final LoggedSession session;
+  private final LogLookahead lookahead;
+  private final TextOrigin origin;
+  private final Map<String, Optional<ShownTable>> shownTables = new HashMap<>();
+
+  UnloggedSettings(LoggedSession session, LogLookahead lookahead, TextOrigin origin) {
+    this.session = session;
+    this.lookahead = lookahead;
+    this.origin = origin;
+  }
+
+  LogLookahead getLookahead() {
+    return lookahead;
+  }
 
   /**
-   * Returns the clauses of {@code CREATE TABLE} with its {@code default_storage_engine}. A later
-   * statement may have changed the table's engine, so that counts only where InnoDB is not the
-   * global default, or where it decides whether a foreign key exists.
+   * Returns the clauses of {@code CREATE TABLE} with its {@code default_storage_engine} and any
+   * omitted options. One that a later statement has replaced keeps its default.
    */
-  static List<TableClause> addDefaultEngine(
-      String table, List<TableClause> clauses, LoggedSession.Server server) {
+  List<TableClause> addTableOptions(String table, List<TableClause> clauses) {
     if (clauses.stream().anyMatch(TableClause.SetEngine.class::isInstance)) {
       return clauses;
     }
-    String engine = server.getDefaultEngine();
-    if (!engine.equalsIgnoreCase("InnoDB")
-        || clauses.stream().anyMatch(TableClause.AddForeignKey.class::isInstance)) {
-      String actual = server.findEngine(table);
-      engine = actual == null || actual.isEmpty() ? engine : actual;
+    ShownTable shown = readTable(table);
+    List<TableClause> options = new ArrayList<>();
+    if (shown != null) {
+      TableDefinition current = shown.definition();
+      options.add(
+          new TableClause.SetEngine(
+              current.constraints().stream()
+                  .filter(other -> other.kind() == Constraint.Kind.ENGINE)
+                  .map(engine -> engine.sql().substring("ENGINE=".length()))
+                  .findFirst()
+                  .orElse("InnoDB")));
+      if (origin == TextOrigin.SERVER_WITHOUT_OPTIONS) {
+        options.add(new TableClause.SetCharacterSet(null, current.collation().name(), false));
+        options.add(new TableClause.SetComment(current.comment()));
+      }
+      options.removeIf(option -> shown.trace().hasClause(option.getClass()::isInstance));
     }
-    return Stream.concat(clauses.stream(), Stream.of(new TableClause.SetEngine(engine))).toList();
+    if (options.stream().noneMatch(TableClause.SetEngine.class::isInstance)) {
+      options.add(new TableClause.SetEngine(session.server().getDefaultEngine()));
+    }
+    return Stream.concat(clauses.stream(), options.stream()).toList();
+  }
+
+  TableChange.Create completeCreate(TableChange.Create change) {
+    TableDefinition target = copyIndexDetails(change.name(), change.definition());
+    return new TableChange.Create(
+        change.name(),
+        change.expectedIndex(),
+        origin == TextOrigin.CLIENT ? target : copyDefaults(change.name(), target),
+        change.autoIncrementStart());
+  }
+
+  TableChange.Alter completeAlter(TableDefinition source, TableChange.Alter change) {
+    String table = change.name();
+    if (TableNames.isForeignName(table)) {
+      return change;
+    }
+    TableDefinition target =
+        copyIndexDetails(
+            table,
+            copyConvertedConstants(
+                table, source, addImplicitOnUpdate(table, source, change.definition())));
+    return new TableChange.Alter(
+        table, change.expectedIndex(), change.sourceName(), target, change.fillValues());
+  }
+
+  private @Nullable ShownTable readTable(String table) {
+    return shownTables
+        .computeIfAbsent(table, _ -> Optional.ofNullable(lookahead.readTable(table)))
+        .orElse(null);
+  }
+
+  private @Nullable Column readColumn(String table, Column column) {
+    ShownTable shown = readTable(table);
+    return shown == null ? null : shown.findColumn(column.name());
+  }
+
+  /** For {@code CREATE TABLE ... SELECT}, MySQL can log other defaults than the table has. */
+  private TableDefinition copyDefaults(String table, TableDefinition target) {
+    List<Column> columns = new ArrayList<>(target.columns());
+    columns.replaceAll(column -> {
+      Column shown = readColumn(table, column);
+      return shown == null || !shown.type().equals(column.type())
+          ? column
+          : column.withDefault(shown.defaultValue());
+    });
+    return target.withColumns(columns);
+  }
+
+  /** Outside strict mode, MySQL shortens a long key by the row format, which is not recorded. */
+  private TableDefinition copyIndexDetails(String table, TableDefinition target) {
+    List<IndexDefinition> indexes = new ArrayList<>(target.indexes());
+    indexes.replaceAll(index -> {
+      boolean lacksOptions = origin == TextOrigin.SERVER_WITHOUT_OPTIONS;
+      ShownTable shown =
+          lacksOptions || (!session.isStrict() && hasLongPart(index, target))
+              ? readTable(table)
+              : null;
+      IndexDefinition other = shown == null ? null : shown.findIndex(index, target);
+      if (other == null) {
+        return index;
+      }
+      List<IndexDefinition.KeyPart> parts = new ArrayList<>();
+      for (IndexDefinition.KeyPart part : index.parts()) {
+        parts.add(
+            new IndexDefinition.KeyPart(
+                part.columnId(),
+                other.parts().get(parts.size()).prefixLength(),
+                part.descending(),
+                part.expression()));
+      }
+      return (lacksOptions ? other.withOrigin(index.origin()) : index).withParts(parts);
+    });
+    return target.withIndexes(indexes);
+  }
+
+  private static boolean hasLongPart(IndexDefinition index, TableDefinition table) {
+    return index.parts().stream()
+        .flatMap(part -> Stream.ofNullable(table.findColumnById(part.columnId())))
+        .map(Column::type)
+        .anyMatch(type ->
+            (type.family() == TypeKind.Family.STRING || type.family() == TypeKind.Family.BYTES)
+                && type.maxByteLength() > MAX_COMPACT_KEY_BYTES);
   }
 
   /**
@@ -54,8 +177,8 @@ final class UnloggedSettings {
    * UPDATE} to the first TIMESTAMP column if that is NOT NULL and has no default. MySQL logs the
    * setting only if the statement defines a TIMESTAMP column.
    */
-  static TableDefinition addImplicitOnUpdate(
-      String table, TableDefinition source, TableDefinition target, LoggedSession.Server server) {
+  private TableDefinition addImplicitOnUpdate(
+      String table, TableDefinition source, TableDefinition target) {
     List<Column> columns = new ArrayList<>(target.columns());
     Column first =
         columns.stream()
@@ -63,11 +186,11 @@ final class UnloggedSettings {
             .findFirst()
             .orElse(null);
     Column old = first == null ? null : source.findColumnById(first.id());
-    if (first == null
-        || old == null
-        || !isPromotable(old)
-        || !isPromotable(first)
-        || !server.hasOnlyOnUpdate(table, first.name())) {
+    if (first == null || old == null || !isPromotable(old) || !isPromotable(first)) {
+      return target;
+    }
+    Column shown = readColumn(table, first);
+    if (shown == null || !shown.onUpdateCurrentTimestamp()) {
       return target;
     }
     columns.set(columns.indexOf(first), first.withOnUpdateCurrentTimestamp());
@@ -77,13 +200,9 @@ final class UnloggedSettings {
   /**
    * MySQL stores {@code made <> 77} as {@code made <> 1977} for a YEAR column. The two mean the
    * same until the column gets another kind of type, and then MySQL's text is taken.
-   *
-   * @param shownReader gives the table as the server has it now, or null
    */
-  static TableDefinition copyConvertedConstants(
-      TableDefinition source,
-      TableDefinition target,
-      Supplier<@Nullable TableDefinition> shownReader) {
+  private TableDefinition copyConvertedConstants(
+      String table, TableDefinition source, TableDefinition target) {
     Predicate<@Nullable String> isAffected =
         sql ->
             sql != null
@@ -94,8 +213,8 @@ final class UnloggedSettings {
                           && CONVERTING_KINDS.contains(old.type().kind())
                           && old.type().family() != column.type().family();
                     });
-    TableDefinition shown =
-        StoredExpression.listSql(target).stream().anyMatch(isAffected) ? shownReader.get() : null;
+    ShownTable shown =
+        StoredExpression.listSql(target).stream().anyMatch(isAffected) ? readTable(table) : null;
     if (shown == null) {
       return target;
     }
@@ -109,7 +228,7 @@ final class UnloggedSettings {
           : column;
     });
     List<Constraint> constraints = new ArrayList<>(target.constraints());
-    for (Constraint other : shown.constraints()) {
+    for (Constraint other : shown.definition().constraints()) {
       if (other.kind() == Constraint.Kind.CHECK && isAffected.test(other.sql())) {
         constraints.replaceAll(check ->
             check.kind() == other.kind() && check.name().equals(other.name()) ? other : check);

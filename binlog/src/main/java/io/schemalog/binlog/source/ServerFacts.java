@@ -38,6 +38,11 @@ public final class ServerFacts {
     return foldsNames;
   }
 
+  /** Compares two names of databases as the server does. */
+  public boolean isSameName(String first, String second) {
+    return foldsNames() ? first.equalsIgnoreCase(second) : first.equals(second);
+  }
+
   public TextDecoder getTextDecoder(Collation collation) {
     return textDecoders.computeIfAbsent(
         collation.charset(), charset -> TextDecoder.create(charset, this));

@@ -126,6 +126,14 @@ public final class ServerRequirements {
     return findMissingGrants(session, database, ROLLOUT_PRIVILEGES);
   }
 
+  /**
+   * Returns the GRANT statements that the account lacks to see the triggers of {@code database}.
+   */
+  public static List<String> findTriggerGrants(MysqlSession session, String database)
+      throws SQLException {
+    return findMissingGrants(session, database, List.of("TRIGGER"));
+  }
+
   private static List<String> findMissingGrants(
       MysqlSession session, String database, List<String> databasePrivileges) throws SQLException {
     List<String> missingGlobal = new ArrayList<>(GLOBAL_PRIVILEGES);

@@ -3,11 +3,13 @@ package io.schemalog.binlog.translate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.binlog.event.BinlogEvent;
+import io.schemalog.binlog.event.BinlogScanner;
 import io.schemalog.binlog.event.CompressedEvents;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.schema.LogLookahead;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlConnector;
@@ -21,6 +23,7 @@ import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.Gtid;
 import java.io.Closeable;
@@ -28,8 +31,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +54,7 @@ public final class BinlogTranslator implements Closeable {
     private boolean hasBegun;
     private String xid = "";
     private @Nullable SchemaChange change;
+    private List<String> movedTables = List.of();
     private ScannedTables scannedTables = ScannedTables.EMPTY;
 
     private Group(GtidEvent header, RowSpool rows) {
@@ -70,6 +76,7 @@ public final class BinlogTranslator implements Closeable {
   private final RowLimit limit;
   private final RowEventReader rowReader;
   private final UnloggedWrites unloggedWrites;
+  private final LogLookahead lookahead;
   private final Map<String, PreparedRows> preparedRows = new HashMap<>();
   private SourceContext context;
   private SourceContext returnedContext;
@@ -86,6 +93,7 @@ public final class BinlogTranslator implements Closeable {
   public BinlogTranslator(
       String database,
       MysqlConnector connector,
+      BinlogScanner scanner,
       Supplier<SchemaHistory> history,
       Supplier<Attempts> attempts,
       SourceState start,
@@ -94,6 +102,7 @@ public final class BinlogTranslator implements Closeable {
       RowLimit limit) {
     this.database = database;
     this.server = new ServerFacts(connector);
+    this.lookahead = new LogLookahead(database, server, scanner);
     this.history = history;
     this.attempts = attempts;
     this.start = start;
@@ -143,8 +152,8 @@ public final class BinlogTranslator implements Closeable {
       throws UnfollowableException, IOException {
     int type = event.getType();
     switch (type) {
-      case EventTypes.GTID -> startGroup(GtidEvent.parse(event.getHead()));
-      case EventTypes.TAGGED_GTID -> startGroup(GtidEvent.parseTagged(event.getHead()));
+      case EventTypes.GTID -> startGroup(GtidEvent.parse(event.getHead()), event);
+      case EventTypes.TAGGED_GTID -> startGroup(GtidEvent.parseTagged(event.getHead()), event);
       case EventTypes.TABLE_MAP -> rowReader.readTableMap(readBody(event));
       case EventTypes.WRITE_ROWS,
           EventTypes.UPDATE_ROWS,
@@ -152,7 +161,7 @@ public final class BinlogTranslator implements Closeable {
           EventTypes.PARTIAL_UPDATE_ROWS ->
           rowReader.readRows(event, getGroup().rows);
       case EventTypes.QUERY -> {
-        return readQuery(QueryEvent.parse(event.getEpochSecond(), readBody(event)), getGroup());
+        return readQuery(QueryEvent.parse(event, readBody(event)), getGroup());
       }
       case EventTypes.XID -> {
         return finishGroup();
@@ -211,6 +220,7 @@ public final class BinlogTranslator implements Closeable {
     String text = new String(query.text(), ISO_8859_1);
     if (text.equals("BEGIN") || text.startsWith("XA START ")) {
       current.hasBegun = true;
+      lookahead.markInsideTransaction();
       current.xid = text.equals("BEGIN") ? "" : text.substring("XA START ".length());
     } else if (text.equals("COMMIT")) {
       return finishGroup();
@@ -226,14 +236,21 @@ public final class BinlogTranslator implements Closeable {
 
   private void readStatement(LoggedStatement statement, Group current)
       throws UnfollowableException {
-    if (current.hasBegun
-        && (!statement.isDdl() || current.change != null || !current.rows.isEmpty())) {
+    if (current.hasBegun && !statement.isDdl()) {
+      String reason = statement.findTrackedWrite(history.get(), lookahead);
+      if (reason == null) {
+        return;
+      }
+      throw new UnfollowableException(
+          "it is logged as a statement and not as rows; " + reason + ": " + statement.abbreviate());
+    } else if (current.hasBegun && (current.change != null || !current.rows.isEmpty())) {
       throw new UnfollowableException(STATEMENT_FORMAT + ": " + statement.abbreviate());
     }
     // A leader may have saved the change of CREATE TABLE ... SELECT, and not all of its rows.
     if (!isPartlyLogged(current.header.gtid())) {
       current.change =
-          statement.resolveChange(history.get(), context.databaseCollation(), attempts.get());
+          statement.resolveChange(
+              history.get(), context.databaseCollation(), attempts.get(), lookahead);
       current.scannedTables = statement.getScannedTables();
       context =
           context.withDatabaseCollation(
@@ -242,6 +259,29 @@ public final class BinlogTranslator implements Closeable {
         rowReader.clearCache();
       }
     }
+    if (statement.mayRenameTables()) {
+      current.movedTables = listMovedTables(current);
+    }
+  }
+
+  /**
+   * A rename creates the tables that it takes from another database. Only then does it have two
+   * records.
+   */
+  private List<String> listMovedTables(Group current) {
+    if (isPartlyLogged(current.header.gtid())) {
+      Map<String, TableVersion> versions =
+          new TreeMap<>(history.get().getVersionsAt(history.get().knownIndex()));
+      long lastIndex = versions.values().stream().mapToLong(TableVersion::index).max().orElse(0);
+      versions.values().removeIf(version -> version.index() != lastIndex);
+      return List.copyOf(versions.keySet());
+    }
+    return current.change == null
+        ? List.of()
+        : current.change.tables().stream()
+            .filter(TableChange.Create.class::isInstance)
+            .map(TableChange::name)
+            .toList();
   }
 
   private @Nullable SourceTransaction prepareXa(Group current)
@@ -283,12 +323,13 @@ public final class BinlogTranslator implements Closeable {
     return finishGroup();
   }
 
-  private void startGroup(GtidEvent header) throws UnfollowableException {
+  private void startGroup(GtidEvent header, BinlogEvent event) throws UnfollowableException {
     if (group != null) {
       throw new UnfollowableException("it has no end before transaction " + header.gtid());
     }
     group = new Group(header, new RowSpool(spoolDirectory));
-    rowReader.limitCache();
+    rowReader.startTransaction();
+    lookahead.startTransaction(event.getEndOffset());
   }
 
   private SourceTransaction finishGroup() throws UnfollowableException, IOException {
@@ -303,7 +344,11 @@ public final class BinlogTranslator implements Closeable {
     if (!isPartlyLogged(finished.header.gtid())) {
       finished.change =
           unloggedWrites.markTables(
-              finished.header.gtid(), finished.change, finished.rows, history.get());
+              finished.header.gtid(),
+              finished.change,
+              finished.rows,
+              rowReader.getMergeCauses(),
+              history.get());
       unloggedWrites.addScan(finished.scannedTables);
       context = context.withScannedTables(unloggedWrites.getScannedTables());
     }
@@ -311,7 +356,13 @@ public final class BinlogTranslator implements Closeable {
     returnedContext = context;
     group = null;
     return new SourceTransaction(
-        finished.header, finished.change, finished.rows, changedContext, loggedRowCount, history);
+        finished.header,
+        finished.change,
+        finished.movedTables,
+        finished.rows,
+        changedContext,
+        loggedRowCount,
+        history);
   }
 
   private void discardGroup() throws IOException {

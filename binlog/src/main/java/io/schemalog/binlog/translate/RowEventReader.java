@@ -6,6 +6,7 @@ import io.schemalog.binlog.row.TableDecoder;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
@@ -29,13 +30,23 @@ final class RowEventReader {
   private static final int TABLE_ID_LENGTH = 6;
 
   /** {@code decoder} is null for a table in another database. */
-  private record MappedTable(byte[] body, @Nullable TableDecoder decoder) {}
+  private record MappedTable(
+      byte[] body,
+      String name,
+      int columnCount,
+      boolean isMyIsam,
+      @Nullable TableDecoder decoder) {}
 
   private final String database;
   private final ServerFacts server;
   private final RowLimit limit;
   private final Function<String, @Nullable TableDefinition> definitions;
   private final Map<Long, MappedTable> tablesById = new HashMap<>();
+
+  /** The tracked MyISAM tables that the transaction has mapped, with their column counts. */
+  private final Map<String, Integer> mappedMyIsamTables = new HashMap<>();
+
+  private final Map<String, String> mergeCauses = new HashMap<>();
   private TableDecoder.Buffers buffers;
   private ByteWriter images = new ByteWriter();
 
@@ -51,8 +62,17 @@ final class RowEventReader {
     this.definitions = definitions;
   }
 
-  /** Call between transactions. */
-  void limitCache() {
+  /**
+   * Returns the cause for each table that the transaction may have written through another
+   * database.
+   */
+  Map<String, String> getMergeCauses() {
+    return mergeCauses;
+  }
+
+  void startTransaction() {
+    mappedMyIsamTables.clear();
+    mergeCauses.clear();
     if (tablesById.size() > MAX_CACHED_MAPS) {
       clearCache();
     }
@@ -71,9 +91,11 @@ final class RowEventReader {
     MappedTable cached = tablesById.get(tableId);
     if (cached == null
         || !Arrays.equals(cached.body, 0, cached.body.length, body.array(), start, end)) {
-      tablesById.put(
-          tableId,
-          new MappedTable(Arrays.copyOfRange(body.array(), start, end), createDecoder(body)));
+      cached = createMappedTable(Arrays.copyOfRange(body.array(), start, end), body);
+      tablesById.put(tableId, cached);
+    }
+    if (cached.isMyIsam) {
+      mappedMyIsamTables.put(cached.name, cached.columnCount);
     }
   }
 
@@ -85,6 +107,12 @@ final class RowEventReader {
     }
     TableDecoder decoder = table.decoder;
     if (decoder == null) {
+      // MySQL maps the members of a MERGE table too, and logs no rows for them.
+      mappedMyIsamTables.forEach((member, columnCount) -> {
+        if (columnCount == table.columnCount) {
+          mergeCauses.put(member, "a write through possible MERGE table " + table.name);
+        }
+      });
       return;
     }
     try {
@@ -109,29 +137,29 @@ final class RowEventReader {
     }
   }
 
-  private @Nullable TableDecoder createDecoder(EventReader body) throws UnfollowableException {
-    String tableDatabase = readName(body);
-    String table = readName(body);
-    if (!(server.foldsNames()
-        ? tableDatabase.equalsIgnoreCase(database)
-        : tableDatabase.equals(database))) {
-      return null;
+  private MappedTable createMappedTable(byte[] bytes, EventReader body)
+      throws UnfollowableException {
+    String tableDatabase = body.readName();
+    String table = body.readName();
+    int columnCount =
+        new EventReader(body.array(), body.position(), body.remaining()).readPackedSize();
+    if (!server.isSameName(tableDatabase, database)) {
+      return new MappedTable(bytes, tableDatabase + "." + table, columnCount, false, null);
     }
     try {
       TableDefinition definition = definitions.apply(table);
       if (definition == null) {
         throw new UnfollowableException("the history lacks it, as after DDL with sql_log_bin=0");
       }
-      return new TableDecoder(table, definition, body, server);
+      return new MappedTable(
+          bytes,
+          table,
+          columnCount,
+          MergeTables.isMyIsamTable(definition),
+          new TableDecoder(table, definition, body, server));
     } catch (UnfollowableException failure) {
       throw addTable(table, failure);
     }
-  }
-
-  private static String readName(EventReader body) {
-    String name = body.readString(body.readPackedSize());
-    body.skip(1);
-    return name;
   }
 
   private static UnfollowableException addTable(String table, UnfollowableException failure) {

@@ -25,6 +25,7 @@ public final class SourceTransaction implements Closeable {
 
   private final GtidEvent header;
   private final @Nullable SchemaChange change;
+  private final List<String> movedTables;
   private final RowSpool rows;
   private final byte[] context;
 
@@ -33,16 +34,22 @@ public final class SourceTransaction implements Closeable {
   private int blockIndex;
   private long rowNumber;
 
-  /** The log already holds {@code loggedRowCount} rows, which are not in {@code rows}. */
+  /**
+   * The log already holds {@code loggedRowCount} rows, which are not in {@code rows}.
+   *
+   * @param movedTables those that have arrived from another database with their rows
+   */
   SourceTransaction(
       GtidEvent header,
       @Nullable SchemaChange change,
+      List<String> movedTables,
       RowSpool rows,
       byte @Nullable [] context,
       long loggedRowCount,
       Supplier<SchemaHistory> history) {
     this.header = header;
     this.change = change;
+    this.movedTables = movedTables;
     this.rows = rows;
     this.context = context == null ? UNCHANGED : context;
     this.rowNumber = loggedRowCount;
@@ -69,7 +76,7 @@ public final class SourceTransaction implements Closeable {
   public @Nullable SourceRecord readRecord() throws IOException {
     if (change != null && !hasReadChange) {
       hasReadChange = true;
-      blockIndex = rows.isEmpty() ? 1 : 0;
+      blockIndex = rows.isEmpty() && movedTables.isEmpty() ? 1 : 0;
       return createRecord(0, List.of(), List.of(), change);
     }
     if (blockIndex == rows.getBlockCount()) {
@@ -77,7 +84,14 @@ public final class SourceTransaction implements Closeable {
     }
     List<String> laterTables = rows.listTablesAfter(blockIndex);
     List<RowBatch> batches = addVersionIndexes(rows.readBlock(blockIndex++));
-    SourceRecord record = createRecord(rowNumber, laterTables, batches, null);
+    SourceRecord record =
+        createRecord(
+            rowNumber,
+            laterTables,
+            batches,
+            movedTables.isEmpty()
+                ? null
+                : UnloggedWrites.markMovedTables(gtid(), movedTables, history.get()));
     rowNumber += record.countRows();
     return record;
   }

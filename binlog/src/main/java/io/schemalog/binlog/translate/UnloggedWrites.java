@@ -52,17 +52,26 @@ final class UnloggedWrites {
     scanned = scanned.addScan(later);
   }
 
-  /** Returns the change of transaction {@code gtid} with the markers that must precede its rows. */
+  /**
+   * Returns the change of transaction {@code gtid} with the markers that must precede its rows.
+   *
+   * @param knownCauses by table name, the causes that its row events have shown
+   */
   @Nullable SchemaChange markTables(
-      Gtid gtid, @Nullable SchemaChange change, RowSpool rows, SchemaHistory history)
+      Gtid gtid,
+      @Nullable SchemaChange change,
+      RowSpool rows,
+      Map<String, String> knownCauses,
+      SchemaHistory history)
       throws IOException {
-    if (change == null && rows.isEmpty()) {
+    if (change == null && rows.isEmpty() && knownCauses.isEmpty()) {
       return null;
     }
     if (!scanned.tableIds().isEmpty() && !scanned.executedSet().contains(gtid)) {
       scanned = ScannedTables.EMPTY;
     }
     causes.clear();
+    causes.putAll(knownCauses);
     if (change != null) {
       markedMergeTables.clear();
       change.tables().forEach(table -> inspectChange(table, history));
@@ -77,22 +86,13 @@ final class UnloggedWrites {
         }
       }
     }
-    return causes.isEmpty() ? change : addMarkers(gtid, change, history);
+    return causes.isEmpty() ? change : addMarkers(gtid.toChangeId(), change, causes, history);
   }
 
   private void inspectChange(TableChange change, SchemaHistory history) {
-    String name = change instanceof TableChange.Alter alter ? alter.sourceName() : change.name();
-    TableVersion source = history.findCurrent(name);
-    if (source == null) {
-      return;
-    }
-    if (change instanceof TableChange.Create) {
-      markMembers(name, source.definition(), history);
-    } else if (change instanceof TableChange.Alter alter
-        && scanned.tableIds().contains(source.tableId())
-        && (alter.isRename() || renamesDate(source.definition(), alter.definition()))) {
-      // The scan may have read another table or column under the old name.
-      markCopy(name, source);
+    TableVersion source = history.findCurrent(change.name());
+    if (source != null && change instanceof TableChange.Create) {
+      markMembers(change.name(), source.definition(), history);
     }
   }
 
@@ -113,7 +113,21 @@ final class UnloggedWrites {
     }
   }
 
-  private SchemaChange addMarkers(Gtid gtid, @Nullable SchemaChange change, SchemaHistory history) {
+  /**
+   * Returns the second change of transaction {@code gtid}, whose first has created {@code tables}
+   * although they have rows.
+   */
+  static SchemaChange markMovedTables(Gtid gtid, List<String> tables, SchemaHistory history) {
+    Map<String, String> causes = new TreeMap<>();
+    tables.forEach(table -> causes.put(table, "a rename from another database"));
+    return addMarkers("rows " + gtid.toChangeId(), null, causes, history);
+  }
+
+  private static SchemaChange addMarkers(
+      String changeId,
+      @Nullable SchemaChange change,
+      Map<String, String> causes,
+      SchemaHistory history) {
     List<TableChange> tables = new ArrayList<>(change == null ? List.of() : change.tables());
     tables.replaceAll(table ->
         table instanceof TableChange.Alter alter && causes.containsKey(alter.sourceName())
@@ -126,7 +140,7 @@ final class UnloggedWrites {
               .markUnlogged(cause));
     });
     return change == null
-        ? new SchemaChange(gtid.toChangeId(), "-- Rows change without events", null, tables)
+        ? new SchemaChange(changeId, "-- Rows change without events", null, tables)
         : new SchemaChange(change.changeId(), change.ddl(), change.rolloutId(), tables);
   }
 
@@ -157,15 +171,6 @@ final class UnloggedWrites {
       }
     }
     return false;
-  }
-
-  private static boolean renamesDate(TableDefinition source, TableDefinition target) {
-    return source.columns().stream()
-        .filter(UnloggedWrites::isDate)
-        .anyMatch(old -> {
-          Column column = target.findColumnById(old.id());
-          return column != null && !column.name().equals(old.name());
-        });
   }
 
   private static boolean isDate(Column column) {

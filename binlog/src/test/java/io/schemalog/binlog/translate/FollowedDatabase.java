@@ -6,6 +6,7 @@ import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.follow.DumpScanner;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.snapshot.MysqlSnapshot;
@@ -50,6 +51,7 @@ import java.util.stream.IntStream;
 final class FollowedDatabase implements AutoCloseable {
   private static final int MAGIC_LENGTH = 4;
   private static final int CHECKSUM_LENGTH = 4;
+  private static final String FILE_NAME = "binlog.000001";
 
   final LocalMysql mysql;
   final List<SourceRecord> records = new ArrayList<>();
@@ -65,8 +67,8 @@ final class FollowedDatabase implements AutoCloseable {
   private long fileOffset;
   private boolean isSkipping;
 
-  /** The tables whose mirror is a snapshot that includes the current transaction. */
-  private final Set<String> reloadedTables = new HashSet<>();
+  /** The tables whose reader was refused, and which get a snapshot at the end of the log. */
+  private final Set<String> refusedTables = new HashSet<>();
 
   FollowedDatabase(LocalMysql mysql, Path directory) {
     this.mysql = mysql;
@@ -105,6 +107,7 @@ final class FollowedDatabase implements AutoCloseable {
     history = history.apply(first.change(), getNextPosition());
     state = first.state();
     mirror.clear();
+    refusedTables.clear();
     mirror.putAll(readSnapshot());
     resume();
   }
@@ -123,6 +126,7 @@ final class FollowedDatabase implements AutoCloseable {
         new BinlogTranslator(
             "orders",
             mysql,
+            new DumpScanner(mysql),
             () -> history,
             () -> Attempts.EMPTY,
             state,
@@ -167,17 +171,17 @@ final class FollowedDatabase implements AutoCloseable {
   void follow(int maxRecordCount) throws Exception {
     int remainingCount = maxRecordCount;
     try (RandomAccessFile file =
-        new RandomAccessFile(directory.resolve("data/binlog.000001").toFile(), "r")) {
+        new RandomAccessFile(directory.resolve("data").resolve(FILE_NAME).toFile(), "r")) {
       while (fileOffset < file.length()) {
         file.seek(fileOffset + EventTypes.LENGTH_OFFSET);
         byte[] event = new byte[Integer.reverseBytes(file.readInt()) - CHECKSUM_LENGTH];
         file.seek(fileOffset);
         file.readFully(event);
         fileOffset += event.length + CHECKSUM_LENGTH;
+        BinlogEvent parsed = new BinlogEvent(event, 0, event.length);
+        parsed.setFileName(FILE_NAME);
         try (SourceTransaction transaction =
-            isSkipped(event)
-                ? null
-                : translator.acceptEvent(new BinlogEvent(event, 0, event.length))) {
+            isSkipped(event) ? null : translator.acceptEvent(parsed)) {
           for (SourceRecord record;
               transaction != null && (record = transaction.readRecord()) != null; ) {
             applyRecord(record);
@@ -187,6 +191,11 @@ final class FollowedDatabase implements AutoCloseable {
           }
         }
       }
+    }
+    if (!refusedTables.isEmpty()) {
+      Map<String, List<byte[]>> tables = readSnapshot();
+      refusedTables.forEach(table -> mirror.put(table, tables.get(table)));
+      refusedTables.clear();
     }
   }
 
@@ -238,7 +247,7 @@ final class FollowedDatabase implements AutoCloseable {
     return isSkipping;
   }
 
-  private void applyRecord(SourceRecord original) throws SQLException {
+  private void applyRecord(SourceRecord original) {
     ByteWriter writer = new ByteWriter();
     original.encode(writer);
     SourceRecord record = SourceRecord.decode(new ByteReader(writer.toByteArray()));
@@ -249,7 +258,7 @@ final class FollowedDatabase implements AutoCloseable {
     }
     for (RowBatch batch : record.batches()) {
       assertThat(batch.versionIndex()).isEqualTo(history.findCurrent(batch.table()).index());
-      if (reloadedTables.contains(batch.table())) {
+      if (refusedTables.contains(batch.table())) {
         continue;
       }
       List<byte[]> rows = mirror.get(batch.table());
@@ -270,17 +279,15 @@ final class FollowedDatabase implements AutoCloseable {
         }
       }
     }
-    if (record.isLast()) {
-      reloadedTables.clear();
-    }
   }
 
-  /** After an unlogged change, which must be the last statement, a consumer takes a snapshot. */
-  private void applyChange(SchemaChange change) throws SQLException {
+  private void applyChange(SchemaChange change) {
     Map<String, List<byte[]>> oldRows = new HashMap<>(mirror);
+    Set<String> oldRefused = Set.copyOf(refusedTables);
     SchemaHistory before = history;
     history = history.apply(change, getNextPosition());
     for (TableChange table : change.tables()) {
+      refusedTables.remove(table.name());
       switch (table) {
         case TableChange.Create _ -> mirror.put(table.name(), new ArrayList<>());
         case TableChange.Drop _ -> mirror.remove(table.name());
@@ -288,8 +295,9 @@ final class FollowedDatabase implements AutoCloseable {
           String cause = FillValue.findUnloggedCause(alter.fillValues());
           if (cause != null) {
             unloggedCauses.add(table.name() + ": " + cause);
-            mirror.put(table.name(), readSnapshot().get(table.name()));
-            reloadedTables.add(table.name());
+          }
+          if (cause != null || oldRefused.contains(alter.sourceName())) {
+            refusedTables.add(table.name());
           } else {
             RowConverter converter =
                 RowConverter.between(

@@ -4,11 +4,9 @@ import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TypeKind;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -29,7 +27,7 @@ final class RandomStatements {
     String table = values.pick(TABLES);
     TableDefinition definition = catalog.find(table);
     if (definition == null) {
-      return random.nextInt(4) == 0 ? createCopy(table, catalog) : createTable(table);
+      return random.nextInt(4) == 0 ? createCopy(table) : createTable(table);
     }
     int choice = random.nextInt(100);
     if (choice < 10) {
@@ -37,13 +35,22 @@ final class RandomStatements {
     } else if (choice < 45) {
       return createWrite(table, definition);
     } else if (choice < 94) {
-      return IntStream.range(0, random.nextInt(4) == 0 ? 2 : 1)
-          .mapToObj(_ -> createClause(definition))
-          .collect(
-              joining(
-                  ", ",
-                  "ALTER TABLE " + values.pick("", "orders.", "/* tool */ `orders`.") + table + " ",
-                  ""));
+      String sql =
+          IntStream.range(0, random.nextInt(4) == 0 ? 2 : 1)
+              .mapToObj(_ -> createClause(definition))
+              .collect(
+                  joining(
+                      ", ",
+                      "ALTER TABLE "
+                          + values.pick("", "orders.", "/* tool */ `orders`.")
+                          + table
+                          + " ",
+                      ""));
+      // mysqld 8.4.2 can end with a segmentation fault if it converts a table and adds a VARCHAR at
+      // once.
+      return sql.contains("CONVERT TO") && sql.matches("(?s).*ADD .*CHAR\\(.*")
+          ? createStatement(catalog)
+          : sql;
     }
     String other = values.pick(TABLES);
     return values.pick(
@@ -55,6 +62,14 @@ final class RandomStatements {
         "OPTIMIZE TABLE " + table);
   }
 
+  /** Separate from {@link #createStatement}, since a revert does not restore storage options. */
+  String createRowFormatChange() {
+    return "ALTER TABLE "
+        + values.pick(TABLES)
+        + " ROW_FORMAT = "
+        + values.pick("COMPACT", "REDUNDANT", "DYNAMIC");
+  }
+
   private String createSetting() {
     return values.pick(
         "SET sql_mode = DEFAULT",
@@ -63,6 +78,10 @@ final class RandomStatements {
         "SET sql_mode = 'ANSI,STRICT_ALL_TABLES'",
         "SET sql_mode = 'NO_BACKSLASH_ESCAPES,STRICT_TRANS_TABLES'",
         "SET time_zone = " + values.pick("'+05:30'", "'-08:00'", "'+00:00'", "SYSTEM"),
+        "SET explicit_defaults_for_timestamp = " + random.nextInt(2),
+        "SET old_alter_table = " + random.nextInt(2),
+        "SET div_precision_increment = " + random.nextInt(20),
+        "SET default_storage_engine = " + values.pick("InnoDB", "InnoDB", "MyISAM"),
         "SET default_collation_for_utf8mb4 = "
             + values.pick("utf8mb4_general_ci", "utf8mb4_0900_ai_ci"),
         "SET sql_generate_invisible_primary_key = " + random.nextInt(2),
@@ -73,23 +92,11 @@ final class RandomStatements {
         "SET character_set_client = " + values.pick("latin1", "utf8mb4", "utf8mb4"));
   }
 
-  /**
-   * For a query, MySQL logs other defaults than the primary keeps if one is computed or dropped.
-   */
-  private String createCopy(String table, Catalog catalog) {
-    String source = values.pick(TABLES);
-    TableDefinition definition = catalog.find(source);
-    boolean hasPlainDefaults =
-        definition != null
-            && definition.columns().stream()
-                .noneMatch(column ->
-                    column.generation() != null
-                        || column.defaultValue() instanceof ColumnDefault.Expression
-                        || (column.nullable() && column.defaultValue().equals(ColumnDefault.NONE)));
+  private String createCopy(String table) {
     return "CREATE TABLE "
         + table
-        + (hasPlainDefaults && random.nextBoolean() ? " AS SELECT * FROM " : " LIKE ")
-        + source;
+        + values.pick(" LIKE ", " LIKE ", " AS SELECT * FROM ", " COMMENT 'c' SELECT * FROM ")
+        + values.pick(TABLES);
   }
 
   private String createTable(String table) {
@@ -112,6 +119,7 @@ final class RandomStatements {
     if (random.nextInt(12) == 0) {
       return values.pick(
               "BIGINT AS (n * 2 + 1)",
+              "VARCHAR(60) AS (n / 3)",
               "VARCHAR(40) GENERATED ALWAYS AS (CONCAT(n, 'x'))",
               "INT AS (n IS NULL OR n IN (1, 2))",
               "TEXT AS (IF(n > 0 AND n IS NOT NULL, 'a', 'b'))")
@@ -141,12 +149,7 @@ final class RandomStatements {
             ? "k"
             : values.pick(table.constraints().stream().map(Constraint::name).toList());
     String position = values.pick("", "", " FIRST", " AFTER `" + otherColumn + "`");
-    boolean isTimestamp = table.findColumn(column).type().kind() == TypeKind.TIMESTAMP;
-    // Expressions read n. It stays an integer, since MySQL rewrites their constants to its type.
-    String definition =
-        column.equals("n")
-            ? values.pick("INT", "BIGINT NOT NULL", "SMALLINT DEFAULT 3")
-            : createColumn();
+    String definition = createColumn();
     return switch (random.nextInt(20)) {
       case 0, 1, 2, 3 -> "ADD " + newName + " " + createColumn() + position;
       case 4, 5 -> "DROP COLUMN `" + column + "`";
@@ -158,10 +161,7 @@ final class RandomStatements {
               + column
               + "` "
               + values.pick(
-                  "SET DEFAULT 1",
-                  isTimestamp ? "SET DEFAULT 0" : "DROP DEFAULT",
-                  "SET VISIBLE",
-                  "SET INVISIBLE");
+                  "SET DEFAULT 1", "SET DEFAULT 0", "DROP DEFAULT", "SET VISIBLE", "SET INVISIBLE");
       case 11, 12 ->
           values.pick(
               "ADD INDEX (`" + column + "`)",

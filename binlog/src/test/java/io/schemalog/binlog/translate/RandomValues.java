@@ -101,7 +101,13 @@ record RandomValues(Random random) {
       case FLOAT, DOUBLE -> pick(digits, "0.1", "-1.2345678912e-30", "3.4e38");
       case YEAR -> pick("0", "1901", "2155", "2024");
       case STRING ->
-          pick("'12'", "'plain  '", "''", "'Žluťoučký € ß Ж α א 漢字 ｶﾅ 한 😀 ~'", "REPEAT('é', 280)");
+          pick(
+              "'12'",
+              "'plain  '",
+              "'tab\t\t'",
+              "''",
+              "'Žluťoučký € ß Ж α א 漢字 ｶﾅ 한 😀 ~'",
+              "REPEAT('é', 280)");
       case BYTES ->
           column.type().labels().isEmpty()
               ? "x'" + createHex() + pick("", "0000", "2020") + "'"
@@ -110,6 +116,7 @@ record RandomValues(Random random) {
           pick(
               "'0000-00-00'",
               "'2020-00-15 01:02:03.5'",
+              "'2021-02-31'",
               "'0001-01-01 00:00:00.000001'",
               "'1582-10-10'",
               "'1969-12-31 23:59:59.25'",

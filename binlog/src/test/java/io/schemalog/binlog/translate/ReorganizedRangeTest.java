@@ -17,4 +17,14 @@ final class ReorganizedRangeTest {
 
     assertThat(database.unloggedCauses).singleElement().asString().contains("REORGANIZE");
   }
+
+  @Test
+  void acceptsAnUnsignedColumnOutsideTheKey(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n INT KEY, m INT UNSIGNED) PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN (9))",
+        "INSERT t VALUES (1, 1)",
+        "ALTER TABLE t REORGANIZE PARTITION p INTO (PARTITION q VALUES LESS THAN (5), PARTITION p VALUES LESS THAN (9))");
+
+    assertThat(database.unloggedCauses).isEmpty();
+  }
 }

@@ -48,9 +48,8 @@ final class SeededFollowTest {
         database.check();
       }
     } catch (UnfollowableException stop) {
-      // In these two cases MySQL itself garbles labels, or gives its replicas another table.
-      assertThat(stop.getMessage())
-          .containsAnyOf("the bytes of the labels", "without its table options");
+      // MySQL has made labels invalid text, and shows other labels than it stores.
+      assertThat(stop.getMessage()).contains("the bytes of the labels");
       database.execute(
           "SET foreign_key_checks = 0",
           "DROP TABLE IF EXISTS t0, t1, t2, t3",
@@ -64,7 +63,10 @@ final class SeededFollowTest {
     database.execute("SET explicit_defaults_for_timestamp = " + (seed % 3 != 0));
     RandomStatements statements = new RandomStatements(seed);
     for (int step = 1; step <= STEP_COUNT; step++) {
-      String sql = statements.createStatement(database.history.catalog());
+      String sql =
+          step % 20 == 0
+              ? statements.createRowFormatChange()
+              : statements.createStatement(database.history.catalog());
       try {
         database.execute(sql);
       } catch (SQLException _) {

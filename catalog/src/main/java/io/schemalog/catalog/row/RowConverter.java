@@ -1,5 +1,7 @@
 package io.schemalog.catalog.row;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.FillValue;
@@ -8,6 +10,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.catalog.value.ValueText;
 import io.schemalog.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -48,6 +51,13 @@ public final class RowConverter {
       return null;
     }
 
+    private boolean cutsOtherWhitespace(Object value, String converted) {
+      ColumnType unlimited =
+          ColumnType.of(TypeKind.LONGTEXT).withCollation(requireNonNull(target.type().collation()));
+      String text = (String) TypeConversion.convert(value, source.type(), unlimited, target.name());
+      return ValueText.stripTrailingSpaces(text).length() > converted.length();
+    }
+
     private Object convert(Object value) {
       Object converted = TypeConversion.convert(value, source.type(), target.type(), target.name());
       if (requirement != Requirement.NONE
@@ -56,6 +66,13 @@ public final class RowConverter {
           && !converted.equals(value)) {
         throw new SqlException(
             SqlError.DATA_TRUNCATED, "Data truncated for column '" + target.name() + "'");
+      }
+      if (requirement != Requirement.NONE
+          && target.type().family() == TypeKind.Family.STRING
+          && (value instanceof String || value instanceof byte[])
+          && cutsOtherWhitespace(value, (String) converted)) {
+        throw new SqlException(
+            SqlError.DATA_TOO_LONG, "Data too long for column '" + target.name() + "'");
       }
       if (requirement == Requirement.EXACT_VALUE
           && !Objects.deepEquals(
@@ -149,8 +166,8 @@ public final class RowConverter {
   }
 
   /**
-   * Returns a converter that also refuses to drop a VARCHAR's trailing spaces. Servers and readers
-   * of 0.4.0 fail on a logged change that does.
+   * Returns a converter that also refuses to drop a VARCHAR's trailing spaces, or any other
+   * whitespace. Servers and readers of 0.4.0 fail on a logged change that does.
    */
   public RowConverter requireTrailingSpaces() {
     return withRequirement(Requirement.TRAILING_SPACES);

@@ -53,6 +53,19 @@ public final class CharacterSets {
     return bytes;
   }
 
+  /**
+   * Returns false if {@link #decode} refuses {@code bytes}, since only the ASCII characters of
+   * {@code charset} are known.
+   */
+  public static boolean canDecode(byte[] bytes, String charset) {
+    try {
+      decode(bytes, charset);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
   /** Returns the text that {@code bytes} encode, or null if they are invalid in {@code charset}. */
   public static @Nullable String decode(byte[] bytes, String charset) {
     if (charset.equals("latin1")) {

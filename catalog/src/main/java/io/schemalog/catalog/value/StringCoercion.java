@@ -29,7 +29,7 @@ final class StringCoercion {
     if (excess <= 0) {
       return text;
     }
-    if (excess > text.length() - ValueText.stripTrailingSpaces(text).length()) {
+    if (excess > text.length() || !text.substring(text.length() - (int) excess).matches("\\s*")) {
       throw target.createTooLongError();
     }
     return text.substring(0, text.length() - (int) excess);
@@ -65,7 +65,10 @@ final class StringCoercion {
     return text;
   }
 
-  /** Returns how many trailing spaces {@code text} would have to lose to fit {@code type}. */
+  /**
+   * Returns how many trailing whitespace characters {@code text} would have to lose to fit {@code
+   * type}.
+   */
   private static long countExcess(String text, ColumnType type) {
     if (!type.kind().isLargeObject()) {
       return text.length() <= type.length()

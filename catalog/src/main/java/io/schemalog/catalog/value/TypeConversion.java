@@ -127,6 +127,16 @@ public final class TypeConversion {
       return value;
     }
     String text = ValueText.format(value, source);
+    Collation collation = source.collation();
+    if (to == TypeKind.Family.STRING
+        && collation != null
+        && collation.charset().equals("latin1")
+        && target.length() > 0
+        && text.length() > target.length()) {
+      // In latin1, a no-break space is whitespace that may be cut off.
+      return text.substring(0, target.length())
+          + text.substring(target.length()).replace('\u00A0', ' ');
+    }
     return to == TypeKind.Family.BYTES && source.collation() != null
         ? CharacterSets.encode(text, source.collation().charset())
         : text;

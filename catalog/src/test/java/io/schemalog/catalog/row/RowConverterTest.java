@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -134,5 +135,23 @@ class RowConverterTest {
     return RowCodec.decode(
         converter.target().columnTypes(),
         converter.convert(RowCodec.encode(source.columnTypes(), values)));
+  }
+
+  @Test
+  void cutsTrailingTabsUnlessOlderReleasesMustConvertTheRow() {
+    List<TableDefinition> tables =
+        Stream.of(9, 1)
+            .map(length ->
+                TableDefinition.of(
+                    List.of(Column.of(1, "v", ColumnType.of(TypeKind.CHAR, length, 0), true)),
+                    List.of()))
+            .toList();
+    RowConverter converter = RowConverter.between(tables.getFirst(), tables.getLast(), List.of());
+    byte[] row = RowCodec.encode(tables.getFirst().columnTypes(), new Object[] {"a\t\t"});
+
+    assertThat(RowCodec.decode(tables.getLast().columnTypes(), converter.convert(row)))
+        .containsExactly("a");
+    assertThatThrownBy(() -> converter.requireTrailingSpaces().convert(row))
+        .hasMessageContaining("too long");
   }
 }

@@ -19,14 +19,10 @@ import io.schemalog.sql.ddl.syntax.ColumnSpec;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.ShownLabels;
 import io.schemalog.sql.ddl.syntax.TypeSpec;
-import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,18 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record ColumnResolver(
     DdlRules rules, Collation tableCollation, @Nullable Collation convertedCollation) {
-
-  /** The types for which a hexadecimal or bit literal is a number. */
-  private static final Set<TypeKind.Family> NUMERIC_FAMILIES =
-      Set.of(
-          TypeKind.Family.INTEGER,
-          TypeKind.Family.DECIMAL,
-          TypeKind.Family.FLOAT,
-          TypeKind.Family.DOUBLE,
-          TypeKind.Family.YEAR);
-
-  private static final Pattern ZONED_TIME =
-      Pattern.compile("(:\\d+|\\d{6})(\\.\\d*)?[+-]\\d\\d:\\d\\d\\s*$");
 
   Column resolveColumn(int id, ColumnSpec spec) {
     String name = spec.name();
@@ -102,7 +86,7 @@ public record ColumnResolver(
         || !(spec.defaultValue() instanceof DefaultSpec.Literal(byte[] bytes))) {
       return type;
     }
-    if (!canDecode(bytes, requireNonNull(type.collation()).charset())) {
+    if (!CharacterSets.canDecode(bytes, requireNonNull(type.collation()).charset())) {
       return type;
     }
     List<String> labels = new ArrayList<>(type.labels());
@@ -206,7 +190,16 @@ public record ColumnResolver(
 
   private ColumnDefault resolveDefault(Column column, DefaultSpec spec, boolean isExpression) {
     return switch (spec) {
-      case DefaultSpec.Literal literal -> resolveLiteral(column, literal.value(), isExpression);
+      case DefaultSpec.Literal(Object value) ->
+          resolveLiteral(
+              column,
+              value == null
+                  ? null
+                  : DefaultLiterals.normalizeDate(
+                      DefaultLiterals.resolveEncoding(value, column.type(), rules.session()),
+                      column,
+                      rules.session()),
+              isExpression);
       case DefaultSpec.TemporalLiteral literal -> {
         if (!isExpression) {
           throw DdlErrors.createInvalidDefault(column.name());
@@ -247,7 +240,9 @@ public record ColumnResolver(
     // Dumps and older applications turn strict mode off. MySQL then ignores an empty default
     // of a TEXT or BLOB column, and accepts zero dates.
     if (!isExpression) {
-      if (rules.isOffline() && SqlText.requiresParentheses(type) && value.equals("")) {
+      if (rules.isOffline()
+          && SqlText.requiresParentheses(type)
+          && ValueText.format(value).isEmpty()) {
         return column.defaultValue();
       }
       checkAcceptsLiteral(column);
@@ -256,13 +251,7 @@ public record ColumnResolver(
     if (zeroDate != null) {
       return new ColumnDefault.Literal(zeroDate);
     }
-    boolean isNumeric = NUMERIC_FAMILIES.contains(type.family());
-    return coerceLiteral(
-        column,
-        isNumeric && value instanceof byte[] bytes && bytes.length <= Long.BYTES
-            ? new BigDecimal(new BigInteger(1, bytes))
-            : value,
-        isExpression && !SqlText.requiresParentheses(type));
+    return coerceLiteral(column, value, isExpression && !SqlText.requiresParentheses(type));
   }
 
   private static void checkAcceptsLiteral(Column column) {
@@ -304,7 +293,7 @@ public record ColumnResolver(
     Collation collation = type.collation();
     if (written instanceof byte[] bytes
         && collation != null
-        && !canDecode(bytes, collation.charset())) {
+        && !CharacterSets.canDecode(bytes, collation.charset())) {
       return coerceInSession(
           session.server().decodeText(bytes, collation.charset()), column, session);
     }
@@ -313,10 +302,7 @@ public record ColumnResolver(
         session.truncatesFractions() && hasFraction && written instanceof String time
             ? time.replaceFirst("(:\\d+\\.\\d{" + type.scale() + "})\\d+", "$10")
             : written;
-    if (value instanceof String text && type.family() == TypeKind.Family.BYTES) {
-      return ValueCoercion.coerce(
-          CharacterSets.encode(text, session.dialect().characterSet()), type, column.name());
-    }
+
     if (value instanceof String && type.family() == TypeKind.Family.STRING) {
       return ValueCoercion.coerce(value, type.withCollation(Collation.DEFAULT), column.name());
     }
@@ -335,7 +321,7 @@ public record ColumnResolver(
     }
     if (type.family() == TypeKind.Family.DATETIME
         && value instanceof String time
-        && ZONED_TIME.matcher(time).find()) {
+        && DefaultLiterals.ZONED_TIME.matcher(time).find()) {
       LocalDateTime utcTime = (LocalDateTime) ValueCoercion.coerce(value, type, column.name());
       return type.kind() == TypeKind.TIMESTAMP ? utcTime : session.server().toSessionTime(utcTime);
     }
@@ -346,16 +332,6 @@ public record ColumnResolver(
     return session
         .server()
         .toUtc((LocalDateTime) ValueCoercion.coerce(value, localType, column.name()));
-  }
-
-  private static boolean canDecode(byte[] bytes, String charset) {
-    try {
-      CharacterSets.decode(bytes, charset);
-      return true;
-    } catch (SqlException _) {
-      // Only the ASCII characters of this character set are known.
-      return false;
-    }
   }
 
   private Collation resolveCollation(TypeSpec spec) {

@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl;
 
+import io.schemalog.sql.ddl.syntax.IndexSpec.Part;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
@@ -8,6 +9,7 @@ import io.schemalog.catalog.IndexDefinition.Kind;
 import io.schemalog.catalog.IndexDefinition.Origin;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.sql.ddl.syntax.IndexSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.AddForeignKey;
@@ -19,7 +21,6 @@ import io.schemalog.sql.ddl.syntax.TableClause.RenameIndex;
 import io.schemalog.sql.ddl.syntax.TableClause.SetIndexVisible;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +54,7 @@ final class IndexListBuilder {
   /** The indexes of the new table, of which the added ones may still lack a name. */
   List<IndexSpec> buildSpecs() {
     old.indexes().forEach(this::carryOverIndex);
-    int oldCount = specs.size();
+
     for (TableClause clause : clauses.getAll()) {
       if (clause instanceof AddIndex add) {
         checkIndexName(add.index().name());
@@ -67,7 +68,7 @@ final class IndexListBuilder {
     }
     checkAllClausesMatched();
     for (int index = specs.size() - 1; index >= 0; index--) {
-      if (isRedundantForeignKeyIndex(index, oldCount)) {
+      if (isRedundantForeignKeyIndex(index)) {
         specs.remove(index);
       }
     }
@@ -90,7 +91,7 @@ final class IndexListBuilder {
         parts.add(restated);
       }
     }
-    if (parts.isEmpty()) {
+    if (parts.isEmpty() || isNameReused(index)) {
       return;
     }
     Origin origin = index.origin();
@@ -115,6 +116,21 @@ final class IndexListBuilder {
   }
 
   /**
+   * MySQL has accepted a new index of this name, so it has removed a foreign key's {@code index}.
+   */
+  private boolean isNameReused(IndexDefinition index) {
+    return rules.session() != null
+        && index.kind() == Kind.NON_UNIQUE
+        && clauses.getAll().stream()
+            .anyMatch(clause ->
+                clause instanceof AddIndex add && index.name().equalsIgnoreCase(add.index().name()))
+        && clauses.getAll().stream()
+            .noneMatch(clause ->
+                clause instanceof RenameIndex rename
+                    && index.name().equalsIgnoreCase(rename.oldName()));
+  }
+
+  /**
    * As in MySQL, a column that is dropped and added again stays in its indexes, at its old key
    * length.
    */
@@ -133,11 +149,31 @@ final class IndexListBuilder {
         return new IndexSpec.Part(column.name(), length, part.descending(), null);
       }
       if (column.id() == oldColumn.id()) {
-        int prefixLength = restatePrefix(part.prefixLength(), oldColumn.type(), column.type());
+        int prefixLength =
+            restatePrefix(
+                part.prefixLength() + getLabelPrefix(oldColumn.type()),
+                oldColumn.type(),
+                column.type());
         return new IndexSpec.Part(column.name(), prefixLength, part.descending(), null);
       }
     }
     return null;
+  }
+
+  /**
+   * MySQL takes the key of an ENUM or SET for a prefix, unless it has as many bytes as the longest
+   * value.
+   */
+  private static int getLabelPrefix(ColumnType type) {
+    if (type.kind() != TypeKind.ENUM && type.kind() != TypeKind.SET) {
+      return 0;
+    }
+    List<String> values =
+        type.kind() == TypeKind.SET ? List.of(String.join(",", type.labels())) : type.labels();
+    long maxLength = values.stream().mapToLong(value -> value.codePoints().count()).max().orElse(0);
+    return maxLength * StorageSize.getBytesPerCharacter(type) == StorageSize.countValueBytes(type)
+        ? 0
+        : IndexResolver.getFullLength(type);
   }
 
   private static int restatePrefix(int prefixLength, ColumnType oldType, ColumnType newType) {
@@ -154,18 +190,20 @@ final class IndexListBuilder {
     for (DropColumn drop : clauses.takeAll(DropColumn.class)) {
       throw DdlErrors.createCannotDrop(drop.name());
     }
-    // An index of unknown origin is removed early if the server no longer had it when asked.
+    // Release 0.4.0 could remove a foreign key's index from the history although MySQL kept it.
     for (DropIndex drop : clauses.takeAll(DropIndex.class)) {
       if (rules.session() == null) {
         throw DdlErrors.createCannotDrop(drop.name());
       }
     }
     for (RenameIndex rename : clauses.takeAll(RenameIndex.class)) {
-      throw DdlErrors.create(
-          SqlError.KEY_DOES_NOT_EXIST,
-          "Key '%s' doesn't exist in table '%s'",
-          rename.oldName(),
-          table);
+      if (rules.session() == null) {
+        throw DdlErrors.create(
+            SqlError.KEY_DOES_NOT_EXIST,
+            "Key '%s' doesn't exist in table '%s'",
+            rename.oldName(),
+            table);
+      }
     }
     // Offline, the name may be that of a foreign key or a check.
     for (DropConstraint drop : clauses.takeAll(DropConstraint.class)) {
@@ -176,10 +214,13 @@ final class IndexListBuilder {
     }
   }
 
-  /** Of two implicit indexes on the same columns, the later one stays. */
-  private boolean isRedundantForeignKeyIndex(int index, int oldCount) {
+  /**
+   * Of two implicit indexes on the same columns, the later one stays. One of unknown origin stays
+   * too.
+   */
+  private boolean isRedundantForeignKeyIndex(int index) {
     IndexSpec spec = specs.get(index);
-    if (spec.origin() == Origin.USER) {
+    if (spec.origin() != Origin.FOREIGN_KEY) {
       return false;
     }
     for (int otherIndex = 0; otherIndex < specs.size(); otherIndex++) {
@@ -192,45 +233,10 @@ final class IndexListBuilder {
           && !isEarlierEquivalent
           && other.kind() != Kind.FULLTEXT
           && startsWith(other, spec)) {
-        if (spec.origin() == Origin.FOREIGN_KEY && other.origin() != Origin.UNKNOWN) {
-          return true;
-        }
-        // Two old indexes have coexisted. Otherwise one has an unknown origin, so MySQL is asked.
-        if (Math.max(index, otherIndex) >= oldCount) {
-          LoggedSession session = rules.session();
-          if (session == null) {
-            // A check precedes the statement, and assumes that an index of unknown origin stays.
-            if (spec.origin() == Origin.FOREIGN_KEY) {
-              return true;
-            }
-            continue;
-          }
-          Map<String, List<String>> existing = session.server().listIndexes(table);
-          return spec.origin() == Origin.UNKNOWN
-              ? isAbsent(spec, existing)
-              : existing.containsKey(other.name());
-        }
+        return true;
       }
     }
     return false;
-  }
-
-  /** An added index can have taken the name, so the indexes on these columns are counted too. */
-  private boolean isAbsent(IndexSpec spec, Map<String, List<String>> existing) {
-    long existingCount =
-        existing.values().stream()
-            .map(names ->
-                new IndexSpec(
-                    null,
-                    Kind.NON_UNIQUE,
-                    names.stream().map(IndexSpec.Part::of).toList(),
-                    "",
-                    true,
-                    Origin.USER))
-            .filter(index -> startsWith(index, spec))
-            .count();
-    return !existing.containsKey(spec.name())
-        || existingCount < specs.stream().filter(index -> startsWith(index, spec)).count();
   }
 
   private static boolean startsWith(IndexSpec index, IndexSpec prefix) {

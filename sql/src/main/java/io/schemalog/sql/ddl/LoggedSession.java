@@ -5,7 +5,6 @@ import io.schemalog.sql.parser.SqlDialect;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,11 +57,18 @@ public record LoggedSession(
     /** Returns the text that {@code bytes} encode in {@code charset}. */
     String decodeText(byte[] bytes, String charset);
 
-    /** Returns the columns of each index that {@code table} has now, after the statement. */
-    Map<String, List<String>> listIndexes(String table);
+    /** Returns the bytes of {@code text} in {@code charset}. */
+    byte[] encodeText(String text, String charset);
 
-    /** Looks for a zero date in the current {@code columns} of {@code table}. */
-    DateScan scanDates(String table, List<String> columns);
+    /** Returns the standard spelling of the date or datetime {@code text}, or else {@code text}. */
+    String normalizeDateTime(String text);
+
+    /**
+     * Looks for a zero date in the current {@code columns} of {@code table}.
+     *
+     * @param insertedRowCount at least the rows that the table has gained since the statement
+     */
+    DateScan scanDates(String table, List<String> columns, long insertedRowCount);
 
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);
@@ -70,15 +76,7 @@ public record LoggedSession(
     /** Returns the global {@code default_storage_engine}. */
     String getDefaultEngine();
 
-    /** Returns the engine that {@code table} has now, the empty string for a view, or null. */
-    @Nullable String findEngine(String table);
-
-    /** Returns whether {@code column} now has {@code ON UPDATE} and no default. */
-    boolean hasOnlyOnUpdate(String table, String column);
-
-    /**
-     * Returns the current result of {@code SHOW CREATE TABLE}, or null if {@code table} is gone.
-     */
-    @Nullable String showTable(String table);
+    /** Returns whether {@code name} is that of a view now. */
+    boolean isView(String name);
   }
 }

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** The rules that tie string, ENUM and SET types to their character set. */
 final class StringTypes {
@@ -105,19 +106,44 @@ final class StringTypes {
           rules.session() == null
               && ShownLabels.mayBeLossy(type)
               && !type.collation().charset().equals(collation.charset());
+      List<String> labels = type.labels();
       if (rules.isOffline()
           && (mayHideCharacters
               || !keepsLabels(type, type.collation().charset(), collation.charset()))) {
+        labels =
+            rereadLabels(labels, type.collation().charset(), collation.charset(), rules.session());
+      }
+      if (labels.isEmpty()) {
         throw DdlErrors.create(
             SqlError.NOT_SUPPORTED,
             "MySQL reads the bytes of the labels of column '%s' in the new character set, which changes them; use MODIFY for that column first",
             column);
       }
-      return createLabeledType(type.kind(), type.labels(), collation, column, rules);
+      return createLabeledType(type.kind(), labels, collation, column, rules);
     }
     return type.kind().isLargeObject()
         ? createLargeObjectType(countCharacters(type), collation)
         : createStringType(type.kind(), type.length(), collation, column, rules);
+  }
+
+  /**
+   * Returns the text that the bytes of {@code labels} are in {@code to}; none if one is invalid, or
+   * MySQL has yet to run the statement.
+   */
+  private static List<String> rereadLabels(
+      List<String> labels, String from, String to, @Nullable LoggedSession session) {
+    if (session == null) {
+      return List.of();
+    }
+    List<String> texts = new ArrayList<>();
+    for (String label : labels) {
+      byte[] bytes = session.server().encodeText(label, from);
+      texts.add(session.server().decodeText(bytes, to));
+      if (!Arrays.equals(session.server().encodeText(texts.getLast(), to), bytes)) {
+        return List.of();
+      }
+    }
+    return texts;
   }
 
   private static boolean keepsLabels(ColumnType type, String from, String to) {

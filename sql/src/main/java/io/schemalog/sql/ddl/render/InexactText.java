@@ -39,6 +39,10 @@ public final class InexactText {
         return "a \"?\" in a label of column %s may stand for a character that MySQL does not show"
             .formatted(column.name());
       }
+      if (from != null && convertsConstants(from, to, column)) {
+        return "MySQL has converted the constants of an expression to the current type of column "
+            + column.name();
+      }
       expressions.addAll(StoredExpression.listSql(column));
     }
     for (String sql : expressions) {
@@ -71,6 +75,30 @@ public final class InexactText {
       return token.value() + " is not a column";
     }
     return null;
+  }
+
+  /**
+   * An expression that stays keeps {@code n <> 1977} for {@code n <> 77} once {@code n} is no
+   * longer a YEAR.
+   */
+  private static boolean convertsConstants(
+      TableDefinition from, TableDefinition to, Column column) {
+    Column old = from.findColumnById(column.id());
+    return old != null
+        && old.type().family() != column.type().family()
+        && switch (old.type().family()) {
+          case YEAR, DATE, TIME, DATETIME -> true;
+          default -> false;
+        }
+        && StoredExpression.listSql(to).stream()
+            .filter(StoredExpression.listSql(from)::contains)
+            .map(StoredExpression::parse)
+            .anyMatch(expression ->
+                expression.listColumns(to).contains(column)
+                    && expression.tokens().stream()
+                        .anyMatch(token ->
+                            token.kind() == Token.Kind.NUMBER
+                                || token.kind() == Token.Kind.STRING));
   }
 
   /** MySQL shows "?" for each byte of a literal that is not part of a utf8mb3 character. */

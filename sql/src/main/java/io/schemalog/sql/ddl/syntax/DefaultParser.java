@@ -3,6 +3,7 @@ package io.schemalog.sql.ddl.syntax;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.value.CharacterSets;
+import io.schemalog.catalog.value.EncodedText;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.CurrentTimestamp;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Expression;
 import io.schemalog.sql.ddl.syntax.DefaultSpec.Literal;
@@ -77,7 +78,16 @@ final class DefaultParser {
             : null;
     if (characterSet != null) {
       cursor.readToken();
-      return new Literal(CharacterSets.decodeLiteral(readBytes(cursor), characterSet));
+      byte[] bytes = readBytes(cursor);
+      if (characterSet.equals("binary") || !CharacterSets.canDecode(bytes, characterSet)) {
+        return new Literal(new DefaultSpec.IntroducedBytes(bytes, characterSet));
+      }
+      Object value = CharacterSets.decodeLiteral(bytes, characterSet);
+      // A plain string stands for its bytes in the connection's character set.
+      return new Literal(
+          value instanceof String text && text.length() != bytes.length
+              ? new EncodedText(text, bytes)
+              : value);
     }
     if (cursor.isAtAny("DATE", "TIME", "TIMESTAMP") && cursor.peekToken(1).kind() == Kind.STRING) {
       cursor.readToken();

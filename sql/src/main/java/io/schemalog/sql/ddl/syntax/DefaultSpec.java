@@ -7,10 +7,16 @@ public sealed interface DefaultSpec {
   DefaultSpec NULL = new Literal(null);
 
   /**
-   * A {@code String}, {@code BigDecimal}, {@code Double}, {@code byte[]}, {@code EncodedText} or
-   * null.
+   * A {@code String}, {@code BigDecimal}, {@code Double}, {@code byte[]}, {@code EncodedText},
+   * {@link IntroducedBytes} or null.
    */
   record Literal(@Nullable Object value) implements DefaultSpec {}
+
+  /**
+   * A literal after {@code _binary}, or after the introducer of a {@code charset} that only MySQL
+   * can decode.
+   */
+  record IntroducedBytes(byte[] bytes, String charset) {}
 
   /** A string after {@code DATE}, {@code TIME} or {@code TIMESTAMP}; MySQL needs parentheses. */
   record TemporalLiteral(String text) implements DefaultSpec {}

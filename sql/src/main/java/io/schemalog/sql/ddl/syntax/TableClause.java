@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
@@ -65,11 +66,17 @@ public sealed interface TableClause {
 
     /**
      * Returns whether the clause can change rows of {@code table}, whose partitioning is not
-     * recorded.
+     * recorded. Each unique key has all columns of the partitioning.
      */
     public boolean canAffect(TableDefinition table) {
       return !equals(REORGANIZE_RANGE)
           || table.columns().stream()
+              .filter(column ->
+                  table.indexes().stream()
+                      .allMatch(index ->
+                          !index.isUnique()
+                              || index.parts().stream()
+                                  .anyMatch(part -> part.columnId() == column.id())))
               .anyMatch(column -> column.type().unsigned() || column.type().kind() == TypeKind.BIT);
     }
   }

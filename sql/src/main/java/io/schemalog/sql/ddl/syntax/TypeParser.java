@@ -7,10 +7,13 @@ import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The grammar of column types. */
 final class TypeParser {
   private static final String NATIONAL_CHARACTER_SET = "utf8mb3";
+  private static final Pattern FRACTIONAL_LENGTH = Pattern.compile("(\\d{0,18})\\.\\d*");
 
   /** Longer spellings come before their prefixes. */
   private static final List<Map.Entry<String, TypeName>> SYNONYMS =
@@ -63,7 +66,8 @@ final class TypeParser {
     List<Long> arguments = readArguments(cursor, name);
     boolean unsigned = false;
     boolean zerofill = false;
-    while (name.isNumeric() && cursor.isAtAny("SIGNED", "UNSIGNED", "ZEROFILL")) {
+    while ((name.isNumeric() || name == TypeName.YEAR)
+        && cursor.isAtAny("SIGNED", "UNSIGNED", "ZEROFILL")) {
       unsigned |= !cursor.isAt("SIGNED");
       zerofill |= cursor.readToken().matches("ZEROFILL");
     }
@@ -111,6 +115,19 @@ final class TypeParser {
 
   private static List<Long> readArguments(TokenCursor cursor, TypeName name) {
     int start = cursor.getIndex();
+    // MySQL ignores the fraction of a length, but accepts none in the precision of a time.
+    Matcher fractional = FRACTIONAL_LENGTH.matcher(cursor.peekToken(1).value());
+    if (cursor.isAt("(")
+        && cursor.peekToken(1).kind() == Token.Kind.NUMBER
+        && fractional.matches()
+        && name.maxArgumentCount > 0
+        && !List.of(TypeName.TIME, TypeName.DATETIME, TypeName.TIMESTAMP, TypeName.DOUBLE)
+            .contains(name)) {
+      cursor.expect("(");
+      cursor.readToken();
+      cursor.expect(")");
+      return List.of(Long.parseLong("0" + fractional.group(1)));
+    }
     List<Long> arguments =
         cursor.isAt("(")
             ? cursor.readParenthesizedList(

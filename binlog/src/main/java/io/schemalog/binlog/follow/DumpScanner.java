@@ -1,0 +1,36 @@
+package io.schemalog.binlog.follow;
+
+import io.schemalog.binlog.event.BinlogOffset;
+import io.schemalog.binlog.event.BinlogScanner;
+import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.UnfollowableException;
+import java.io.IOException;
+import java.sql.SQLException;
+
+/** Scans a binary log from a byte offset, which unlike a GTID set needs no search of a file. */
+public record DumpScanner(MysqlConnector connector) implements BinlogScanner {
+  @Override
+  public boolean scanEvents(BinlogOffset start, Visitor visitor) throws IOException {
+    try {
+      MysqlSession session = new MysqlSession(connector);
+      try {
+        BinlogDump dump = new BinlogDump(session, start);
+        while (true) {
+          if (dump.readEvent() && !visitor.visitEvent(dump.getEvent())) {
+            return false;
+          }
+        }
+      } finally {
+        session.abort();
+      }
+    } catch (BinlogDump.EndOfLogException _) {
+      return true;
+    } catch (UnfollowableException _) {
+      // The file is purged or damaged, or the offset is beyond the protocol's 4 GiB.
+      return false;
+    } catch (SQLException failure) {
+      throw new IOException(failure.getMessage(), failure);
+    }
+  }
+}

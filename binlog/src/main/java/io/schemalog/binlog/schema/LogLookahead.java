@@ -1,0 +1,222 @@
+package io.schemalog.binlog.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.event.BinlogEvent;
+import io.schemalog.binlog.event.BinlogOffset;
+import io.schemalog.binlog.event.BinlogScanner;
+import io.schemalog.binlog.event.CompressedEvents;
+import io.schemalog.binlog.event.EventReader;
+import io.schemalog.binlog.event.EventTypes;
+import io.schemalog.binlog.event.GtidEvent;
+import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.protocol.change.Gtid;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The DDL and writes that the server has logged after the followed transaction. MySQL answers a
+ * query with its current state, and these say what that answer means for the transaction. Events
+ * are read on demand, and once. Any method may block, and throw {@link UncheckedIOException}.
+ * Confined to one thread.
+ */
+public final class LogLookahead {
+  /** A parsed statement retains many times its text. */
+  private static final long MAX_TEXT_BYTES = 2 << 20;
+
+  private static final int MAX_QUERY_COUNT = 10;
+
+  /** Below MySQL's {@code net_write_timeout}, after which the rest of a transaction is not sent. */
+  private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final int TABLE_ID_LENGTH = 6;
+
+  private final String database;
+  private final ServerFacts server;
+  private final BinlogScanner scanner;
+
+  /** The statements that alter, rename or drop tables, by the offset after their GTID event. */
+  private final NavigableMap<BinlogOffset, LoggedStatement> statements = new TreeMap<>();
+
+  /** For each written table name, at least the bytes of its later inserts. */
+  private final Map<String, Long> insertedBytes = new HashMap<>();
+
+  private final Map<Long, String> mappedTables = new HashMap<>();
+  private BinlogOffset scannedOffset = new BinlogOffset("", 0);
+  private BinlogOffset transactionOffset = scannedOffset;
+
+  /** Null unless the next event is the first of a later transaction. */
+  private @Nullable Gtid scannedGtid;
+
+  private long textBytes;
+  private boolean isInsideTransaction;
+  private boolean isComplete;
+
+  public LogLookahead(String database, ServerFacts server, BinlogScanner scanner) {
+    this.database = database;
+    this.server = server;
+    this.scanner = scanner;
+  }
+
+  /** Advances to the transaction whose GTID event ends at {@code offset}. */
+  public void startTransaction(BinlogOffset offset) {
+    isInsideTransaction = false;
+    while (!statements.isEmpty() && statements.firstKey().compareTo(offset) <= 0) {
+      textBytes -= requireNonNull(statements.pollFirstEntry()).getValue().getTextLength();
+    }
+    if (scannedOffset.compareTo(offset) <= 0) {
+      scannedOffset = offset;
+      scannedGtid = null;
+      insertedBytes.clear();
+    }
+  }
+
+  /** Records that more events of the followed transaction wait on its connection. */
+  public void markInsideTransaction() {
+    isInsideTransaction = true;
+  }
+
+  /**
+   * Returns the result of {@code query} for a trace of {@code table} that was complete while it
+   * ran, or null if the table has no {@link TableTrace#name}.
+   */
+  <T> @Nullable T queryTable(String table, BiFunction<String, TableTrace, @Nullable T> query) {
+    TableTrace trace = TableTrace.create(table, statements.values());
+    for (int count = 0; count < MAX_QUERY_COUNT; count++) {
+      String name = trace.name();
+      T result = name == null ? null : query.apply(name, trace);
+      // DDL is logged before it releases the table, so this reads each that the query has seen.
+      TableTrace previous = trace;
+      trace = traceTable(table);
+      if (!isComplete) {
+        return null;
+      } else if (trace.equals(previous)) {
+        return result;
+      }
+    }
+    isComplete = false;
+    return null;
+  }
+
+  /** Returns whether the last result covers the whole log. */
+  boolean isComplete() {
+    return isComplete;
+  }
+
+  /** Returns {@code table} as the server has it now, or null. */
+  @Nullable ShownTable readTable(String table) {
+    return queryTable(table, (name, trace) -> ShownTable.read(server, database, name, trace));
+  }
+
+  TableTrace traceTable(String table) {
+    return scanLog() ? TableTrace.create(table, statements.values()) : TableTrace.UNKNOWN;
+  }
+
+  /** Returns whether a table or trigger of the database {@code name} may be gone since. */
+  boolean mayHaveRemovedObject(String name) {
+    return !scanLog()
+        || statements.values().stream().anyMatch(statement -> statement.mayRemoveObject(name));
+  }
+
+  boolean hasWrites(TableTrace trace) {
+    return trace.names().stream().anyMatch(insertedBytes::containsKey);
+  }
+
+  long countInsertedBytes(TableTrace trace) {
+    return trace.names().stream().mapToLong(name -> insertedBytes.getOrDefault(name, 0L)).sum();
+  }
+
+  /** Reads the new events, and returns {@link #isComplete}. */
+  private boolean scanLog() {
+    long startNanos = System.nanoTime();
+    try {
+      isComplete =
+          scanner.scanEvents(
+              scannedOffset,
+              event -> {
+                if (Thread.currentThread().isInterrupted()) {
+                  throw new InterruptedIOException(
+                      "the lookahead in the binary log was interrupted");
+                }
+                if ((isInsideTransaction
+                        && System.nanoTime() - startNanos > TRANSACTION_TIMEOUT.toNanos())
+                    || !readEvent(event)) {
+                  return false;
+                }
+                scannedOffset = event.getEndOffset();
+                return true;
+              });
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
+    }
+    return isComplete;
+  }
+
+  /** Returns false if {@code event} cannot be retained. */
+  private boolean readEvent(BinlogEvent event) throws IOException {
+    Gtid nextGtid = null;
+    switch (event.getType()) {
+      case EventTypes.GTID -> nextGtid = GtidEvent.parse(event.getHead()).gtid();
+      case EventTypes.TAGGED_GTID -> nextGtid = GtidEvent.parseTagged(event.getHead()).gtid();
+      case EventTypes.QUERY -> {
+        if (scannedGtid != null && !readStatement(scannedGtid, event)) {
+          return false;
+        }
+      }
+      case EventTypes.TABLE_MAP -> {
+        EventReader body = event.getHead();
+        long tableId = body.readLittleEndian(TABLE_ID_LENGTH);
+        body.skip(2);
+        if (server.isSameName(body.readName(), database)) {
+          String table = body.readName();
+          mappedTables.put(tableId, table);
+          insertedBytes.putIfAbsent(table, 0L);
+        }
+      }
+      case EventTypes.WRITE_ROWS -> {
+        String table = mappedTables.get(event.getHead().readLittleEndian(TABLE_ID_LENGTH));
+        if (table != null) {
+          insertedBytes.merge(table, event.getBodyLength(), Long::sum);
+        }
+      }
+      case EventTypes.TRANSACTION_PAYLOAD -> {
+        try (CompressedEvents events = new CompressedEvents(event)) {
+          for (BinlogEvent inner = events.readEvent(); inner != null; inner = events.readEvent()) {
+            if (!readEvent(inner)) {
+              return false;
+            }
+          }
+        }
+      }
+      default -> {}
+    }
+    scannedGtid = nextGtid;
+    if (nextGtid != null) {
+      transactionOffset = event.getEndOffset();
+      mappedTables.clear();
+    }
+    return true;
+  }
+
+  private boolean readStatement(Gtid gtid, BinlogEvent event) throws IOException {
+    if (textBytes + event.getBodyLength() > MAX_TEXT_BYTES) {
+      return false;
+    }
+    LoggedStatement statement =
+        new LoggedStatement(database, gtid, QueryEvent.parse(event, event.readBody()), server);
+    if (statement.changesExistingTables()) {
+      statements.put(transactionOffset, statement);
+      textBytes += statement.getTextLength();
+    }
+    return true;
+  }
+}

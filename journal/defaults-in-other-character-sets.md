@@ -1,0 +1,13 @@
+# Mirrors got wrong fill values, or the converter threw
+
+Found by independent testers (models), and by a matrix of defaults.
+
+- Symptom: `INT DEFAULT (0x31)`, `_binary'1'` and binary defaults in cp1251 gave other values than MySQL's, and `(N'é')` in latin1 stopped the shard.
+  Narrowing text with trailing tabs, and replacing an `ENUM` label by an accent-equal one, made the converter throw.
+- Cause: a literal was text, although its bytes depend on the introducer and on two character sets of the session. The converter cut only spaces,
+  and compared labels by case alone in most collations.
+- Fix: `StringLiterals` and `ColumnResolver.resolveEncoding` apply MySQL's rules to both forms of a default. All trailing whitespace is cut. A replaced
+  label is marked unless its collation is known.
+- Test: `DefaultMatrixTest`, `UnusualStatementsTest`. `SeededFollowTest` again generates a changed type under an expression, `CREATE TABLE ... SELECT` of any
+  defaults, `explicit_defaults_for_timestamp`, `DROP DEFAULT` of a `TIMESTAMP`, row formats and invalid dates.
+- Cost: a query for a literal outside UTF-8.
