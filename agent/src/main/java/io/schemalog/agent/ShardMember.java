@@ -75,7 +75,8 @@ final class ShardMember {
             loop,
             directory.config(),
             name,
-            new LocalDisk(directory.getDataDirectory(name)),
+            ShardCountMarker.checkShardCount(
+                new LocalDisk(directory.getDataDirectory(name)), directory.config().shardCount()),
             executors.getSyncExecutor(),
             background);
     this.context =

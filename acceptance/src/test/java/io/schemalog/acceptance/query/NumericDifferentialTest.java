@@ -361,6 +361,30 @@ class NumericDifferentialTest {
         .isEqualTo(StatementOutcome.ofError(1235));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ratio = ? / ?",
+        "ratio = ? * ? * ratio",
+        "note = CONCAT(? / ?)",
+        "balance = ? / ?",
+        "note = COALESCE(serial, ?) + ?"
+      })
+  void integerArgumentsTakeTheTypeOfTheirContext(String assignment) {
+    InMemoryCluster engine = new InMemoryCluster(1);
+    engine.assertSameOutcomes(
+        """
+        DROP TABLE IF EXISTS share
+        CREATE TABLE share (id INT PRIMARY KEY, balance DECIMAL(34,8), serial BIGINT, ratio DOUBLE, note VARCHAR(90))
+        INSERT INTO share VALUES (1, 0, 9007199254740993, 1, '')
+        """,
+        reference);
+    for (Database database : List.of(engine, reference)) {
+      database.execute("UPDATE share SET " + assignment, List.of(10_000_000_000L, 30_000_000_000L));
+    }
+    engine.assertSameOutcomes("SELECT * FROM share", reference);
+  }
+
   private static InMemoryCluster createSamples(int shardCount) {
     InMemoryCluster engine = new InMemoryCluster(shardCount);
     engine.assertSameOutcomes(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,13 @@ final class ShardCountTest {
         CommandResult backup = cluster.runCommand("backup", temporary.resolve("backup").toString());
         assertThat(backup.errors()).contains("lists 2 shards", "lists 1");
         assertThat(cluster.getDirectory().reloadConfig().shardCount()).isEqualTo(2);
+
+        cluster.getNodes().kill(NodeName.server(0, 0));
+        cluster.runCommand("cluster", "start", "shard0-a");
+        Path log = cluster.getNodes().getLogFile(NodeName.server(0, 0));
+        TestCluster.waitUntil(
+            "the server refuses its data",
+            () -> Files.readString(log).contains("belongs to a cluster of 2 shards"));
       } finally {
         Files.writeString(file, complete);
       }

@@ -88,6 +88,9 @@ class StatementReplyTest {
           SqlError.NOT_SUPPORTED,
           () -> execute(connection, "SELECT id FROM encoded WHERE photo = 'é'"));
       cluster.execute("orders:0", "ALTER TABLE encoded ADD photo BLOB");
+      cluster.execute("orders", "CREATE TABLE flagged (id INT PRIMARY KEY, flags BIT(16))");
+      assertFails(
+          SqlError.NOT_SUPPORTED, () -> execute(connection, "INSERT INTO flagged VALUES (1, 'é')"));
       execute(connection, "UPDATE encoded SET name = 'é' WHERE id = 1 AND line = 2");
       assertFails(
           SqlError.NOT_SUPPORTED,

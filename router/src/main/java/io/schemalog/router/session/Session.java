@@ -333,7 +333,9 @@ final class Session implements SessionHandler {
     if (context.getRouter().listDefinitions(query.getTableName(), target).stream()
         .flatMap(definition -> definition.columns().stream())
         .anyMatch(column ->
-            column.type().family() == TypeKind.Family.BYTES && query.usesColumn(column))) {
+            (column.type().family() == TypeKind.Family.BYTES
+                    || column.type().kind() == TypeKind.BIT)
+                && query.usesColumn(column))) {
       throw new SqlException(
           SqlError.NOT_SUPPORTED,
           "On a latin1 connection, a statement that uses a binary column must be ASCII; use utf8mb4");

@@ -77,9 +77,10 @@ final class CoalescedParameters {
               .toList();
       for (Expression operand : operands) {
         if (operand instanceof Expression.Parameter(int slot)
-            && types.size() == 1
-            && types.getFirst().collation() == null) {
-          typesBySlot.put(slot, types.getFirst());
+            && !types.isEmpty()
+            && types.stream().allMatch(type -> type.collation() == null)) {
+          typesBySlot.put(
+              slot, types.contains(ColumnType.BIGINT) ? ColumnType.BIGINT : types.getFirst());
         }
       }
     }

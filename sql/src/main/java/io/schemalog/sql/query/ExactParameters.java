@@ -27,6 +27,7 @@ final class ExactParameters {
   // Indexed like Expression.Parameter, so one element serves all rows of a template.
   private final @Nullable Object[] slotValues;
   private final BitSet exactSlots = new BitSet();
+  private final BitSet approximateSlots = new BitSet();
 
   private ExactParameters(TableDefinition definition, @Nullable Object[] slotValues) {
     this.definition = definition;
@@ -36,6 +37,17 @@ final class ExactParameters {
   /** Returns the indexes of those placeholders in {@link ScannedStatement#values}. */
   static BitSet findValueIndexes(
       Shape shape, ScannedStatement scanned, TableDefinition definition) {
+    return findIndexes(shape, scanned, definition, /* isExact= */ true);
+  }
+
+  /** Returns the placeholders in arithmetic where an integer argument is a DOUBLE. */
+  static BitSet findApproximateIndexes(
+      Shape shape, ScannedStatement scanned, TableDefinition definition) {
+    return findIndexes(shape, scanned, definition, /* isExact= */ false);
+  }
+
+  private static BitSet findIndexes(
+      Shape shape, ScannedStatement scanned, TableDefinition definition, boolean isExact) {
     int[] slots = ParameterWalker.listSlots(shape, scanned);
     @Nullable Object[] slotValues = new Object[shape.getParameterCount()];
     for (int index = 0; index < slots.length; index++) {
@@ -53,7 +65,7 @@ final class ExactParameters {
     for (int index = 0; index < slots.length; index++) {
       indexes.set(
           index,
-          finder.exactSlots.get(slots[index])
+          (isExact ? finder.exactSlots : finder.approximateSlots).get(slots[index])
               && ScannedStatement.PLACEHOLDER.equals(scanned.values()[index]));
     }
     return indexes;
@@ -62,6 +74,7 @@ final class ExactParameters {
   private void markOperands(Expression expression, OperandType context, boolean isInArithmetic) {
     if (expression instanceof Expression.Parameter(int slot)) {
       exactSlots.set(slot, isInArithmetic && context == OperandType.EXACT);
+      approximateSlots.set(slot, isInArithmetic && context == OperandType.APPROXIMATE);
     } else if (expression instanceof Expression.Call call) {
       boolean keepsType = keepsType(call.operator());
       OperandType own = inferCommonType(call.operands());

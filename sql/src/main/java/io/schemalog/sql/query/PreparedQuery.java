@@ -38,7 +38,8 @@ public final class PreparedQuery {
       List<Fingerprint> fingerprints,
       BitSet indexes,
       Map<Integer, ColumnType> coalescedTypes,
-      BitSet coalescedIndexes) {
+      BitSet coalescedIndexes,
+      BitSet approximateIndexes) {
     Object convertArgument(String text, int index) {
       ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedTypes.get(index);
       return type == null ? text : CoalescedParameters.convertArgument(text, type);
@@ -120,6 +121,12 @@ public final class PreparedQuery {
           argument = conversions.convertArgument(text, index);
           areArgumentsTyped &=
               !(argument instanceof String && conversions.coalescedIndexes().get(index));
+        } else if (argument instanceof Long integer && shape.mayMultiplyOrDivide()) {
+          conversions = conversions == null ? findConversions() : conversions;
+          argument =
+              conversions.approximateIndexes().get(index)
+                  ? Double.valueOf(integer.doubleValue())
+                  : argument;
         }
         values[index] = normalizeArgument(argument);
       }
@@ -144,10 +151,12 @@ public final class PreparedQuery {
     ExactValues cached = exactValues;
     if (cached == null || !cached.fingerprints().equals(fingerprints)) {
       BitSet indexes = new BitSet();
+      BitSet approximateIndexes = new BitSet();
       BitSet coalescedIndexes = new BitSet();
       Map<Integer, ColumnType> coalescedTypes = null;
       for (TableDefinition definition : known.isEmpty() ? List.of(UNKNOWN_TABLE) : known) {
         indexes.or(ExactParameters.findValueIndexes(shape, scanned, definition));
+        approximateIndexes.or(ExactParameters.findApproximateIndexes(shape, scanned, definition));
         Map<Integer, ColumnType> types = CoalescedParameters.findTypes(shape, scanned, definition);
         types.keySet().forEach(coalescedIndexes::set);
         if (coalescedTypes != null) {
@@ -155,9 +164,14 @@ public final class PreparedQuery {
         }
         coalescedTypes = types;
       }
+      approximateIndexes.andNot(indexes);
       cached =
           new ExactValues(
-              fingerprints, indexes, Map.copyOf(requireNonNull(coalescedTypes)), coalescedIndexes);
+              fingerprints,
+              indexes,
+              Map.copyOf(requireNonNull(coalescedTypes)),
+              coalescedIndexes,
+              approximateIndexes);
       exactValues = cached;
     }
     return cached;

@@ -22,10 +22,12 @@ final class Shape {
   private static final int MAX_CACHED_TEXT_BYTES = 16 * 1024;
 
   private static final Pattern COALESCE_NAME = Pattern.compile("(?i)COALESCE|IFNULL");
+  private static final Pattern PARAMETER_PRODUCT = Pattern.compile("\\?[ )]*+[*/]");
 
   private final Statement statement;
   private final int textLength;
   private final boolean usesDoublePipe;
+  private final boolean mayMultiplyOrDivide;
   private final boolean mayUseCoalesce;
   private final int parameterCount;
   private final List<String> columnNames;
@@ -56,6 +58,7 @@ final class Shape {
     this.textLength = text.length();
     this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
+    this.mayMultiplyOrDivide = PARAMETER_PRODUCT.matcher(text).find();
     this.mayUseCoalesce = COALESCE_NAME.matcher(text).find();
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
@@ -84,6 +87,7 @@ final class Shape {
     this.textLength = unlimited.textLength;
     this.ownPlans = unlimited.ownPlans;
     this.usesDoublePipe = unlimited.usesDoublePipe;
+    this.mayMultiplyOrDivide = unlimited.mayMultiplyOrDivide;
     this.mayUseCoalesce = unlimited.mayUseCoalesce;
     this.parameterCount = unlimited.parameterCount + 1;
     this.columnNames = unlimited.columnNames;
@@ -122,6 +126,10 @@ final class Shape {
 
   boolean mayUseCoalesce() {
     return mayUseCoalesce;
+  }
+
+  boolean mayMultiplyOrDivide() {
+    return mayMultiplyOrDivide;
   }
 
   int getParameterCount() {
