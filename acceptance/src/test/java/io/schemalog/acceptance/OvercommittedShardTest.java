@@ -63,7 +63,8 @@ class OvercommittedShardTest {
         CommandResult.runSchemalog("cluster", "up", "--cluster", directory.path().toString());
     CommandResult.runSchemalog("cluster", "down", "--cluster", directory.path().toString())
         .requireSuccess();
-    assertThat(result.errors())
+    assertThat(Path.of(result.errors().replaceFirst("(?s).*; see ", "").strip()))
+        .content()
         .contains("no row is lost. Raise server_heap")
         .doesNotContain("OutOfMemoryError");
   }

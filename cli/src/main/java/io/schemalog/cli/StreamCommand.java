@@ -74,7 +74,8 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--tables",
       paramLabel = "GLOB",
-      split = ",",
+      split = " *, *",
+      splitSynopsisLabel = ",",
       description = "Tables to read; * and ? are wildcards (default: all).")
   private @Nullable List<String> tables;
 
@@ -88,7 +89,8 @@ final class StreamCommand implements Callable<Integer> {
   @Option(
       names = "--accept-unlogged",
       paramLabel = "GLOB",
-      split = ",",
+      split = " *, *",
+      splitSynopsisLabel = ",",
       description =
           "Reads these MySQL tables although cascades or DDL change their rows without events.")
   private List<String> unloggedTables = List.of();

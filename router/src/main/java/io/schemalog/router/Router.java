@@ -84,7 +84,7 @@ final class Router {
     tracker.start();
     RouterUsage usage =
         new RouterUsage(
-            directory.getDataDirectory(name).resolve("usage"),
+            directory.getUsageFile(name),
             Runtime.getRuntime().maxMemory(),
             getQueryThreadCount(config),
             config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow());

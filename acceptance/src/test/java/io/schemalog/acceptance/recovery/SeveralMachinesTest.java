@@ -70,11 +70,16 @@ final class SeveralMachinesTest {
   }
 
   @Test
-  void machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored() throws SQLException {
+  void machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored() throws Exception {
     restoreAndStartAll();
     machines.execute("INSERT INTO item VALUES (2)");
     machines.killAll();
+    Path usage =
+        Files.createDirectories(machines.getPath(HOSTS.getFirst()).resolve("data/router0"))
+            .resolve("usage");
+    Files.writeString(usage, "");
     runRestore(HOSTS.getFirst()).requireSuccess();
+    assertThat(usage).doesNotExist();
     FileTrees.delete(machines.getPath(HOSTS.get(1)).resolve("data"));
     FileTrees.delete(machines.getPath(HOSTS.getLast()));
     machines.copyTemplate(HOSTS.getLast());
@@ -192,6 +197,35 @@ final class SeveralMachinesTest {
       assertThat(TestCluster.queryRows(connection, "SELECT id FROM item ORDER BY id"))
           .containsExactly("1", "2", "3");
     }
+  }
+
+  @Test
+  void primaryThatRanThroughASecondRestoreExits() throws Exception {
+    restoreAndStartAll();
+    machines.execute("INSERT INTO item VALUES (2)");
+    String host = HOSTS.getFirst();
+    machines.getNodes(host).killAll();
+    // The command cannot reach the other machines at these addresses.
+    Path file = machines.getPath(host).resolve("cluster.yaml");
+    String original = Files.readString(file);
+    Files.writeString(file, original.replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
+    runRestore(host).requireSuccess();
+    runRestore(host).requireSuccess();
+    Files.writeString(file, original);
+    waitUntil(
+        "the other servers have a primary",
+        () ->
+            machines
+                .runCommand(HOSTS.getLast(), "status")
+                .output()
+                .matches("(?s).*shard0-[bc] +\\S+ +primary.*"));
+    machines.runCommand(host, "cluster start shard0-a");
+
+    waitUntil(
+        "the unrestored primary exits",
+        () ->
+            machines.getNodes(HOSTS.get(1)).findProcess(NodeName.server(0, 1)).isEmpty()
+                || machines.getNodes(HOSTS.getLast()).findProcess(LAST_SERVER).isEmpty());
   }
 
   private void restoreAndStartAll() {

@@ -58,6 +58,13 @@ public record ClusterSurvey(
     return new ClusterSurvey(statuses, tablesByShard);
   }
 
+  /** Without a primary, a shard's tables are those of a replica that may lag. */
+  public boolean hasPrimary(int shard) {
+    return NodeName.serversOf(shard).stream()
+        .map(statuses::get)
+        .anyMatch(status -> status != null && status.role() == ServerRole.PRIMARY);
+  }
+
   /**
    * Asks a shard again if none of its servers has answered: on a busy machine, this process's first
    * TLS handshakes alone can take longer than the timeout.

@@ -25,6 +25,8 @@ import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.RestoreMarker;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -102,6 +104,18 @@ public final class ReplicaHost {
       new MemberFile(copy, config.logId(), config.member(), config.generations())
           .saveTerm(marker.startTerm());
       marker.create(copy);
+    }
+  }
+
+  /** Implements {@link MemberFile#readUsedTerm} for a directory that may be missing or damaged. */
+  public static long readUsedTerm(Path dataDirectory) {
+    if (!Files.isDirectory(dataDirectory)) {
+      return 0;
+    }
+    try (LocalDisk disk = new LocalDisk(dataDirectory)) {
+      return MemberFile.readUsedTerm(disk);
+    } catch (UncheckedIOException _) {
+      return 0;
     }
   }
 

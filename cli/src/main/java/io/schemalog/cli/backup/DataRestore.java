@@ -10,6 +10,7 @@ import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.PrivateFiles;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.replication.storage.MemberFile;
@@ -63,6 +64,10 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
         servers,
         MAX_CONCURRENT_SERVERS,
         server -> stageServer(config, server, staging.resolve(server.toString())));
+    // Several machines keep their generations in a second restore, so routers would not notice it.
+    for (NodeConfig router : config.routers()) {
+      Files.deleteIfExists(target.getUsageFile(router.name()));
+    }
     boolean keepsPrevious = hasExistingData();
     Path previous = createPreviousDirectory(data, staging);
 
@@ -139,7 +144,11 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
         config,
         server,
         directory,
-        new RestoreMarker(position.index(), position.term(), computeTerm(position)));
+        new RestoreMarker(
+            position.index(),
+            position.term(),
+            computeTerm(position),
+            ReplicaHost.readUsedTerm(target.getDataDirectory(server))));
   }
 
   /**

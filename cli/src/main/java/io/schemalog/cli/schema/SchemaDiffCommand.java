@@ -84,6 +84,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
       Map<String, String> rolloutIds =
           printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
+      survey.tablesByShard().keySet().removeIf(shard -> !survey.hasPrimary(shard));
       if (followed != null) {
         survey.tablesByShard().keySet().retainAll(followed.statuses().keySet());
       }
@@ -103,7 +104,9 @@ final class SchemaDiffCommand implements Callable<Integer> {
             "shards %s do not %s and were not compared"
                 .formatted(
                     ShardRanges.format(silentShards),
-                    followed == null ? "answer" : "follow MySQL now (see 'status')"));
+                    followed == null
+                        ? "answer, or have no primary,"
+                        : "follow MySQL now (see 'status')"));
       }
       if (!differs) {
         System.out.printf(

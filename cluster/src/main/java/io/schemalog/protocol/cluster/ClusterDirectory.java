@@ -288,4 +288,8 @@ public final class ClusterDirectory {
           "cannot load the TLS files of " + path + ": " + e.getMessage(), e);
     }
   }
+
+  public Path getUsageFile(NodeName router) {
+    return getDataDirectory(router).resolve("usage");
+  }
 }

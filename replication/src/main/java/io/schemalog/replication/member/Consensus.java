@@ -8,8 +8,10 @@ import io.schemalog.replication.Role;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
+import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
+import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftHost;
@@ -216,7 +218,7 @@ final class Consensus implements RaftHost, Peers {
     }
     LOG.warn("Member {} has entries after the restored backup, and gets no vote", candidate);
     if (request.lastTerm() < marker.startTerm()) {
-      send(candidate, new NotRestored(incarnation));
+      send(candidate, new NotRestored(incarnation, /* isCertain= */ false));
     }
     return false;
   }
@@ -243,9 +245,25 @@ final class Consensus implements RaftHost, Peers {
     memberFile.deleteRestoreMarker();
   }
 
-  /** One notice may come from an old or late disk, which must not stop the other two. */
+  void receive(int sender, long incarnation, RaftMessage message) {
+    RestoreMarker marker = memberFile.findRestoreMarker();
+    if (marker != null && message instanceof Append append && marker.isDiscarded(append.term())) {
+      // A rejection would let this leader, which ran through the restore, win a later term.
+      send(sender, new NotRestored(incarnation, /* isCertain= */ true));
+    } else {
+      raft.receive(sender, incarnation, message);
+    }
+  }
+
+  /** One uncertain notice may come from an old or late disk, which must not stop the other two. */
   void onNotRestored(int sender, NotRestored notice) {
     if (notice.recipientIncarnation() == raft.incarnation()) {
+      if (notice.isCertain()) {
+        throw new IllegalStateException(
+            "a restore has discarded this log on member "
+                + sender
+                + "; restore the same backup here, or move the data directory aside");
+      }
       restoredPeers.set(sender);
     }
     if (restoredPeers.cardinality() == MEMBER_COUNT - 1) {

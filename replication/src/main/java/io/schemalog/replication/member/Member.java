@@ -328,7 +328,7 @@ public final class Member implements ReplicatedLog {
   private void dispatch(Envelope envelope) {
     int sender = envelope.sender();
     switch (envelope.message()) {
-      case RaftMessage message -> consensus.raft().receive(sender, envelope.incarnation(), message);
+      case RaftMessage message -> consensus.receive(sender, envelope.incarnation(), message);
       case CheckpointRequest request -> transfer.onRequest(sender, request);
       case CheckpointChunk chunk -> transfer.onChunk(sender, chunk);
       case RepairRequest request -> repair.onRequest(sender, request);

@@ -173,8 +173,11 @@ final class EnvelopeCodec implements Codec<Envelope> {
           .add(
               16,
               NotRestored.class,
-              (notice, writer) -> writer.writeLong(notice.recipientIncarnation()),
-              reader -> new NotRestored(reader.readLong()))
+              (notice, writer) -> {
+                writer.writeLong(notice.recipientIncarnation());
+                writer.writeBoolean(notice.isCertain());
+              },
+              reader -> new NotRestored(reader.readLong(), reader.readBoolean()))
           .add(
               17,
               BackfillRequest.class,

@@ -150,7 +150,7 @@ public sealed interface PeerMessage {
   record RepairReply(long index, long term, List<LogEntry> entries) implements PeerMessage {}
 
   /** Stops a candidate whose log has entries that the sender's restore has discarded. */
-  record NotRestored(long recipientIncarnation) implements PeerMessage {}
+  record NotRestored(long recipientIncarnation, boolean isCertain) implements PeerMessage {}
 
   /**
    * Asks for the entries from {@code firstIndex} through {@code lastIndex}, which are of {@code

@@ -20,6 +20,7 @@ public final class MemberFile {
   private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
   private static final String TEMPORARY_NAME = "member.tmp";
   private static final int FORMAT_VERSION = 1;
+  private static final int TERM_OFFSET = 2 + Long.BYTES;
 
   private final Disk disk;
   private final long logId;
@@ -50,6 +51,17 @@ public final class MemberFile {
     }
     // What was read may exist only in the page cache, if the last process was killed.
     save();
+  }
+
+  /** Returns the term in which the data of {@code disk} was last used, or 0 if that is unknown. */
+  public static long readUsedTerm(Disk disk) {
+    RestoreMarker marker = RestoreMarker.find(disk);
+    ByteReader reader = Checksums.unseal(disk.readFile(FILE_NAME));
+    if (marker != null || reader == null) {
+      return marker == null ? 0 : marker.discardedTerm();
+    }
+    var _ = reader.skip(TERM_OFFSET);
+    return reader.readLong();
   }
 
   public long term() {

@@ -11,13 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param lastIndex the index of the backup's last entry
  * @param lastTerm the term of that entry
  * @param startTerm the term that the restore gave this member
+ * @param discardedTerm the last term of the data that the restore replaced, or 0
  */
-public record RestoreMarker(long lastIndex, long lastTerm, long startTerm) {
+public record RestoreMarker(long lastIndex, long lastTerm, long startTerm, long discardedTerm) {
   /** More elections than the original cluster can have had after the backup. */
   public static final long TERM_GAP = 1_000_000;
 
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("restored-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile("restored-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
   /** Returns the marker of {@code disk}, or null. */
   static @Nullable RestoreMarker find(Disk disk) {
@@ -29,7 +30,8 @@ public record RestoreMarker(long lastIndex, long lastTerm, long startTerm) {
             new RestoreMarker(
                 Long.parseLong(name.group(1)),
                 Long.parseLong(name.group(2)),
-                Long.parseLong(name.group(3))))
+                Long.parseLong(name.group(3)),
+                Long.parseLong(name.group(4))))
         .orElse(null);
   }
 
@@ -43,7 +45,12 @@ public record RestoreMarker(long lastIndex, long lastTerm, long startTerm) {
     return term > lastTerm || (term == lastTerm && index > lastIndex);
   }
 
+  /** Returns whether {@code term} continues the replaced data. A restore's term is far from it. */
+  public boolean isDiscarded(long term) {
+    return discardedTerm > 0 && Math.abs(term - discardedTerm) < TERM_GAP / 1000;
+  }
+
   String getFileName() {
-    return "restored-" + lastIndex + "-" + lastTerm + "-" + startTerm;
+    return "restored-" + lastIndex + "-" + lastTerm + "-" + startTerm + "-" + discardedTerm;
   }
 }
