@@ -14,6 +14,8 @@ The records were right. Debezium's sink 3.2 binds the little-endian bytes unchan
 
 The manual and the tests use the sink 3.6, which converts `BIT`. A type change that the former column would round fails the task, unless `accept.type.changes` names the table.
 
+The sink also merges keys that differ only in case, since it creates columns in its database's collation. A record cannot name a collation, so the manual asks for a binary one.
+
 ## Test
 
 `MysqlKafkaTest.sinkStoresTheSameValuesFromASnapshotAndFromTheBinaryLog` and `DdlEffectsTest.typeThatASinksColumnWouldRoundFails`.

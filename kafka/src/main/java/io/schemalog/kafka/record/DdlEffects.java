@@ -66,7 +66,10 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         } else if (effect != Effect.NONE && !isAccepted) {
           staleTables.add(name);
         }
-        if (table.rowSource() == null && !after.primaryKeyOrdinals().isEmpty() && !isAccepted) {
+        if (table.rowSource() == null
+            && !after.primaryKeyOrdinals().isEmpty()
+            && !isAccepted
+            && !isFirstDefinitions(change)) {
           state = state.withEmptyTable(name, change.position());
         } else if (effect != Effect.NONE) {
           state = state.withEmptyTable(name, null);
@@ -76,6 +79,11 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     }
     return state.withSelection(
         state.selection().withStaleTables(staleTables).withUnsentGlobs(unsentTables));
+  }
+
+  /** Their tables may have rows, which a sink can hold from a dump. */
+  private static boolean isFirstDefinitions(ChangeEvent.SchemaChanged change) {
+    return change.changeId().startsWith("definitions@");
   }
 
   static List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
@@ -128,7 +136,9 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       for (Column column : after.columns()) {
         Column old = findColumn(before, column.name());
         if (isFilledBySink(column)
-            && (old == null || !old.defaultValue().equals(column.defaultValue()))) {
+            && (old == null
+                || (!old.defaultValue().equals(column.defaultValue())
+                    && initial.findRemoval(getAdditionName(column), index) != null))) {
           state = state.withFill(createFill(name, column));
         }
       }

@@ -74,6 +74,18 @@ final class DdlEffectsTest {
   }
 
   @Test
+  void tableOfTheFirstDefinitionsDoesNotCountAsEmpty() {
+    var tables = List.of(new ChangeEvent.ChangedTable("t", null, TABLE, null));
+    var change =
+        new ChangeEvent.SchemaChanged(
+            new LogPosition(0, 1, 2), 5, "definitions@1", "--", null, tables);
+    assertThat(factory.applyChange(change, state).findEmptyPosition("t")).isNull();
+
+    applyChange(null, null, TABLE);
+    assertThat(state.findEmptyPosition("t")).isNotNull();
+  }
+
+  @Test
   void defaultWithABackslashSendsTheRowsAgain() {
     assertThat(
             applyChange(
