@@ -7,6 +7,8 @@
 **Fix.** `FailureCheck` looks for each cause of rejection on all shards first. `RestoredRows` is a derived table of the rows after the revert, on which keys, checks and foreign keys are tested.
 `ForeignKeyCheck` compares the schemas before and after. A scan that times out is a refusal, and a repeated request joins the running validation.
 
+The strict test also found two wrong statements: a restored foreign key renamed the index that MySQL had once created for it, and two `FULLTEXT` indexes need `ALGORITHM=COPY`.
+
 A trial on a copy of the table would be exact. It was rejected: a temporary table needs another privilege and has no foreign keys, and a real one would be logged or left behind.
 A write after the check can still fail a shard, as can a full disk.
 

@@ -24,7 +24,7 @@ record PartitionOperations(
       addKeyChanges(scheme.subpartitioning());
     }
     if (operations.hasAny(Operations.Kind.ADD_VIRTUAL_COLUMN, Operations.Kind.DROP_VIRTUAL_COLUMN)
-        && operations.hasAny(Operations.Kind.ADD_INDEX)) {
+        && operations.hasAny(Operations.Kind.ADD_INDEX, Operations.Kind.DROP_INDEX)) {
       operations.add(Operations.Kind.COPY, "a virtual column and an index of a partitioned table");
     }
   }

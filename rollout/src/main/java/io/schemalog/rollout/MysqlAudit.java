@@ -3,19 +3,24 @@ package io.schemalog.rollout;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.TableStorage;
 import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Audits on a shard's MySQL primary what the history cannot show.
@@ -25,8 +30,12 @@ import java.util.TreeSet;
 record MysqlAudit(
     MysqlInspection inspection, ParsedScript script, Map<String, TableVersion> tables) {
   /** Names a partition, storage option or counter that is not as the script has left it. */
-  Optional<String> findUndoneStorage(List<ChangeOutcome> outcomes, MysqlBaseline baseline) {
+  Optional<String> findUndoneStorage(
+      List<ChangeOutcome> outcomes,
+      MysqlBaseline baseline,
+      Supplier<List<SavedChange>> changeSource) {
     StorageTracker tracker = new StorageTracker();
+    Map<Long, TableStorage> counterSteps = new HashMap<>();
     Map<TableStorage, Integer> initialCounts = new HashMap<>();
     for (String table : ParsedScript.listTableNames(script.steps())) {
       TableStorage storage = new TableStorage();
@@ -37,16 +46,35 @@ record MysqlAudit(
       if (step.resolver() instanceof DdlResolver ddl) {
         tracker.applyStatement(
             ddl.getStatement(), outcomes.get(step.index()) instanceof ChangeOutcome.Saved);
+        if (ddl.getStatement() instanceof DdlStatement.CreateTableLike like) {
+          initialCounts.putIfAbsent(
+              tracker.getTables().get(like.table().name()),
+              initialCounts.getOrDefault(tracker.getTables().get(like.source().name()), 0));
+        }
+        TableStorage storage = tracker.getTables().get(ddl.listTableNames().getLast());
+        if (storage != null
+            && storage.hasAutoIncrement()
+            && outcomes.get(step.index()) instanceof ChangeOutcome.Saved saved) {
+          counterSteps.put(saved.position().index(), storage);
+        }
+      }
+    }
+    // MySQL forgets the value in a statement after which the table has no counter.
+    for (SavedChange change :
+        counterSteps.isEmpty() ? List.<SavedChange>of() : changeSource.get()) {
+      TableStorage storage = counterSteps.get(change.index());
+      if (storage != null
+          && change.tables().stream().noneMatch(table -> hasDurableCounter(table.after()))) {
+        storage.resetAutoIncrement();
       }
     }
     Map<String, TableStorage> expected = tracker.getTables();
     expected.keySet().retainAll(tables.keySet());
-    expected.values().removeIf(TableStorage::isEmpty);
+    expected.values().removeIf(storage -> storage.isEmpty(initialCounts.getOrDefault(storage, 0)));
     for (Map.Entry<String, InspectedTable> table :
         inspection.inspectTables(expected.keySet()).entrySet()) {
       TableStorage storage = requireNonNull(expected.get(table.getKey()));
-      if (requireNonNull(tables.get(table.getKey())).definition().columns().stream()
-          .noneMatch(Column::autoIncrement)) {
+      if (!hasDurableCounter(tables.get(table.getKey()))) {
         storage.resetAutoIncrement();
       }
       for (String part :
@@ -66,7 +94,7 @@ record MysqlAudit(
     for (Map.Entry<String, InspectedTable> table : inspection.inspectTables(names).entrySet()) {
       String name = table.getKey();
       TableEffect effect = effects.get(name);
-      for (String part : table.getValue().differingParts()) {
+      for (String part : table.getValue().differingParts().keySet()) {
         if (part.equals(DefinitionParts.WHOLE_TABLE)) {
           return Optional.of("table " + name);
         } else if ((effect != null && effect.changesPart(part)) || hasClauseFor(name, part)) {
@@ -75,6 +103,14 @@ record MysqlAudit(
       }
     }
     return Optional.empty();
+  }
+
+  private static boolean hasDurableCounter(@Nullable TableVersion table) {
+    return table != null
+        && table.definition().columns().stream().anyMatch(Column::autoIncrement)
+        && table.definition().constraints().stream()
+            .allMatch(other ->
+                other.kind() != Constraint.Kind.ENGINE || other.sql().equals("ENGINE=MYISAM"));
   }
 
   private boolean hasClauseFor(String table, String part) {

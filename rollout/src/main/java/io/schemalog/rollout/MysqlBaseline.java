@@ -4,22 +4,26 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.InspectedTable;
+import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.TableStorage;
 import io.schemalog.sql.ddl.render.HistoryErrors;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * What only MySQL could say about a rollout's tables, and only before the rollout changed them.
  *
- * @param partitionCounts by shard and table, where the rollout adds or removes unnamed partitions
+ * @param partitionCounts by shard and table, where the rollout adds, removes or copies unnamed
+ *     partitions
  */
 record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partitionCounts) {
   static final MysqlBaseline UNKNOWN = new MysqlBaseline(HistoryErrors.UNKNOWN, Map.of());
@@ -29,14 +33,21 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
       return UNKNOWN;
     }
     ParsedScript script = plan.scriptsByShard().firstEntry().getValue();
-    Set<String> countedTables = selectTables(script, MysqlBaseline::changesPartitionCount);
+    Set<String> countedTables =
+        new HashSet<>(selectTables(script, MysqlBaseline::changesPartitionCount));
+    for (ParsedScript.Step step : script.steps()) {
+      if (step.resolver() instanceof DdlResolver ddl
+          && ddl.getStatement() instanceof DdlStatement.CreateTableLike like) {
+        countedTables.add(like.source().name());
+      }
+    }
     Set<String> tables =
         new TreeSet<>(
             plan.spec().revertedId() != null
                 ? plan.spec().tables()
                 : selectTables(script, MysqlBaseline::needsRecordedText));
     tables.addAll(countedTables);
-    Map<String, List<String>> errors = new ConcurrentSkipListMap<>();
+    Set<HistoryErrors.Difference> errors = ConcurrentHashMap.newKeySet();
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
     AtomicBoolean isComplete = new AtomicBoolean(true);
     context
@@ -46,18 +57,14 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
             RolloutPlan.MAX_CONCURRENT_SHARDS,
             shard -> {
               MysqlInspection inspection = new MysqlInspection(context, shard);
-              // DDL that stays unsaved for longer counts as an error of the history.
-              var _ = inspection.waitForHistory();
+
               Map<String, InspectedTable> inspected = inspection.inspectTables(tables);
               isComplete.compareAndSet(true, inspected.size() == tables.size());
               inspected.forEach((name, table) -> {
-                if (!table.differingParts().isEmpty()) {
-                  errors.merge(
-                      name,
-                      table.differingParts(),
-                      (first, second) ->
-                          Stream.concat(first.stream(), second.stream()).distinct().toList());
-                }
+                table
+                    .differingParts()
+                    .forEach(
+                        (part, hash) -> errors.add(new HistoryErrors.Difference(name, part, hash)));
                 if (countedTables.contains(name)) {
                   counts.put(
                       formatKey(shard, name),
@@ -65,7 +72,7 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
                 }
               });
             });
-    return new MysqlBaseline(new HistoryErrors(errors, isComplete.get()), counts);
+    return new MysqlBaseline(new HistoryErrors(List.copyOf(errors), isComplete.get()), counts);
   }
 
   /** Returns 0 if the count is unknown. */
@@ -74,14 +81,24 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
   }
 
   void encode(ByteWriter writer) {
-    writer.writeMap(historyErrors.partsByTable(), (parts, _) -> writer.writeStrings(parts));
+    writer.writeList(
+        historyErrors.differences(),
+        (difference, _) -> {
+          writer.writeString(difference.table());
+          writer.writeString(difference.part());
+          writer.writeInt(difference.recordedHash());
+        });
     writer.writeBoolean(historyErrors.isComplete());
     writer.writeMap(partitionCounts, (count, _) -> writer.writeVarInt(count));
   }
 
   static MysqlBaseline decode(ByteReader reader) {
     return new MysqlBaseline(
-        new HistoryErrors(reader.readMap(ByteReader::readStrings), reader.readBoolean()),
+        new HistoryErrors(
+            reader.readList(_ ->
+                new HistoryErrors.Difference(
+                    reader.readString(), reader.readString(), reader.readInt())),
+            reader.readBoolean()),
         reader.readMap(ByteReader::readVarInt));
   }
 

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -41,7 +42,9 @@ final class ShardAudit {
     MysqlInspection inspection = new MysqlInspection(context, shard);
     boolean isHistoryCurrent = !context.followsMysql() || inspection.waitForHistory();
     ParsedScript script = plan.getScript(shard);
-    Map<String, TableVersion> tables = context.describeTables(shard, plan.spec().tables()).tables();
+    Supplier<Map<String, TableVersion>> tableSource =
+        () -> context.describeTables(shard, plan.spec().tables()).tables();
+    Map<String, TableVersion> tables = tableSource.get();
     List<ChangeOutcome> outcomes =
         ShardMigration.getSettledOutcomes(context, shard, script.listChangeIds(rolloutId));
     Optional<SqlException> error =
@@ -49,16 +52,21 @@ final class ShardAudit {
     if (error.isPresent() || !context.followsMysql()) {
       return error;
     }
+    Supplier<List<SavedChange>> changeSource =
+        () -> ShardRevert.fetchChanges(context, shard, rolloutId).changes();
     MysqlAudit audit = new MysqlAudit(inspection, script, tables);
     return audit
-        .findUndoneStorage(outcomes, baseline)
+        .findUndoneStorage(outcomes, baseline, changeSource)
         .or(() ->
             isHistoryCurrent
                 ? Optional.empty()
-                : audit.findUnsavedUndo(
-                    TableEffect.mapEffects(
-                        rolloutId, ShardRevert.fetchChanges(context, shard, rolloutId).changes())))
-        .map(ShardAudit::createError);
+                : audit.findUnsavedUndo(TableEffect.mapEffects(rolloutId, changeSource.get())))
+        .map(ShardAudit::createError)
+        // DDL that was saved meanwhile no longer differs from the history.
+        .or(() ->
+            isHistoryCurrent
+                ? Optional.empty()
+                : auditHistory(context, rolloutId, script, shard, tableSource.get(), outcomes));
   }
 
   private static SqlException createError(String part) {

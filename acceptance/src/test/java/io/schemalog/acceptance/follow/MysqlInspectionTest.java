@@ -106,6 +106,20 @@ final class MysqlInspectionTest {
   }
 
   @Test
+  void ddlThatIsUnsavedAtTheStartDoesNotPreventTheRevert() throws Exception {
+    createTable("stock (quantity SMALLINT)");
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    shard.execute("ALTER TABLE stock MODIFY quantity INT");
+    CommandResult start =
+        shard.run("rollout", "start", "--sql", "ALTER TABLE stock MODIFY quantity BIGINT");
+    shard.executeOnReplicas("START REPLICA SQL_THREAD");
+    String id = start.requireSuccess().strip();
+    FollowedShard.waitUntil(() -> shard.run("rollout", "show", id).output().contains(id + " done"));
+
+    shard.run("rollout", "revert", id, "--wait").requireSuccess();
+  }
+
+  @Test
   void revertNamesTheRowsOfADroppedPartition() throws Exception {
     createTable("sale (id INT) " + RANGES);
     String id = runRollout("ALTER TABLE sale DROP PARTITION p0").requireSuccess().strip();

@@ -29,6 +29,7 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.PartitionScheme;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
@@ -51,6 +52,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FailureCheck {
   static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
+
+  /** MySQL adds no column whose default calls one, since a replica would compute other values. */
+  private static final List<String> UNSAFE_FUNCTIONS =
+      List.of(
+          "AES_DECRYPT",
+          "AES_ENCRYPT",
+          "CURRENT_USER",
+          "RAND",
+          "RANDOM_BYTES",
+          "SESSION_USER",
+          "SYSDATE",
+          "SYSTEM_USER",
+          "USER",
+          "UUID",
+          "UUID_SHORT");
 
   private final MysqlSession session;
   private final TableInspector inspector;
@@ -175,8 +191,15 @@ public final class FailureCheck {
       String name = rows.table() + "." + Objects.requireNonNullElse(old, column).name();
       String message = "A value of column " + name + " does not fit its restored definition";
       TypeKind kind = column.type().kind();
-      if (rows.findExpression(column) != null) {
-        if (copiesTable || isIndexed(column, rows.target())) {
+      String expression = rows.findExpression(column);
+      if (expression != null) {
+        if (column.generation() == null
+            && UNSAFE_FUNCTIONS.stream()
+                .anyMatch(StoredExpression.parse(expression)::hasOperator)) {
+          throw createError(
+              "MySQL cannot add column %s with the default %s; add the column yourself, and then set its default"
+                  .formatted(name, expression));
+        } else if (copiesTable || isIndexed(column, rows.target())) {
           requireNoRow(rows.formatTable(), RejectedValues.listResultConditions(column), message);
         }
       } else if (old != null) {

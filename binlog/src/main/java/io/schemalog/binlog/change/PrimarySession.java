@@ -36,7 +36,7 @@ final class PrimarySession implements AutoCloseable {
       SET NAMES utf8mb4 COLLATE utf8mb4_0900_ai_ci, SESSION sql_mode =
         'ONLY_FULL_GROUP_BY,STRICT_TRANS_TABLES,NO_ZERO_IN_DATE,NO_ZERO_DATE,ERROR_FOR_DIVISION_BY_ZERO,NO_ENGINE_SUBSTITUTION',
         explicit_defaults_for_timestamp = ON, foreign_key_checks = ON, old_alter_table = OFF,
-        lock_wait_timeout = 1, wait_timeout = 5\
+        show_create_table_verbosity = OFF, lock_wait_timeout = 1, wait_timeout = 5\
       """;
 
   private final MysqlShard shard;

@@ -12,6 +12,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.render.DefinitionParts;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
+import io.schemalog.sql.parser.TokenCursor;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,15 +20,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares recorded definitions with those of a MySQL server. Confined to one thread. */
 public final class TableInspector {
   private static final int NO_SUCH_TABLE_ERROR = 1146;
-  private static final String ELEMENTS_END = "\n) ";
 
-  /** The server shows some of these characters as "?", or in another encoding. */
-  private static final Pattern UNRELIABLE_TEXT = Pattern.compile("[?\\P{ASCII}]+");
+  /** The server shows each of these characters, or each of its bytes, as "?". */
+  private static final Pattern SUPPLEMENTARY_CHARACTER = Pattern.compile("[^\\x{0}-\\x{FFFF}]");
 
   private final MysqlSession session;
   private final String database;
@@ -46,14 +48,32 @@ public final class TableInspector {
     String sql = showTable(quotedTable);
     if (sql == null) {
       return new InspectedTable(
-          "", recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE));
+          "",
+          hashParts(recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE), recorded));
     }
     TableDefinition shown = findDefinition(sql);
     return new InspectedTable(
-        sql.substring(sql.lastIndexOf(ELEMENTS_END) + ELEMENTS_END.length()),
-        recorded == null || shown == null
-            ? List.of(DefinitionParts.WHOLE_TABLE)
-            : listDifferences(quotedTable, recorded, shown));
+        readOptions(sql),
+        hashParts(
+            recorded == null || shown == null
+                ? List.of(DefinitionParts.WHOLE_TABLE)
+                : listDifferences(quotedTable, recorded, shown),
+            recorded));
+  }
+
+  private static Map<String, Integer> hashParts(
+      List<String> parts, @Nullable TableDefinition recorded) {
+    return parts.stream()
+        .collect(Collectors.toMap(part -> part, part -> DefinitionParts.hashPart(recorded, part)));
+  }
+
+  private static String readOptions(String shownSql) {
+    TokenCursor cursor = new TokenCursor(shownSql);
+    cursor.expect("CREATE", "TABLE");
+    cursor.readTableName();
+    cursor.readParenthesizedTokens();
+    cursor.rewindTo(cursor.getIndex() - 1);
+    return shownSql.substring(cursor.readToken().end());
   }
 
   private List<String> listDifferences(
@@ -130,11 +150,9 @@ public final class TableInspector {
     }
   }
 
-  private static boolean isSameText(String first, String second) {
-    return UNRELIABLE_TEXT
-        .matcher(first)
-        .replaceAll("?")
-        .equals(UNRELIABLE_TEXT.matcher(second).replaceAll("?"));
+  private static boolean isSameText(String recorded, String shown) {
+    return Stream.of("$0", "?", "????")
+        .anyMatch(text -> SUPPLEMENTARY_CHARACTER.matcher(recorded).replaceAll(text).equals(shown));
   }
 
   private static List<String> listCommonColumns(TableDefinition table, TableDefinition other) {

@@ -6,12 +6,14 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
+import io.schemalog.rollout.ScriptAnalysis;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.script.MigrationScript;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -74,6 +76,25 @@ final class AlterCostTest {
     System.out.println(counts + ", " + failures.size() + " mispredicted");
     assertThat(String.join("\n", failures)).isEmpty();
     assertThat(counts).containsKeys("INSTANT", "IN_PLACE", "REBUILD", "COPY, blocking");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"DROP KEY f", "DROP v", "DROP KEY f, ADD w INT AS (n), DROP KEY k", "DROP KEY k"})
+  void predictsDroppedIndexesOfAPartitionedTable(String clauses, FollowedDatabase database)
+      throws Exception {
+    String create =
+        "CREATE TABLE t0 (n INT, v INT AS (n), KEY (v), KEY k (n), KEY f ((n + 1))) PARTITION BY HASH (n)";
+    String alter = "ALTER TABLE t0 " + clauses;
+    List<String> notes =
+        ScriptAnalysis.analyze(
+                MigrationScript.parse(create + ";" + alter),
+                new InMemorySchema(Map.of()),
+                DdlRules.OFFLINE,
+                false)
+            .listNotes(1);
+    assertThat(notes.toString().contains("blocking"))
+        .isEqualTo(measureCost(create, alter, database).contains("blocking"));
   }
 
   private static TableDefinition applyStatement(String sql, InMemorySchema schema) {

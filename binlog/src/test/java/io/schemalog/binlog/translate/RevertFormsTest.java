@@ -186,6 +186,13 @@ final class RevertFormsTest {
         .contains(reason);
   }
 
+  @Test
+  void refusesToAddAColumnWithANondeterministicDefault(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (n INT, c CHAR(36) DEFAULT (UUID()))");
+    assertThat(runRevert(planRevert("ALTER TABLE t DROP c", database), false, database))
+        .contains("MySQL cannot add column t.c");
+  }
+
   /** {@code -Dbinlog.statements=N} selects the seeds. */
   @Test
   void checkFindsEachValueThatASeededConversionRejects(FollowedDatabase database) throws Exception {

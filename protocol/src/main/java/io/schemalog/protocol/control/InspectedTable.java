@@ -2,22 +2,22 @@ package io.schemalog.protocol.control;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
-import java.util.List;
+import java.util.Map;
 
 /**
  * A table as the MySQL primary has it.
  *
  * @param options the end of {@code SHOW CREATE TABLE}, after the columns and keys
  * @param differingParts what differs from the history, such as "column id", or "the table" if only
- *     one of them has it
+ *     one of them has it; each with a hash of what the history has
  */
-public record InspectedTable(String options, List<String> differingParts) {
+public record InspectedTable(String options, Map<String, Integer> differingParts) {
   void encode(ByteWriter writer) {
     writer.writeString(options);
-    writer.writeStrings(differingParts);
+    writer.writeMap(differingParts, (hash, _) -> writer.writeInt(hash));
   }
 
   static InspectedTable decode(ByteReader reader) {
-    return new InspectedTable(reader.readString(), reader.readStrings());
+    return new InspectedTable(reader.readString(), reader.readMap(ByteReader::readInt));
   }
 }

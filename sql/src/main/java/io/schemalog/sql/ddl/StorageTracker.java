@@ -28,7 +28,7 @@ public final class StorageTracker {
           getOrCreate(create.table()).applyClauses(create.clauses());
       case DdlStatement.CreateTableAsSelect select -> applyStatement(select.create(), hasEffect);
       case DdlStatement.CreateTableLike like when hasEffect ->
-          tables.put(like.table().name(), getOrCreate(like.source()).copyScheme());
+          tables.put(like.table().name(), getOrCreate(like.source()).copyPartitioning());
       case DdlStatement.AlterTable alter -> {
         getOrCreate(alter.table()).applyClauses(alter.clauses());
         renameTable(alter.table(), alter.newName());

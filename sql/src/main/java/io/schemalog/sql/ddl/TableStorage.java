@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,33 +19,27 @@ import org.jspecify.annotations.Nullable;
  * counter, none of which a definition has. Confined to one thread.
  */
 public final class TableStorage {
-  /** The options that {@code SHOW CREATE TABLE} repeats, each with a value for which it may not. */
-  private static final Map<String, String> OMITTED_VALUES =
-      Map.of(
-          "ROW_FORMAT",
-          "DEFAULT",
-          "KEY_BLOCK_SIZE",
-          "0",
-          "COMPRESSION",
-          "NONE",
-          "ENCRYPTION",
-          "N",
-          "STATS_AUTO_RECALC",
-          "DEFAULT",
-          "STATS_PERSISTENT",
-          "DEFAULT",
-          "STATS_SAMPLE_PAGES",
-          "DEFAULT",
-          "PACK_KEYS",
-          "DEFAULT",
-          "AVG_ROW_LENGTH",
-          "0");
+  /** The options that {@code SHOW CREATE TABLE} repeats. */
+  private static final Pattern SHOWN_OPTION =
+      Pattern.compile(
+          "AUTOEXTEND_SIZE|AVG_ROW_LENGTH|CHECKSUM|COMPRESSION|DELAY_KEY_WRITE|ENCRYPTION|KEY_BLOCK_SIZE|M(AX|IN)_ROWS|PACK_KEYS|ROW_FORMAT|STATS_.*|TABLESPACE");
+
+  /** An option and a value for which it may omit the option. */
+  private static final Pattern OMITTED_OPTION =
+      Pattern.compile(".* (DEFAULT|NONE|N|INNODB_FILE_PER_TABLE)|(?!STATS_|PACK_KEYS).* 0");
+
+  /** MySQL ignores a fraction or an exponent. */
+  private static final Pattern NUMBER = Pattern.compile("(\\d+)([KMG]?).*");
+
+  private static final BigInteger MAX_ROW_COUNT = BigInteger.valueOf(0xFFFF_FFFFL);
 
   private final Map<String, String> options = new TreeMap<>();
 
-  /** Whether each partition that a statement has named exists. */
-  private final Map<String, Boolean> partitions = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  /** The values of each partition that a statement has named; null if it has removed it. */
+  private final Map<String, @Nullable String> partitions =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
+  private boolean isInnodb = true;
   private boolean isSchemeKnown;
   private @Nullable PartitionScheme scheme;
   private int partitionCount;
@@ -72,18 +68,27 @@ public final class TableStorage {
     return partitionCount;
   }
 
-  public boolean isEmpty() {
+  /** Returns whether {@link #listMissing} finds nothing in any table. */
+  public boolean isEmpty(int initialPartitionCount) {
     return options.isEmpty()
         && partitions.isEmpty()
         && !isSchemeKnown
-        && !isCountRequested
-        && autoIncrement.compareTo(BigInteger.ONE) <= 0;
+        && !(isCountRequested && initialPartitionCount > 0)
+        && !hasAutoIncrement();
   }
 
-  /** Returns a storage of which only this one's partitioning function is known. */
-  public TableStorage copyScheme() {
+  public boolean hasAutoIncrement() {
+    return autoIncrement.compareTo(BigInteger.ONE) > 0;
+  }
+
+  /** Returns a storage of which only this one's partitioning is known. */
+  TableStorage copyPartitioning() {
     TableStorage copy = new TableStorage();
+    copy.isSchemeKnown = isSchemeKnown;
     copy.scheme = scheme;
+    copy.partitions.putAll(partitions);
+    copy.partitionCount = partitionCount;
+    copy.isCountRequested = true;
     return copy;
   }
 
@@ -94,7 +99,8 @@ public final class TableStorage {
    */
   public List<String> listMissing(TableStorage actual, int initialPartitionCount) {
     List<String> parts = new ArrayList<>();
-    if (isSchemeKnown && !Objects.equals(scheme, actual.scheme)) {
+    if (isSchemeKnown
+        && (scheme == null ? actual.scheme != null : !scheme.matches(actual.scheme))) {
       parts.add("the partitioning");
     }
     int baseCount = isSchemeKnown ? 0 : initialPartitionCount;
@@ -104,10 +110,11 @@ public final class TableStorage {
       parts.add("the partition count");
     }
     partitions.entrySet().stream()
-        .filter(
-            partition -> partition.getValue() != actual.partitions.containsKey(partition.getKey()))
+        .filter(partition ->
+            !mayBeEqual(partition.getValue(), actual.partitions.get(partition.getKey())))
         .forEach(partition -> parts.add("partition " + partition.getKey()));
     options.entrySet().stream()
+        .filter(option -> actual.isInnodb || !option.getKey().equals("AUTOEXTEND_SIZE"))
         .filter(
             option -> !option.getValue().equals(actual.options.getOrDefault(option.getKey(), "")))
         .forEach(option -> parts.add("the option " + option.getKey()));
@@ -130,8 +137,9 @@ public final class TableStorage {
         case TableClause.StorageOption(String name, String _) when name.equals("REMOVE") ->
             setScheme(null);
         case TableClause.StorageOption(String name, String value)
-            when OMITTED_VALUES.containsKey(name) ->
-            setOption(name, value.replaceFirst("^0+(?=.)", ""));
+            when SHOWN_OPTION.matcher(name).matches() ->
+            setOption(name, value);
+        case TableClause.SetEngine(String engine) -> isInnodb = engine.equalsIgnoreCase("InnoDB");
         default -> {}
       }
     }
@@ -143,27 +151,44 @@ public final class TableStorage {
       case TableClause.SetEngine _ -> options.clear();
       case TableClause.StorageOption option when option.name().equals("ROW_FORMAT") ->
           options.remove("KEY_BLOCK_SIZE");
-      case TableClause.AddColumn add when add.column().autoIncrement() -> resetAutoIncrement();
-      case TableClause.ChangeColumn change when change.column().autoIncrement() ->
-          resetAutoIncrement();
-      case TableClause.ReplaceRows _, TableClause.ChangePartitions _ -> resetAutoIncrement();
+      case TableClause.ReplaceRows _ -> resetAutoIncrement();
+      case TableClause.ChangePartitions change when change.scheme() == null -> resetAutoIncrement();
       default -> {}
     }
   }
 
   private void setOption(String name, String value) {
-    options.put(
-        name, value.equals("DEFAULT") || value.equals(OMITTED_VALUES.get(name)) ? "" : value);
+    Matcher number = NUMBER.matcher(value);
+    String shown = value;
+    if (!name.equals("TABLESPACE") && number.matches()) {
+      BigInteger count =
+          new BigInteger(number.group(1))
+              .shiftLeft(10 * List.of("", "K", "M", "G").indexOf(number.group(2)));
+      shown =
+          String.valueOf(
+              switch (name) {
+                case "CHECKSUM", "DELAY_KEY_WRITE" -> count.min(BigInteger.ONE);
+                case "MAX_ROWS", "MIN_ROWS" -> count.min(MAX_ROW_COUNT);
+                default -> count;
+              });
+    }
+    options.put(name, OMITTED_OPTION.matcher(name + " " + shown).matches() ? "" : shown);
+  }
+
+  /** Compares the values of two partitions. */
+  private static boolean mayBeEqual(@Nullable String first, @Nullable String second) {
+    return Objects.equals(first, second)
+        || (first != null && second != null && (first.isEmpty() || second.isEmpty()));
   }
 
   private void changePartitions(TableClause.ChangePartitions change) {
     if (change.scheme() != null) {
       setScheme(change.scheme());
     }
-    change.removedNames().forEach(name -> partitions.put(name, false));
-    change.addedNames().forEach(name -> partitions.put(name, true));
+    change.removedNames().forEach(name -> partitions.put(name, null));
+    partitions.putAll(change.addedValues());
     partitionCount +=
-        change.addedNames().size() - change.removedNames().size() + change.unnamedCount();
+        change.addedValues().size() - change.removedNames().size() + change.unnamedCount();
     if (change.unnamedCount() != 0) {
       isCountRequested = true;
       partitions.clear();

@@ -19,6 +19,7 @@ import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -62,7 +63,11 @@ final class RevertPlanner {
     Set<String> savedIds =
         history.stream().map(SavedChange::requestedId).collect(Collectors.toSet());
     List<Group> groups = new ArrayList<>();
+    Map<String, TableDefinition> originals = new HashMap<>();
     for (List<TableTimeline> timelines : groupByNames(TableTimeline.listAll(rolloutId, history))) {
+      timelines.stream()
+          .flatMap(timeline -> Stream.ofNullable(timeline.steps().getFirst().before()))
+          .forEach(original -> originals.put(original.name(), original.definition()));
       String changeId = timelines.getFirst().getUndoChangeId();
       List<TableUndo> undos = savedIds.contains(changeId) ? List.of() : listUndos(timelines);
       if (!undos.isEmpty()) {
@@ -75,12 +80,13 @@ final class RevertPlanner {
     List<Revert.Change> changes = new ArrayList<>();
     if (conflicts.isEmpty()) {
       InMemorySchema schema = new InMemorySchema(tables);
+      HistoryErrors remainingErrors = errors.retainRecorded(originals);
       groups.sort(Comparator.comparingInt(Group::getPhase));
       for (Group group : MysqlUndo.orderByForeignKeys(groups, Group::undos)) {
         Revert.Change change = resolveGroup(group, schema.getTables(), now);
         schema.applyChanges(change.tables());
         String inexactText =
-            rules.isOffline() ? MysqlUndo.findInexactText(group.undos(), errors) : null;
+            rules.isOffline() ? MysqlUndo.findInexactText(group.undos(), remainingErrors) : null;
         if (inexactText != null) {
           conflicts.add(
               inexactText

@@ -107,7 +107,11 @@ record TableUndo(
         return describeCause(null);
       }
       if (step.before() != null && canUndo(timeline, index, step.before(), rules)) {
-        return describeCause(step.change());
+        // A truncation conflicts only if the archive has merged it across a pruned change.
+        return describeCause(
+            step.isTruncation() && step.change().ddl().matches("(?is).*TRUNCATE.*")
+                ? null
+                : step.change());
       }
     }
     if (canUndo(timeline, index + 1, steps.get(index).after(), rules)) {

@@ -7,6 +7,7 @@ import io.schemalog.catalog.TableDefinition;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Names the parts of a definition that can differ from MySQL's one by one. */
 public final class DefinitionParts {
@@ -30,6 +31,11 @@ public final class DefinitionParts {
     parts.put("the collation", table.collation().name());
     parts.put("the comment", table.comment());
     return parts;
+  }
+
+  /** Returns a hash that changes with the SQL of {@code part}, or with whether it exists. */
+  public static int hashPart(@Nullable TableDefinition table, String part) {
+    return table == null ? 0 : mapSql(table).getOrDefault(part, part).hashCode();
   }
 
   public static String formatName(Constraint constraint) {

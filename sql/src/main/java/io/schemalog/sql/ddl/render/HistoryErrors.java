@@ -18,12 +18,31 @@ import org.jspecify.annotations.Nullable;
  * Where recorded definitions differed from MySQL's own when a rollout started. Release 0.4.0
  * misread some DDL, and DDL under {@code sql_log_bin=0} is not recorded at all.
  *
- * @param partsByTable names as in {@link DefinitionParts}
  * @param isComplete false if a shard was not compared, as before release 0.4.1
  */
-public record HistoryErrors(Map<String, List<String>> partsByTable, boolean isComplete) {
-  public static final HistoryErrors NONE = new HistoryErrors(Map.of(), true);
-  public static final HistoryErrors UNKNOWN = new HistoryErrors(Map.of(), false);
+public record HistoryErrors(List<Difference> differences, boolean isComplete) {
+  public static final HistoryErrors NONE = new HistoryErrors(List.of(), true);
+  public static final HistoryErrors UNKNOWN = new HistoryErrors(List.of(), false);
+
+  /**
+   * A {@code part}, as {@link DefinitionParts} names and hashes it, of the history's {@code table}.
+   */
+  public record Difference(String table, String part, int recordedHash) {}
+
+  /**
+   * Omits the parts that were recorded anew before the rollout met {@code originals}. Those
+   * differed because of DDL that was not yet saved, or have been replaced.
+   */
+  public HistoryErrors retainRecorded(Map<String, TableDefinition> originals) {
+    return new HistoryErrors(
+        differences.stream()
+            .filter(difference ->
+                difference.recordedHash()
+                    == DefinitionParts.hashPart(
+                        originals.get(difference.table()), difference.part()))
+            .toList(),
+        isComplete);
+  }
 
   /**
    * Returns why DDL from {@code from} to {@code to} may write such an error into MySQL, or null.
@@ -34,7 +53,9 @@ public record HistoryErrors(Map<String, List<String>> partsByTable, boolean isCo
       String table, @Nullable TableDefinition from, TableDefinition to) {
     Predicate<String> isWritten = part -> from == null || DefinitionParts.isWritten(part, from, to);
     return Stream.concat(
-            partsByTable.getOrDefault(table, List.of()).stream()
+            differences.stream()
+                .filter(difference -> difference.table().equals(table))
+                .map(Difference::part)
                 .filter(isWritten)
                 .map(part -> "MySQL's definition of " + part + " differed from the recorded one"),
             (isComplete ? List.<String>of() : listAmbiguousParts(to))
@@ -43,7 +64,7 @@ public record HistoryErrors(Map<String, List<String>> partsByTable, boolean isCo
                     .map(part ->
                         "release 0.4.0 may have recorded "
                             + part
-                            + " without its WITH PARSER or implicit ON UPDATE, or ignored its sql_mode"))
+                            + " without its WITH PARSER or implicit ON UPDATE, or ignored its sql_mode or character set"))
         .findFirst()
         .orElse(null);
   }
@@ -62,8 +83,15 @@ public record HistoryErrors(Map<String, List<String>> partsByTable, boolean isCo
                 && !column.onUpdateCurrentTimestamp()
                 && column.defaultValue().equals(ColumnDefault.NONE))
         .forEach(column -> parts.add("column " + column.name()));
+    table.columns().stream()
+        .filter(column ->
+            column.defaultValue() instanceof ColumnDefault.Literal(String text, boolean _)
+                && !isAscii(text)
+                && Stream.ofNullable(column.type().collation())
+                    .anyMatch(collation -> !collation.charset().startsWith("utf8")))
+        .forEach(column -> parts.add("column " + column.name()));
     List<String> expressions =
-        StoredExpression.listSql(table).stream().filter(HistoryErrors::dependsOnSqlMode).toList();
+        StoredExpression.listSql(table).stream().filter(HistoryErrors::dependsOnSession).toList();
     DefinitionParts.mapSql(table)
         .forEach((part, sql) -> {
           if (expressions.stream().anyMatch(sql::contains)) {
@@ -73,12 +101,19 @@ public record HistoryErrors(Map<String, List<String>> partsByTable, boolean isCo
     return parts;
   }
 
-  /** Finds {@code REAL}, and a {@code NOT} that is no part of another operator. */
-  private static boolean dependsOnSqlMode(String sql) {
+  private static boolean isAscii(String text) {
+    return text.chars().allMatch(unit -> unit < 0x80);
+  }
+
+  /**
+   * Finds {@code REAL}, non-ASCII literals, and a {@code NOT} that is no part of another operator.
+   */
+  private static boolean dependsOnSession(String sql) {
     TokenCursor cursor = new TokenCursor(sql);
     while (!cursor.isAtEnd()) {
       Token token = cursor.readToken();
       if (token.matches("REAL")
+          || (token.kind() == Token.Kind.STRING && !isAscii(token.value()))
           || (token.matches("NOT")
               && !cursor.isAtAny(
                   "BETWEEN",

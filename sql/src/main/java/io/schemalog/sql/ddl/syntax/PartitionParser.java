@@ -1,17 +1,36 @@
 package io.schemalog.sql.ddl.syntax;
 
+import static java.util.stream.Collectors.joining;
+
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigInteger;
+import java.time.DateTimeException;
+import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** The grammar of partitioning functions and lists of partitions. */
 final class PartitionParser {
+  /** The parts of an expression that MySQL shows as they were written. */
+  private static final Pattern STABLE_OPERATION =
+      Pattern.compile(
+          "[-+*%]|0|[1-9][0-9]*|DIV|ABS|CEILING|FLOOR|YEAR|QUARTER|MONTH|DAYOF(WEEK|MONTH|YEAR)|WEEKDAY|HOUR|MINUTE|SECOND|TO_(DAYS|SECONDS)|UNIX_TIMESTAMP");
+
+  private static final Pattern DATE_FUNCTION =
+      Pattern.compile("(TO_DAYS|UNIX_TIMESTAMP)'([1-9]\\d{3}-\\d\\d-\\d\\d)(?: 00:00:00)?'");
+  private static final Pattern CONSTANT =
+      Pattern.compile("0|-?[1-9][0-9]{0,17}|MAXVALUE|NULL|'[-\\w :]*[-\\w]'");
+  private static final long TO_DAYS_OF_EPOCH = 719_528;
+
   private PartitionParser() {}
 
   /** Reads what follows {@code PARTITION BY}. */
@@ -19,13 +38,16 @@ final class PartitionParser {
     PartitionScheme scheme = readFunction(cursor);
     int count = cursor.accept("PARTITIONS") ? readCount(cursor) : 1;
     if (cursor.accept("SUBPARTITION", "BY")) {
-      scheme = new PartitionScheme(scheme.method(), scheme.columns(), readFunction(cursor));
+      scheme =
+          new PartitionScheme(
+              scheme.method(), scheme.columns(), scheme.operations(), readFunction(cursor));
       if (cursor.accept("SUBPARTITIONS")) {
         cursor.readToken();
       }
     }
-    List<String> names = readDefinedNames(cursor);
-    return new TableClause.ChangePartitions(scheme, List.of(), names, names.isEmpty() ? count : 0);
+    Map<String, String> values = readDefinitions(cursor);
+    return new TableClause.ChangePartitions(
+        scheme, List.of(), values, values.isEmpty() ? count : 0);
   }
 
   /** Returns the effect of the operation on partitions at {@code cursor}, which stays there. */
@@ -46,9 +68,9 @@ final class PartitionParser {
       removedNames = cursor.readList(cursor::readIdentifier);
       cursor.accept("INTO");
     }
-    List<String> addedNames = readDefinedNames(cursor);
+    Map<String, String> values = readDefinitions(cursor);
     cursor.rewindTo(startIndex);
-    return new TableClause.ChangePartitions(null, removedNames, addedNames, count);
+    return new TableClause.ChangePartitions(null, removedNames, values, count);
   }
 
   private static PartitionScheme readFunction(TokenCursor cursor) {
@@ -62,6 +84,8 @@ final class PartitionParser {
     }
     List<Token> tokens = cursor.accept("(", ")") ? List.of() : cursor.readParenthesizedTokens();
     List<String> columns = new ArrayList<>();
+    List<String> operations = new ArrayList<>();
+    boolean followsOperand = false;
     for (int index = 0; index < tokens.size(); index++) {
       Token token = tokens.get(index);
       Token next = tokens.get(Math.min(index + 1, tokens.size() - 1));
@@ -70,9 +94,19 @@ final class PartitionParser {
               || (token.kind() == Token.Kind.WORD && !ReservedWords.isReserved(token.value()));
       if (isName && Stream.of("(", ".", "FROM").noneMatch(next::matches)) {
         columns.add(token.value().toLowerCase(Locale.ROOT));
+      } else if (Stream.of("(", ")", ",", ".").noneMatch(token::matches)
+          && !next.matches(".")
+          && (followsOperand || !token.matches("+"))) {
+        operations.add(
+            followsOperand && token.matches("MOD")
+                ? "%"
+                : token.value().toUpperCase(Locale.ROOT) + formatRadix(token));
       }
+      followsOperand = isName || token.matches(")") || token.kind() == Token.Kind.NUMBER;
     }
-    return new PartitionScheme(method, columns, null);
+    boolean isStable = operations.stream().allMatch(STABLE_OPERATION.asMatchPredicate());
+    return new PartitionScheme(
+        method, columns, isStable ? String.join(" ", operations) : null, null);
   }
 
   private static int readCount(TokenCursor cursor) {
@@ -81,12 +115,68 @@ final class PartitionParser {
         : cursor.readSmallInteger();
   }
 
-  private static List<String> readDefinedNames(TokenCursor cursor) {
-    List<Token> tokens =
-        cursor.isAt("(", "PARTITION") ? cursor.readParenthesizedTokens() : List.of();
-    return IntStream.range(1, tokens.size())
-        .filter(index -> tokens.get(index - 1).matches("PARTITION"))
-        .mapToObj(index -> tokens.get(index).value())
-        .toList();
+  private static Map<String, String> readDefinitions(TokenCursor cursor) {
+    Map<String, String> values = new LinkedHashMap<>();
+    if (!cursor.isAt("(", "PARTITION")) {
+      return values;
+    }
+    int startIndex = cursor.getIndex();
+    cursor.readParenthesizedTokens();
+    int endIndex = cursor.getIndex();
+    cursor.rewindTo(startIndex);
+    while (cursor.getIndex() < endIndex) {
+      if (cursor.readToken().matches("PARTITION")) {
+        String name = cursor.readIdentifier();
+        boolean hasValues =
+            cursor.accept("VALUES", "LESS", "THAN") || cursor.accept("VALUES", "IN");
+        values.put(
+            name,
+            hasValues
+                ? formatValues(
+                    cursor.isAt("(")
+                        ? cursor.readParenthesizedTokens()
+                        : List.of(cursor.readToken()))
+                : "");
+      }
+    }
+    return values;
+  }
+
+  /** MySQL shows the results of expressions. Returns the empty string unless all are known here. */
+  private static String formatValues(List<Token> tokens) {
+    String text =
+        tokens.stream()
+            .filter(token -> !token.matches("(") && !token.matches(")"))
+            .map(token ->
+                token.kind() == Token.Kind.STRING
+                    ? "'" + token.value() + "'"
+                    : token.value().toUpperCase(Locale.ROOT) + formatRadix(token))
+            .collect(joining());
+    List<String> values =
+        Stream.of(text.split(",", -1)).map(PartitionParser::evaluateDateFunction).sorted().toList();
+    return values.stream().allMatch(CONSTANT.asMatchPredicate()) ? String.join(",", values) : "";
+  }
+
+  private static String evaluateDateFunction(String value) {
+    Matcher call = DATE_FUNCTION.matcher(value);
+    if (!call.matches()) {
+      return value;
+    }
+    try {
+      long day = LocalDate.parse(call.group(2)).toEpochDay();
+      return Long.toString(
+          call.group(1).equals("TO_DAYS")
+              ? TO_DAYS_OF_EPOCH + day
+              : Duration.ofDays(day).toSeconds());
+    } catch (DateTimeException _) {
+      return value;
+    }
+  }
+
+  /** Keeps the digits of another radix from being taken for a decimal number. */
+  private static String formatRadix(Token token) {
+    return token.kind() == Token.Kind.HEX_DIGITS || token.kind() == Token.Kind.BINARY_DIGITS
+        ? " " + token.kind()
+        : "";
   }
 }

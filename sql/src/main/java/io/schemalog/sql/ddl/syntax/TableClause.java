@@ -9,6 +9,7 @@ import io.schemalog.sql.parser.Token;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One clause of {@code ALTER TABLE}, or one element or option of {@code CREATE TABLE}. */
@@ -105,7 +106,11 @@ public sealed interface TableClause {
    */
   record StorageOption(String name, String value) implements TableClause {
     StorageOption(Token name, Token value) {
-      this(name.value().toUpperCase(Locale.ROOT), value.value().toUpperCase(Locale.ROOT));
+      this(
+          name.value().toUpperCase(Locale.ROOT),
+          value.kind() == Token.Kind.HEX_DIGITS
+              ? new BigInteger("0" + value.value(), 16).toString()
+              : value.value().toUpperCase(Locale.ROOT));
     }
   }
 
@@ -113,12 +118,13 @@ public sealed interface TableClause {
    * The details of a {@link StorageOption} that changes the partitions.
    *
    * @param scheme null unless it replaces all partitions
+   * @param addedValues by name, the bound or list of each added partition; empty if that is unknown
    * @param unnamedCount the added partitions that have no names; negative for {@code COALESCE}
    */
   record ChangePartitions(
       @Nullable PartitionScheme scheme,
       List<String> removedNames,
-      List<String> addedNames,
+      Map<String, String> addedValues,
       int unnamedCount)
       implements TableClause {}
 

@@ -1,0 +1,37 @@
+package io.schemalog.rollout;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import java.time.Duration;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ShardAuditTest {
+  @Test
+  void undoThatIsSavedDuringTheInspectionIsFound() {
+    SimulatedCluster cluster = new SimulatedCluster(1, SimulatedShard.Defect.NONE);
+    SimulatedShard shard = cluster.shards.getFirst();
+    PrimaryCaller laggingShard =
+        (_, request) -> {
+          if (!(request instanceof ControlRequest.InspectTables inspection)) {
+            return shard.handleRequest(request);
+          } else if (!inspection.waitsForHistory()) {
+            shard.execute("ALTER TABLE blue DROP c");
+          }
+          return new ControlResponse.Inspection(Map.of(), /* isHistoryCurrent= */ false);
+        };
+    cluster.run(() -> {
+      SimulatedCluster.Router router = cluster.startRouter();
+      String id = router.startRollout("ALTER TABLE blue ADD c INT", Duration.ZERO, 1);
+      cluster.waitUntilStopped(id);
+      RolloutContext context =
+          new RolloutContext(laggingShard, _ -> Map.of(), _ -> null, cluster.client, 1, "orders");
+      RolloutPlan plan = RolloutPlan.parse(router.store().getSpec(id), context);
+
+      assertThat(ShardAudit.findUndone(context, id, plan, MysqlBaseline.UNKNOWN, 0).orElseThrow())
+          .hasMessageContaining("column c of table blue");
+    });
+  }
+}
