@@ -73,10 +73,7 @@ final class EventDecoder {
       Iterator<TableDefinition> remaining = definitions.iterator();
       for (ByteReader reader = new ByteReader(records); reader.remaining() > 0; ) {
         StreamRecord record = StreamRecord.CODEC.decode(reader);
-        long commitMillis =
-            record instanceof StreamRecord.Committed committed
-                ? committed.commitMillis()
-                : record.timestampMillis();
+        long commitMillis = StreamRecord.getCommitMillis(record);
         switch (StreamRecord.unwrapRecord(record)) {
           case StreamRecord.Rows rows ->
               decodeRows(rows, commitMillis, snapshot, null, !snapshot, events, remaining);

@@ -27,6 +27,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -271,7 +272,7 @@ final class ShardCursor {
     if (unknown.isEmpty()) {
       advanced = true;
       window.acquire(batch.cost(), records);
-      // Timestamps never decrease along the log, so the first delivered record ends the skipping.
+      // A stream has no gaps, so the first delivered record ends the skipping.
       StartPoint newNext =
           isInSnapshot()
               ? next
@@ -300,12 +301,18 @@ final class ShardCursor {
     return unknown;
   }
 
-  /** Removes the records logged before {@code time}, and adds their rollout statements' ids. */
+  /**
+   * Removes the leading records committed before {@code time}, and adds their rollout statements'
+   * ids.
+   */
   private static byte[] skipBefore(Instant time, byte[] records, List<String> changeIds) {
+    AtomicBoolean hasStarted = new AtomicBoolean();
     return StreamRecord.filterAll(
         records,
         record -> {
-          boolean skipped = record.timestampMillis() < time.toEpochMilli();
+          boolean skipped =
+              !hasStarted.get() && StreamRecord.getCommitMillis(record) < time.toEpochMilli();
+          hasStarted.set(!skipped);
           if (skipped
               && StreamRecord.unwrapRecord(record) instanceof StreamRecord.Ddl ddl
               && ddl.rolloutId() != null) {

@@ -117,6 +117,40 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void filterOfALaggingReplicaDuringAnOutageIsDetected() throws Exception {
+    replica.execute("STOP REPLICA SQL_THREAD");
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.waitUntilSaved();
+    assertSnapshotsHaveOneRow();
+    shard.run("cluster", "down").requireSuccess();
+    setIgnoredTables("shop.item");
+    shard.mysql.waitForReplicas();
+    setIgnoredTables("");
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitUntilSaved();
+
+    assertSnapshotsHaveOneRow();
+  }
+
+  @Test
+  void unusedFilterNeedsNoRebuild() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    purgeBinaryLog(primary);
+    setIgnoredTables("shop.item");
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitUntilSaved();
+
+    setIgnoredTables("");
+
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
+  }
+
+  @Test
   void filterDuringAnOutageIsDetected() throws Exception {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();

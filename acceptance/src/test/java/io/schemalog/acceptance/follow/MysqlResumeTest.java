@@ -10,12 +10,42 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Following continues after a restart of MySQL, and not after a restore that reuses a GTID. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlResumeTest extends FollowedShardFixture {
+  @Test
+  void failoverToAReplicaThatHasPurgedIsNoFork() throws Exception {
+    shard.startCluster();
+    shard.waitUntilSaved();
+    waitUntilFileIsRecorded();
+    purgeBinaryLog(replica);
+    purgeBinaryLog(otherReplica);
+
+    var _ = shard.mysql.failOver();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
+  void rotationDuringAnOutageAfterAnObservedRestartIsNoFork() throws Exception {
+    shard.startCluster();
+    primary.restart();
+    waitUntilFileIsRecorded();
+    shard.waitUntilSaved();
+    waitUntilFileIsRecorded();
+    shard.run("cluster", "down").requireSuccess();
+    for (LocalMysql server : List.of(primary, replica, otherReplica)) {
+      purgeBinaryLog(server);
+    }
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
   @Test
   void reorderedCommitsOfAPromotedReplicaAreNoFork() throws Exception {
     shard.startCluster();
@@ -73,10 +103,7 @@ final class MysqlResumeTest extends FollowedShardFixture {
     shard.waitUntilSaved();
     purgeBinaryLog(replica);
     purgeBinaryLog(otherReplica);
-    // The leader records the primary's current file within this time.
-    long pollCount = queryStatus(primary, "Com_show_binary_log_status");
-    FollowedShard.waitUntil(
-        () -> queryStatus(primary, "Com_show_binary_log_status") > pollCount + 2);
+    waitUntilFileIsRecorded();
     // The lock hides the purge from the leader, as if MySQL had made it during its start.
     primary.execute("SET sql_log_bin = 0", "ALTER USER schemalog ACCOUNT LOCK");
     primary.restart();
@@ -121,6 +148,12 @@ final class MysqlResumeTest extends FollowedShardFixture {
     switchPrimary(primary);
     shard.run("cluster", "up").requireSuccess();
     return first;
+  }
+
+  private void waitUntilFileIsRecorded() throws Exception {
+    long pollCount = queryStatus(primary, "Com_show_binary_log_status");
+    FollowedShard.waitUntil(
+        () -> queryStatus(primary, "Com_show_binary_log_status") > pollCount + 4);
   }
 
   private static void commitNumberedRow(LocalMysql server, int number) throws SQLException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.PositionPrunedException;
@@ -22,6 +23,19 @@ import org.junit.jupiter.api.Test;
 /** Times are those of MySQL's commits, and one that the log does not cover is refused. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlTimeTest extends FollowedShardFixture {
+
+  @Test
+  void waitingReaderSkipsOnlyTheLeadingEarlierCommits() throws Exception {
+    shard.startCluster();
+    LogPosition end = readEvents(StartPoint.EARLIEST).getLast().position();
+    Instant time = Instant.parse(readTime());
+    String assignment = "SET original_commit_timestamp = 1000";
+    shard.execute(assignment, "INSERT item VALUES (1, 'one')");
+    shard.execute("INSERT item VALUES (2, 'two')", assignment, "INSERT item VALUES (3, 'three')");
+    shard.waitUntilSaved();
+
+    assertThat(readEvents(new StartPoint.After(end, 0, time))).hasSize(2);
+  }
 
   @Test
   void eventsHaveCommitTimesAndRemainResumePoints() throws Exception {

@@ -50,16 +50,33 @@ final class PurgeCheck {
       throws IOException, SQLException, UnfollowableException {
     try (MysqlSession session = context.openSession(source)) {
       String uuid = session.queryValue("SELECT @@server_uuid");
-      LogFile recorded = records.getRecord(uuid).logFile();
-      LogFile file = recorded != null && recorded.isVerified() ? recorded : null;
+      LogFile file = records.getRecord(uuid).logFile();
+      if (records.getRecord(uuid).filtered().contains(last.gtid())) {
+        return false;
+      } else if (isObservedReplica(uuid)) {
+        return true;
+      }
       // A restore needs a restart or RESET BINARY LOGS AND GTIDS.
       if ((file != null || last.gtid().source().startsWith(uuid))
-          && TimeUnit.SECONDS.toMicros(session.queryStartSecond()) <= last.commitMicros()
+          && session.queryStartSecond()
+              <= (file == null
+                  ? TimeUnit.MICROSECONDS.toSeconds(last.commitMicros())
+                  : file.epochSecond())
           && session.queryStatus("Com_reset") == (file == null ? 0 : file.resetCount())) {
         return true;
       }
       return file != null && (hasFile(source, file) || hasOnlyRestarted(session, uuid, file));
     }
+  }
+
+  /** Returns whether this leader has polled the primary throughout its promotion. */
+  private boolean isObservedReplica(String uuid) {
+    VerifiedSource former = context.progress().getFormerSource();
+    long connectionNumber =
+        context.monitor().getTopology().servers().get(source).connectionNumber();
+    return former != null
+        && !former.uuid().equals(uuid)
+        && context.progress().isAuditedConnection(source, connectionNumber);
   }
 
   /**

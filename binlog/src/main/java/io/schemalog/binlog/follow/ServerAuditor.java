@@ -77,6 +77,7 @@ final class ServerAuditor {
       return;
     }
     BooleanSupplier isCancelled = () -> !isCurrent(source, connectionNumber);
+    context.progress().setAuditedConnection(server, connectionNumber);
     failed = GtidSet.EMPTY;
     try (MysqlSession session = context.openSession(server)) {
       String uuid = session.queryValue("SELECT @@server_uuid");
@@ -114,8 +115,7 @@ final class ServerAuditor {
           new LogFile(
               name,
               BinlogDump.readFileHeader(context.openSession(server), name).epochSecond(),
-              session.queryStatus("Com_reset"),
-              server == source.server());
+              session.queryStatus("Com_reset"));
       String uuid = session.queryValue("SELECT @@server_uuid");
       if (context.isFollowed(source)) {
         context.monitor().getRecords().updateRecord(uuid, record -> record.withLogFile(file));

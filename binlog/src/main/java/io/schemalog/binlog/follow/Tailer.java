@@ -180,6 +180,8 @@ public final class Tailer implements AutoCloseable {
     }
     Address address = context.shard().getAddress(source);
     try {
+      // Snapshots learn of the untrusted transactions before any of them is saved.
+      context.recordWriter().saveRecords();
       if (needsDefinitions(applied)) {
         attach(source, applied);
       } else {

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** What the tailer's thread and the event loop tell each other. Thread-safe. */
@@ -14,6 +16,7 @@ final class TailerProgress {
   /** A primary whose history has passed the fork checks, or from which the definitions are read. */
   record VerifiedSource(int server, String uuid, long connectionNumber) {}
 
+  private final Map<Integer, Long> auditedConnections = new ConcurrentHashMap<>();
   private volatile @Nullable VerifiedSource verifiedSource;
   private volatile @Nullable VerifiedSource formerSource;
   private volatile @Nullable Pending pending;
@@ -40,6 +43,16 @@ final class TailerProgress {
 
   void clearFormerSource() {
     formerSource = null;
+    auditedConnections.clear();
+  }
+
+  void setAuditedConnection(int server, long connectionNumber) {
+    auditedConnections.put(server, connectionNumber);
+  }
+
+  /** Returns whether that connection began beside a verified primary, with no stop since. */
+  boolean isAuditedConnection(int server, long connectionNumber) {
+    return auditedConnections.getOrDefault(server, 0L) == connectionNumber;
   }
 
   boolean isHistoryFull() {

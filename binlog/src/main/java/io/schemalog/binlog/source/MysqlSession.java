@@ -90,10 +90,15 @@ public final class MysqlSession implements AutoCloseable {
     return Long.parseLong(queryRows("SHOW GLOBAL STATUS LIKE ?", name).getFirst().get(1));
   }
 
-  /** Returns the epoch second of the server's start, or a slightly later one. */
+  /** Returns the epoch second of the server's start. */
   public long queryStartSecond() throws SQLException {
-    long uptimeSeconds = queryStatus("Uptime");
-    return Long.parseLong(queryValue("SELECT UNIX_TIMESTAMP()")) - uptimeSeconds;
+    for (int attemptCount = 1; ; attemptCount++) {
+      String epochSecond = queryValue("SELECT UNIX_TIMESTAMP()");
+      long uptimeSeconds = queryStatus("Uptime");
+      if (attemptCount == 3 || epochSecond.equals(queryValue("SELECT UNIX_TIMESTAMP()"))) {
+        return Long.parseLong(epochSecond) - uptimeSeconds;
+      }
+    }
   }
 
   /** Closes the connection from any thread, without reading the rest of a result. */

@@ -12,20 +12,21 @@ import org.jspecify.annotations.Nullable;
  *     transactions are compared with the primary's, if both binary logs have them.
  * @param filtered what it executed under a filter that may drop the database's rows, or what has
  *     failed a comparison. Only a successful comparison or a rebuild removes these.
+ * @param observed a subset of what it had executed when it was last observed; null if it was
+ *     current
  * @param logFile null until the server has been observed beside a verified primary
  */
-public record ServerRecord(GtidSet unverified, GtidSet filtered, @Nullable LogFile logFile) {
-  static final ServerRecord EMPTY = new ServerRecord(GtidSet.EMPTY, GtidSet.EMPTY, null);
+public record ServerRecord(
+    GtidSet unverified, GtidSet filtered, @Nullable GtidSet observed, @Nullable LogFile logFile) {
+  static final ServerRecord EMPTY = new ServerRecord(GtidSet.EMPTY, GtidSet.EMPTY, null, null);
 
   /**
    * The server's newest binary log file. While the server has it, no earlier transaction has been
    * replaced.
    *
    * @param resetCount the server's {@code Com_reset}
-   * @param isVerified whether the server was the primary, with a history that passed the fork
-   *     checks
    */
-  public record LogFile(String name, long epochSecond, long resetCount, boolean isVerified) {}
+  public record LogFile(String name, long epochSecond, long resetCount) {}
 
   /** Returns the executed transactions whose changes the server may lack. */
   public GtidSet getUntrustedSet() {
@@ -42,31 +43,39 @@ public record ServerRecord(GtidSet unverified, GtidSet filtered, @Nullable LogFi
   }
 
   ServerRecord addUnverified(GtidSet set) {
-    return new ServerRecord(unverified.addAll(set), filtered, logFile);
+    return new ServerRecord(unverified.addAll(set), filtered, observed, logFile);
   }
 
   public ServerRecord addFiltered(GtidSet set) {
-    return new ServerRecord(unverified.subtract(set), filtered.addAll(set), logFile);
+    return new ServerRecord(unverified.subtract(set), filtered.addAll(set), observed, logFile);
   }
 
   public ServerRecord removeTransactions(GtidSet set) {
-    return new ServerRecord(unverified.subtract(set), filtered.subtract(set), logFile);
+    return new ServerRecord(unverified.subtract(set), filtered.subtract(set), observed, logFile);
+  }
+
+  ServerRecord withObserved(@Nullable GtidSet set) {
+    return new ServerRecord(unverified, filtered, set, logFile);
+  }
+
+  ServerRecord withObservedIfAbsent(GtidSet set) {
+    return observed == null ? withObserved(set) : this;
   }
 
   public ServerRecord withLogFile(LogFile file) {
-    return new ServerRecord(unverified, filtered, file);
+    return new ServerRecord(unverified, filtered, observed, file);
   }
 
   void encode(ByteWriter writer) {
     writer.writeString(unverified.toString());
     writer.writeString(filtered.toString());
+    writer.writeNullable(observed, (set, _) -> writer.writeString(set.toString()));
     writer.writeNullable(
         logFile,
         (file, _) -> {
           writer.writeString(file.name());
           writer.writeVarLong(file.epochSecond());
           writer.writeVarLong(file.resetCount());
-          writer.writeBoolean(file.isVerified());
         });
   }
 
@@ -74,11 +83,8 @@ public record ServerRecord(GtidSet unverified, GtidSet filtered, @Nullable LogFi
     return new ServerRecord(
         GtidSet.parse(reader.readString()),
         GtidSet.parse(reader.readString()),
-        reader.readNullable(_ ->
-            new LogFile(
-                reader.readString(),
-                reader.readVarLong(),
-                reader.readVarLong(),
-                reader.readBoolean())));
+        reader.readNullable(_ -> GtidSet.parse(reader.readString())),
+        reader.readNullable(
+            _ -> new LogFile(reader.readString(), reader.readVarLong(), reader.readVarLong())));
   }
 }

@@ -36,6 +36,10 @@ public final class ServerRecords {
     records.remove(uuid, ServerRecord.EMPTY);
   }
 
+  synchronized void updateAllRecords(UnaryOperator<ServerRecord> update) {
+    records.replaceAll((_, record) -> update.apply(record));
+  }
+
   public synchronized boolean hasLogFiles() {
     return records.values().stream().anyMatch(record -> record.logFile() != null);
   }

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public final class TopologyMonitor implements AutoCloseable {
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ROLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration OBSERVED_INTERVAL = Duration.ofMinutes(1);
   private static final Duration LEASE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REQUIREMENTS_INTERVAL = Duration.ofSeconds(30);
 
@@ -144,6 +146,7 @@ public final class TopologyMonitor implements AutoCloseable {
     /** The last state, also of an earlier connection. */
     private @Nullable ServerState lastState;
 
+    private Deadline observedDue = Deadline.after(Duration.ZERO);
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
     private boolean tookWrites;
@@ -166,6 +169,7 @@ public final class TopologyMonitor implements AutoCloseable {
               new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
             pollSession(session, address);
           } catch (SQLException e) {
+            recordFailure();
             publish(
                 server,
                 new Observation(
@@ -188,6 +192,7 @@ public final class TopologyMonitor implements AutoCloseable {
       Deadline requirementsDue = Deadline.after(Duration.ZERO);
       Deadline leasesDue = Deadline.after(LEASE_INTERVAL);
       List<String> problems = List.of();
+      Deadline pollDue = Deadline.after(MAX_POLL_INTERVAL);
       ServerState state = null;
       while (!closed && address.equals(shard.getAddress(server))) {
         if (requirementsDue.hasPassed()
@@ -206,8 +211,16 @@ public final class TopologyMonitor implements AutoCloseable {
         while (true) {
           ServerState previous = state;
           state = ServerState.query(session);
+          // After a restore, or a pause that may hide one, the server gets a new connection number.
+          if (previous != null
+              && (pollDue.hasPassed() || !state.executed().containsAll(previous.executed()))) {
+            lastState = pollDue.hasPassed() ? previous : state;
+            return;
+          }
+          pollDue = Deadline.after(MAX_POLL_INTERVAL);
           recordWrites(previous == null ? state : previous, state);
           recordUntrusted(previous, state);
+          recordObserved(state);
           publish(
               server,
               new Observation(
@@ -258,13 +271,41 @@ public final class TopologyMonitor implements AutoCloseable {
       if (last != null && last.uuid().equals(state.uuid())) {
         known = last.executed();
         isFiltered |= hasRowFilter(last);
+      } else if (records.getRecord(state.uuid()).observed() instanceof GtidSet observed) {
+        known = observed;
+      } else if (last == null && initialSet != null) {
+        known = initialSet;
       } else if (last == null && !isFiltered) {
-        known = initialSet == null ? state.executed() : initialSet;
+        known = state.executed();
       }
       GtidSet added = state.executed().subtract(known).subtract(state.purged());
       records.updateRecord(
           state.uuid(),
           isFiltered ? record -> record.addFiltered(added) : record -> record.addUnverified(added));
+    }
+
+    /** A later leader takes a replica without an observed set to have had all that was saved. */
+    private void recordObserved(ServerState state) {
+      if (server == source
+          || state.actsAsPrimary()
+          || (state.isApplying() && state.sourceUuid() != null && state.lagSeconds() <= 1)) {
+        records.updateRecord(state.uuid(), record -> record.withObserved(null));
+        observedDue = Deadline.after(Duration.ZERO);
+      } else if (observedDue.hasPassed()) {
+        records.updateRecord(state.uuid(), record -> record.withObserved(state.executed()));
+        observedDue = Deadline.after(OBSERVED_INTERVAL);
+      }
+    }
+
+    private void recordFailure() {
+      ServerState last = lastState;
+      GtidSet initial = initialSet;
+      if (last != null) {
+        records.updateRecord(last.uuid(), record -> record.withObservedIfAbsent(last.executed()));
+      } else if (initial != null && connectionNumber == 1) {
+        // This server's UUID is unknown. The next polls correct the other records.
+        records.updateAllRecords(record -> record.withObservedIfAbsent(initial));
+      }
     }
 
     private static boolean appliesAll(ServerState state) {

@@ -36,6 +36,13 @@ public sealed interface StreamRecord {
 
   long timestampMillis();
 
+  /** Returns when {@code record} took effect, which on MySQL precedes its timestamp. */
+  static long getCommitMillis(StreamRecord record) {
+    return record instanceof Committed committed
+        ? committed.commitMillis()
+        : record.timestampMillis();
+  }
+
   /** Returns the content of a {@link Committed}, or else {@code record}. */
   static StreamRecord unwrapRecord(StreamRecord record) {
     return record instanceof Committed committed ? committed.content() : record;
