@@ -4,8 +4,10 @@ Found by a developer (a model) while fixing `mysql-replica-comparison.md`. Reade
 
 **Cause.** The fork checks compared only the last transactions of each origin.
 
-**Fix.** The saved transactions that a new primary is recorded to have filtered are compared with another server's.
+**Fix.** The saved transactions that a new primary has executed without being trusted are compared with another server's.
+
+An independent tester (a model) showed that the first version ignored those that were never compared, and ended the stop when the other server restarted.
 
 **Left.** That needs both binary logs to have them.
 
-**Test.** `MysqlReplicaTest.promotedReplicaThatFilteredASavedRowIsAFork`. **Cost.** None without such a record.
+**Test.** `MysqlReplicaTest.promotedReplica*`. **Cost.** None without such a record.

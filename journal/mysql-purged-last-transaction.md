@@ -11,5 +11,8 @@ keeps its stop until the server is rebuilt.
 
 **Rejected.** Trusting the primary while any server had answered throughout: that accepts a primary that was restored alone.
 
+**Failed first version.** An independent tester (a model) showed two false stops: a failover to a replica that had purged, and a rotation during an outage
+after an observed restart. A replica that the leader has polled throughout now counts, and the start is compared with the recorded file's time.
+
 **Test.** `MysqlForkTest`, `MysqlResumeTest.purgeDuringARestartOfAnIdlePrimaryIsNoFork`. **Cost.** One log entry for each rotation of a binary log. An
 unobserved purge on all servers after any `RESET` now stops the shard.

@@ -8,6 +8,9 @@ Found by an independent tester (a model). Snapshots lacked the filtered rows. Co
 count neither for saving nor for snapshots until the replica's binary log shows the same tables, statement and commit time as the primary's. The state
 is a system record, which 0.4.0 applies too.
 
+An independent tester (a model) showed that the first version missed a replica that lagged when the cluster stopped, and demanded a rebuild for an unused
+filter. The executed set of a lagging or silent server is now logged, and bounds what a later leader distrusts.
+
 **Left.** Comparing all transactions would close the remaining windows, but would read three binary logs at all times. A filter that was removed
 before the first definitions, and single rows skipped by `replica_skip_errors`, are not detected.
 

@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.follow;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
@@ -97,6 +99,17 @@ abstract class FollowedShardFixture {
         NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
       return new ControlClient(loop).getStatuses(NodeName.serversOf(0));
     }
+  }
+
+  /** Waits for further attempts to follow {@code source}, each of which reads its grants. */
+  final void assertStopRemains(LocalMysql source) throws Exception {
+    String reason = shard.getStatus().problem();
+    assertThat(reason).startsWith("fork:");
+    long checkCount = queryStatus(source, "Com_show_grants");
+    FollowedShard.waitUntil(() ->
+        !reason.equals(shard.getStatus().problem())
+            || queryStatus(source, "Com_show_grants") > checkCount + 2);
+    assertThat(shard.getStatus().problem()).isEqualTo(reason);
   }
 
   static void purgeBinaryLog(LocalMysql server) throws Exception {

@@ -146,17 +146,12 @@ final class MysqlForkTest extends FollowedShardFixture {
     commitForkedTransaction();
     shard.waitUntilSaved();
     switchPrimary(replica);
-    String reason = shard.waitUntilStopped();
+    shard.waitUntilStopped();
 
     purgeBinaryLog(replica);
     shard.execute("INSERT item VALUES (2, 'after the fork')");
-    // Each attempt to follow reads the grants once.
-    long checkCount = queryStatus(replica, "Com_show_grants");
-    FollowedShard.waitUntil(() ->
-        !reason.equals(shard.getStatus().problem())
-            || queryStatus(replica, "Com_show_grants") > checkCount + 2);
 
-    assertThat(shard.getStatus().problem()).isEqualTo(reason);
+    assertStopRemains(replica);
   }
 
   @Test

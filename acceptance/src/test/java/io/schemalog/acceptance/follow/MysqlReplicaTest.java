@@ -114,6 +114,26 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     switchPrimary(replica);
 
     assertThat(shard.waitUntilStopped()).contains("has filtered", filtered);
+    primary.kill();
+    otherReplica.kill();
+    assertStopRemains(replica);
+  }
+
+  @Test
+  void promotedReplicaThatWasNeverComparedIsCheckedForAFork() throws Exception {
+    shard.startCluster();
+    replica.execute("STOP REPLICA", "SET GLOBAL replica_exec_mode = IDEMPOTENT");
+    shard.waitForStatus(
+        status -> status.servers().stream().anyMatch(server -> server.role().equals("detached")));
+    String skipped = shard.execute("INSERT item VALUES (1, 'one')");
+    replica.execute("SET gtid_next = '" + skipped + "'", "BEGIN", "COMMIT");
+    replica.execute("START REPLICA");
+    shard.execute("INSERT item VALUES (2, 'two')");
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+    shard.waitUntilStopped();
+    assertThat(shard.getStatus().problem()).contains("has filtered", skipped);
   }
 
   @Test

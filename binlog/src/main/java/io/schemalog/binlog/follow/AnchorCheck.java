@@ -83,11 +83,11 @@ final class AnchorCheck {
     }
     if (last != null
         && !purged.contains(last)
-        && guard.checkSource().servers().get(source).record().filtered().contains(last)) {
+        && guard.checkSource().servers().get(source).record().getUntrustedSet().contains(last)) {
       // A reused GTID has the more exact cause.
       checkRetainedAnchors(state);
     }
-    checkFilteredTransactions(state, purged);
+    new PromotionCheck(context, source, guard.checkSource()).checkSavedChanges(state, purged);
   }
 
   /** Throws if the server's binary log has another transaction under the GTID of an anchor. */
@@ -101,50 +101,6 @@ final class AnchorCheck {
       if (retained.contains(anchor.gtid())) {
         checkAnchor(source, state, anchor);
       }
-    }
-  }
-
-  /** Throws if the primary, as a replica, has dropped a change that was saved. */
-  private void checkFilteredTransactions(SourceState state, GtidSet purged)
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    Topology topology = guard.checkSource();
-    GtidSet remaining =
-        topology
-            .servers()
-            .get(source)
-            .record()
-            .filtered()
-            .intersect(state.executed())
-            .subtract(state.context().attachedSet())
-            .subtract(purged);
-    for (int server = 0; server < topology.servers().size(); server++) {
-      ServerState other = topology.findState(server);
-      if (server == source || other == null || !other.isUsableReplica()) {
-        continue;
-      }
-      GtidSet selected =
-          remaining
-              .intersect(other.executed())
-              .subtract(other.purged())
-              .subtract(topology.servers().get(server).record().getUntrustedSet());
-      if (selected.isEmpty()) {
-        continue;
-      }
-      GtidSet different =
-          new ReplicaComparison(context, /* replica= */ source, /* source= */ server)
-              .compareTransactions(selected, _ -> {}, Thread.currentThread()::isInterrupted);
-      if (!different.isEmpty()) {
-        throw ResumeCheck.createForkError(
-            context.shard().getAddress(source),
-            "has filtered, skipped or replaced a change of the saved transaction(s) " + different);
-      }
-      context
-          .monitor()
-          .getRecords()
-          .updateRecord(
-              requireNonNull(topology.findState(source)).uuid(),
-              record -> record.removeTransactions(selected));
-      remaining = remaining.subtract(selected);
     }
   }
 

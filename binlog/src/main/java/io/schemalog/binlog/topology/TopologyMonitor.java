@@ -267,11 +267,12 @@ public final class TopologyMonitor implements AutoCloseable {
         return;
       }
       boolean isFiltered = hasRowFilter(state);
+      GtidSet observed = records.getRecord(state.uuid()).observed();
       GtidSet known = GtidSet.EMPTY;
       if (last != null && last.uuid().equals(state.uuid())) {
         known = last.executed();
         isFiltered |= hasRowFilter(last);
-      } else if (records.getRecord(state.uuid()).observed() instanceof GtidSet observed) {
+      } else if (observed != null) {
         known = observed;
       } else if (last == null && initialSet != null) {
         known = initialSet;
