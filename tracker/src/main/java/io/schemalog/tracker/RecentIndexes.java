@@ -22,6 +22,10 @@ record RecentIndexes(long floor, int[] nameHashes, long[] indexes) {
     return slot < nameHashes.length ? indexes[slot] : floor;
   }
 
+  long getMaximum() {
+    return Arrays.stream(indexes).max().orElse(floor);
+  }
+
   RecentIndexes with(String name, long index) {
     if (index <= getUpperBound(name)) {
       return this;

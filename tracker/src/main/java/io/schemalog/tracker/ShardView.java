@@ -69,6 +69,11 @@ public final class ShardView {
     return replacedIndexes.getUpperBound(name);
   }
 
+  /** Returns the highest {@link #getLastReplacedIndex(String)} of any name. */
+  public long getLastReplacedIndex() {
+    return replacedIndexes.getMaximum();
+  }
+
   ShardView advance(Delta delta, Catalog newCatalog) {
     // The bound would forget most of a large delta's names anyway.
     RecentIndexes changed =

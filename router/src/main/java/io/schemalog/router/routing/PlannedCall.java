@@ -86,7 +86,8 @@ abstract class PlannedCall extends ShardCall {
     }
     TableUses uses = part.tableUses();
     TableStates states = part.tableStates();
-    if (uses != null && !states.hasLoadedIdentity(shard.getNumber(), query.getTableName())) {
+    if (uses != null
+        && !states.hasLoadedIdentity(shard.getNumber(), query.getTableName(), getDeadlineNanos())) {
       attemptAfter(
           states.loadIdentities(
               List.of(shard.getNumber()), query.getTableName(), getDeadlineNanos()),

@@ -288,7 +288,8 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     List<Integer> shards =
         parts.stream()
             .map(Route.Part::shard)
-            .filter(shard -> !states.hasLoadedIdentity(shard, query.getTableName()))
+            .filter(
+                shard -> !states.hasLoadedIdentity(shard, query.getTableName(), getDeadlineNanos()))
             .toList();
     var _ =
         states

@@ -1,11 +1,14 @@
 package io.schemalog.router.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.tracker.ShardView;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,31 +22,45 @@ final class TableStates {
 
   private record Key(int shard, String table, long replacedIndex) {}
 
+  /** {@code deadlineNanos} is that of the statement that has loaded it. */
+  private record LoadedIdentity(
+      @Nullable TableIdentity identity, long shardReplacedIndex, long deadlineNanos) {}
+
   private final QueryRouter router;
-  private final LinkedHashMap<Key, @Nullable TableIdentity> identities = new LinkedHashMap<>();
+  private final LinkedHashMap<Key, LoadedIdentity> identities = new LinkedHashMap<>();
 
   TableStates(QueryRouter router) {
     this.router = router;
   }
 
-  boolean hasLoadedIdentity(int shard, String table) {
-    return identities.containsKey(createKey(shard, table));
+  /** A rename of another table can complete a swap, but makes a statement ask only once. */
+  boolean hasLoadedIdentity(int shard, String table, long deadlineNanos) {
+    LoadedIdentity loaded = identities.get(createKey(shard, table));
+    return loaded != null
+        && (loaded.deadlineNanos - deadlineNanos >= 0
+            || loaded.shardReplacedIndex == getShardReplacedIndex(shard));
   }
 
   @Nullable TableIdentity findIdentity(int shard, String table) {
-    return identities.get(createKey(shard, table));
+    LoadedIdentity loaded = identities.get(createKey(shard, table));
+    return loaded == null ? null : loaded.identity;
   }
 
   /** Completes on the loop, with the error of a shard that did not answer. */
   CompletableFuture<Optional<SqlException>> loadIdentities(
       List<Integer> shards, String table, long deadlineNanos) {
     // An answer is at least as new as these views. If it is newer, the guard refuses their plans.
-    List<Key> keys = shards.stream().map(shard -> createKey(shard, table)).toList();
+    Map<Key, Long> indexesByKey = new HashMap<>();
+    shards.forEach(
+        shard -> indexesByKey.put(createKey(shard, table), getShardReplacedIndex(shard)));
     return TableStateCall.fetchStates(router, shards, table, deadlineNanos)
         .thenApply(responses -> {
-          for (Key key : keys) {
+          for (Key key : indexesByKey.keySet()) {
             if (responses.get(key.shard) instanceof QueryResponse.TableState state) {
-              identities.put(key, state.identity());
+              identities.put(
+                  key,
+                  new LoadedIdentity(
+                      state.identity(), requireNonNull(indexesByKey.get(key)), deadlineNanos));
             }
             if (identities.size() > MAX_CACHED_COUNT) {
               identities.pollFirstEntry();
@@ -80,6 +97,11 @@ final class TableStates {
             SqlError.NOT_SUPPORTED,
             "Shard %d could generate the explicit value %s again, because table '%s' has a lower AUTO_INCREMENT option there; first set it on all shards"
                 .formatted(shard, Long.toUnsignedString(value), table));
+  }
+
+  private long getShardReplacedIndex(int shard) {
+    ShardView view = router.getContext().view().getShardView(shard);
+    return view == null ? -1 : view.getLastReplacedIndex();
   }
 
   private Key createKey(int shard, String table) {

@@ -152,6 +152,21 @@ class MultiShardWriteTest {
     assertThat(second.requests).isEmpty();
   }
 
+  @Test
+  void renameOfAnotherTableCanCompleteASwap() {
+    first.identity = new TableIdentity(1, List.of());
+    second.identity = new TableIdentity(2, List.of());
+    fixture.apply(1, "CREATE TABLE hold LIKE item");
+    fixture.execute(Target.DEFAULT, UPDATE);
+    first.respondWithWritten(1);
+    second.respondWithWritten(1);
+
+    second.identity = new TableIdentity(2, List.of(1));
+    fixture.apply(1, "RENAME TABLE hold TO spare");
+
+    assertFailed(fixture.execute(Target.DEFAULT, UPDATE), SqlError.SCHEMA_MISMATCH);
+  }
+
   private static long takeCommitId(ScriptedQueryServer server) {
     return server.takeRequest(QueryRequest.Commit.class).correlationId();
   }

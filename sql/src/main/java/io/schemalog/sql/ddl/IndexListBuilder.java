@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import io.schemalog.sql.ddl.syntax.IndexSpec.Part;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;

@@ -1,6 +1,5 @@
 package io.schemalog.sql.ddl.syntax;
 
-import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
