@@ -199,11 +199,11 @@ final class DriftPageTest extends PageFixture {
   void driftOnTheOnlyShardThatAPausedRolloutHasReachedIsShown() throws SQLException {
     cluster.execute("orders", "CREATE TABLE canary (id INT PRIMARY KEY)");
     String id = runRollout("ALTER TABLE canary ADD note TEXT", "--pause-after", "1");
-    cluster.execute("orders:0", "ALTER TABLE canary ADD stray INT");
+    cluster.execute("orders:0", "ALTER TABLE canary ADD can INT");
     try {
       openPage(0, "#table=canary");
       browser.waitForText(DRIFT, "canary on shard 0");
-      cluster.execute("orders:0", "ALTER TABLE canary DROP stray");
+      cluster.execute("orders:0", "ALTER TABLE canary DROP can");
       browser.waitForCount(DRIFT, 0);
     } finally {
       cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();

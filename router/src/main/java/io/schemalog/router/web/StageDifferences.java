@@ -79,7 +79,13 @@ final class StageDifferences {
               .toList();
       if (!names.isEmpty() && (line.startsWith("+") || line.startsWith("-"))) {
         isNamedByElement.merge(
-            names.getFirst(), names.stream().anyMatch(script::contains), Boolean::logicalOr);
+            names.getFirst(),
+            names.stream()
+                .anyMatch(name ->
+                    Pattern.compile("(?<!\\w)" + Pattern.quote(name) + "(?!\\w)")
+                        .matcher(script)
+                        .find()),
+            Boolean::logicalOr);
       }
     }
     return isNamedByElement.containsValue(false);
