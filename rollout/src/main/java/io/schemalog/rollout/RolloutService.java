@@ -26,6 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +51,8 @@ public final class RolloutService implements SchemaChangeService {
       NettyEventLoop controlLoop,
       NodeName router,
       ClusterView view,
-      Function<List<UsageSubject>, RouterResponse.Usage> usageSource) {
+      Function<List<UsageSubject>, RouterResponse.Usage> usageSource,
+      ToLongFunction<String> reservedKeySource) {
     this.usageSource = usageSource;
     loop = controlLoop;
     this.view = view;
@@ -58,7 +60,9 @@ public final class RolloutService implements SchemaChangeService {
     MysqlSources mysql = controlLoop.getDirectory().config().findMysql();
     context =
         new RolloutContext(
-            control::callPrimary,
+            mysql != null
+                ? control::callPrimary
+                : new KeyReservingCaller(control::callPrimary, reservedKeySource),
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
             new VirtualThreadScheduler(),

@@ -88,8 +88,14 @@ final class Router {
             Runtime.getRuntime().maxMemory(),
             getQueryThreadCount(config),
             config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow());
+    List<QueryRouter> routers = new ArrayList<>();
     RolloutService rollouts =
-        new RolloutService(controlLoop, name, tracker.view(), usage::collectUsage);
+        new RolloutService(
+            controlLoop,
+            name,
+            tracker.view(),
+            usage::collectUsage,
+            table -> routers.getFirst().fetchReservedKey(table));
 
     boolean followsMysql = config.findMysql() != null;
     PlanCache plans = new PlanCache();
@@ -110,7 +116,7 @@ final class Router {
                 settings.queryTimeout(), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
-    List<QueryRouter> routers = new ArrayList<>();
+
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       TimeSlice.shorten(loop);

@@ -323,6 +323,19 @@ class ShardsDifferTest {
     }
   }
 
+  @Test
+  void recreatedTableGeneratesNoKeyThatAnotherShardMayStore() throws SQLException {
+    String create =
+        "CREATE TABLE recreated (customer INT, id INT AUTO_INCREMENT, PRIMARY KEY (customer, id), KEY (id))";
+    cluster.execute("orders", create + " AUTO_INCREMENT = 1000");
+
+    cluster.execute(
+        "orders:0", "DROP TABLE recreated", create, "INSERT INTO recreated (customer) VALUES (1)");
+
+    assertThat(cluster.queryRows("orders", "SELECT customer FROM recreated WHERE id >= 1000"))
+        .containsExactly("1");
+  }
+
   /** Creates eight rows in which each string is its column's name followed by the id. */
   private static String createParcels(String prefix, int suffix) throws SQLException {
     String table = prefix + suffix;

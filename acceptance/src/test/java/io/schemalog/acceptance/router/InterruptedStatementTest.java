@@ -71,6 +71,17 @@ class InterruptedStatementTest {
     }
   }
 
+  @Test
+  void killQueryThatPrecedesItsStatementReportsAnUnknownOutcome() throws Exception {
+    try (Connection idle = cluster.connect("orders")) {
+      String id = TestCluster.queryRows(idle, "SELECT CONNECTION_ID()").getFirst();
+      TestCluster.queryRows(idle, "SELECT id FROM " + createCounters("idle"));
+
+      assertThatThrownBy(() -> cluster.execute("orders", "KILL QUERY " + id))
+          .hasMessageContaining("may take effect");
+    }
+  }
+
   private static String createCounters(String table) throws SQLException {
     cluster.execute(
         "orders",

@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
@@ -166,6 +167,15 @@ public final class QueryRouter {
             throw failure;
           }
         });
+  }
+
+  /**
+   * Returns the highest key that a shard of {@code table} has reserved. Blocks; not for the loop.
+   */
+  public long fetchReservedKey(String table) {
+    return Futures.await(
+        CompletableFuture.completedFuture(table)
+            .thenComposeAsync(tableStates::fetchReservedKey, context.loop()));
   }
 
   private BitSet listShards(Target target) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.Values;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ShardKeyLimits;
 import io.schemalog.protocol.query.TableIdentity;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a router's views do not say about a table, and it asks primaries for. Owned by one loop. */
@@ -84,6 +86,30 @@ final class TableStates {
             }
           }
           return Optional.ofNullable(TableStateCall.findFailure(responses));
+        });
+  }
+
+  /** Completes with the highest unsigned value; fails if no shard that has the table answers. */
+  CompletableFuture<Long> fetchReservedKey(String table) {
+    RoutingContext context = router.getContext();
+    List<Integer> shards =
+        IntStream.range(0, context.settings().shardCount())
+            .filter(shard -> context.findTable(shard, table) != null)
+            .boxed()
+            .toList();
+    long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
+    return TableStateCall.fetchStates(router, shards, table, deadlineNanos)
+        .thenApply(responses -> {
+          Optional<Long> key =
+              responses.values().stream()
+                  .filter(QueryResponse.TableState.class::isInstance)
+                  .map(state -> ((QueryResponse.TableState) state).reservedKey())
+                  .reduce(Values::maxUnsigned);
+          SqlException failure = TableStateCall.findFailure(responses);
+          if (key.isEmpty() && failure != null) {
+            throw failure;
+          }
+          return key.orElse(0L);
         });
   }
 

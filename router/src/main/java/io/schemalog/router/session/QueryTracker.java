@@ -52,15 +52,8 @@ final class QueryTracker {
             || error == SqlError.PARTIAL_FAILURE);
   }
 
-  /** A statement that is still being parsed cannot be interrupted. */
-  void onParseStarting() {
-    hadEffect = CompletableFuture.completedFuture(true);
-  }
-
-  /** Any other statement, such as a COMMIT or DDL, cannot be interrupted. */
   void onOtherStatement() {
     mayContinueBatch = false;
-    hadEffect = CompletableFuture.completedFuture(true);
   }
 
   /**
@@ -70,13 +63,12 @@ final class QueryTracker {
   CompletableFuture<Boolean> interruptQuery() {
     return CompletableFuture.supplyAsync(
             () -> {
-              CompletableFuture<Boolean> result = hadEffect;
-              if (interruption != null) {
-                interruption.run();
-              } else {
-                // The query has ended, or was refused before it was routed.
-                result.complete(false);
+              if (interruption == null) {
+                // The statement may have ended, or may still be in transit.
+                return CompletableFuture.completedFuture(true);
               }
+              CompletableFuture<Boolean> result = hadEffect;
+              interruption.run();
               return result;
             },
             loop)

@@ -75,7 +75,7 @@ final class Session implements SessionHandler {
           length);
       return;
     }
-    queries.onParseStarting();
+
     backgroundParser.parseText(
         parser -> QueryText.parse(parser, sql, offset, length, variables),
         parsed -> executeParsed(parsed, sql, offset, length));
