@@ -132,7 +132,7 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
   }
 
   /** {@code SHOW CREATE TABLE} rounds the default of a FLOAT to six digits. */
-  private static TableDefinition readFloatDefaults(
+  static TableDefinition readFloatDefaults(
       MysqlSession session, String quotedTable, TableDefinition shown) throws SQLException {
     List<Column> columns = new ArrayList<>();
     for (Column column : shown.columns()) {
@@ -148,6 +148,12 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
             session.queryValue(
                 "SELECT /*+ NO_BNL(t) */ DEFAULT(t.%s) + 0e0 FROM (SELECT 1) AS one LEFT JOIN %s AS t ON TRUE LIMIT 1"
                     .formatted(SqlText.quoteIdentifier(column.name()), quotedTable));
+        if (exact.isEmpty()) {
+          exact =
+              session.queryValue(
+                  "SELECT DEFAULT(%s) + 0e0, COUNT(*) FROM %s"
+                      .formatted(SqlText.quoteIdentifier(column.name()), quotedTable));
+        }
       }
       columns.add(
           exact.isEmpty()

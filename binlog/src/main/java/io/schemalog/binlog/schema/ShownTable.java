@@ -99,6 +99,7 @@ record ShownTable(TableDefinition definition, TableTrace trace) {
               when index.name() != null && index.kind() != IndexDefinition.Kind.PRIMARY ->
               inverse.add(new TableClause.DropIndex(requireNonNull(index.name())));
           case TableClause.StorageOption _,
+              TableClause.ChangePartitions _,
               TableClause.Unenforceable _,
               TableClause.ReplaceRows _,
               TableClause.SetAutoIncrement _ -> {}

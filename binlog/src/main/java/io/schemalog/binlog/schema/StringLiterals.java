@@ -20,7 +20,7 @@ final class StringLiterals {
   static String rewriteLiterals(String sql, String clientCharset, LoggedSession session) {
     String connectionCharset = session.dialect().characterSet();
     if (CharacterSets.canEncode(sql, "ascii")
-        || (clientCharset.equals(connectionCharset) && CharacterSets.isUtf8Subset(clientCharset))) {
+        || (clientCharset.equals(connectionCharset) && clientCharset.startsWith("utf8"))) {
       return sql;
     }
     StringBuilder result = new StringBuilder();
@@ -41,13 +41,16 @@ final class StringLiterals {
                       isNational ? "_utf8mb3" : "",
                       HexFormat.of()
                           .formatHex(session.server().encodeText(token.value(), clientCharset)));
-        } else if (!clientCharset.equals(connectionCharset) && previous.matches("DEFAULT")) {
+        } else if (!clientCharset.equals(connectionCharset)
+            && !previous.matches("COMMENT")
+            && !connectionCharset.equals("binary")
+            && !connectionCharset.equals("utf8mb4")) {
           text = session.server().storeText(text, connectionCharset);
         }
         result.append(sql, copiedLength, token.start()).append(text);
         copiedLength = token.end();
       }
-      previous = token.matches("(") ? previous : token;
+      previous = token.matches("=") ? previous : token;
     }
     return result.append(sql, copiedLength, sql.length()).toString();
   }

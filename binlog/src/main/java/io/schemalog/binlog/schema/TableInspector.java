@@ -10,6 +10,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.control.InspectedTable;
+import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.DefinitionParts;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.TokenCursor;
@@ -77,9 +78,13 @@ public final class TableInspector {
   }
 
   private List<String> listDifferences(
-      String quotedTable, TableDefinition recorded, TableDefinition shown) {
-    Map<String, String> recordedParts = DefinitionParts.mapSql(recorded);
-    Map<String, String> shownParts = DefinitionParts.mapSql(shown);
+      String quotedTable, TableDefinition recorded, TableDefinition shown) throws SQLException {
+    Map<String, String> recordedParts =
+        DefinitionParts.mapSql(AlterClauses.withExactDefaults(recorded));
+    Map<String, String> shownParts =
+        DefinitionParts.mapSql(
+            AlterClauses.withExactDefaults(
+                FirstDefinitions.readFloatDefaults(session, quotedTable, shown)));
     List<String> parts = new ArrayList<>();
     recordedParts.forEach((part, sql) -> {
       String shownSql = shownParts.remove(part);

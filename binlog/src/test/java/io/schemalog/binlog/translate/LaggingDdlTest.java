@@ -21,6 +21,7 @@ final class LaggingDdlTest {
         "ALTER TABLE implicit ADD KEY wide (n, m); RENAME TABLE implicit TO u",
         "ALTER TABLE dropped ADD KEY wide (n, m)",
         "ALTER TABLE dropped ADD KEY (n, m)",
+        "CREATE TABLE other.t (n INT) PARTITION BY HASH (n); CREATE TABLE t LIKE other.t; ALTER TABLE t REMOVE PARTITIONING",
         "ALTER TABLE implicit ADD KEY (n, m); ALTER TABLE implicit RENAME KEY n TO j, RENAME COLUMN n TO o",
         "ALTER TABLE implicit ADD KEY wide (m, n); ALTER TABLE implicit DROP m",
         "ALTER TABLE explicit ADD CONSTRAINT a FOREIGN KEY (n) REFERENCES p (id); ALTER TABLE implicit ADD CONSTRAINT b FOREIGN KEY (n) REFERENCES p (id)",

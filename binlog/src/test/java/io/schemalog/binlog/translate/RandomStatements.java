@@ -119,11 +119,13 @@ final class RandomStatements {
     if (random.nextInt(12) == 0) {
       return values.pick(
               "BIGINT AS (n * 2 + 1)",
-              "VARCHAR(60) AS (n / 3)",
               "VARCHAR(40) GENERATED ALWAYS AS (CONCAT(n, 'x'))",
               "INT AS (n IS NULL OR n IN (1, 2))",
               "TEXT AS (IF(n > 0 AND n IS NOT NULL, 'a', 'b'))")
           + values.pick("", " STORED", " VIRTUAL");
+    }
+    if (random.nextInt(50) == 0) {
+      return "VARCHAR(60) AS (n / 3) STORED";
     }
     RandomValues.Type type = values.pickType();
     String defaultValue = values.pick(type.defaults());

@@ -6,6 +6,7 @@ import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableChange;
@@ -71,13 +72,20 @@ final class SchemaOracle {
    */
   static void checkHistory(MysqlConnector mysql, SchemaHistory history) throws Exception {
     List<String> expected = new ArrayList<>();
+    List<List<String>> omittedDefaults;
     try (MysqlSession session = new MysqlSession(mysql)) {
+      // After CREATE TABLE ... SELECT, only SHOW CREATE TABLE has the default of a TEXT column.
+      omittedDefaults =
+          session.queryRows(
+              "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'orders' AND column_default IS NULL AND extra LIKE 'DEFAULT_GENERATED%'");
       for (String query : QUERIES) {
         session.queryRows(query).forEach(row -> expected.add(String.join("|", row)));
       }
     }
     List<String> actual = new ArrayList<>();
-    history.catalog().forEach((name, definition) -> describeTable(name, definition, actual));
+    history
+        .catalog()
+        .forEach((name, definition) -> describeTable(name, definition, omittedDefaults, actual));
     assertThat(actual.stream().filter(line -> !expected.contains(line)).sorted().toList())
         .isEqualTo(expected.stream().filter(line -> !actual.contains(line)).sorted().toList());
     for (TableChange change : FirstDefinitions.read(mysql, "orders", history).change().tables()) {
@@ -92,7 +100,11 @@ final class SchemaOracle {
     }
   }
 
-  private static void describeTable(String table, TableDefinition definition, List<String> lines) {
+  private static void describeTable(
+      String table,
+      TableDefinition definition,
+      List<List<String>> omittedDefaults,
+      List<String> lines) {
     String engine = "INNODB";
     for (Constraint constraint : definition.constraints()) {
       switch (constraint.kind()) {
@@ -106,7 +118,12 @@ final class SchemaOracle {
     lines.add(join(table, definition.collation().name(), definition.comment(), engine));
     int position = 0;
     for (Column column : definition.columns()) {
-      ColumnDescription shown = ColumnDescription.describeColumn(column, definition);
+      ColumnDescription shown =
+          ColumnDescription.describeColumn(
+              omittedDefaults.contains(List.of(table, column.name()))
+                  ? column.withDefault(ColumnDefault.NONE)
+                  : column,
+              definition);
       boolean hasSrid = column.type().kind() == TypeKind.SPATIAL && column.type().length() > 0;
       lines.add(
           join(

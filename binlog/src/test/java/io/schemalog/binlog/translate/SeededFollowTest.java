@@ -7,8 +7,9 @@ import io.schemalog.catalog.history.SchemaHistory;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * After each of many seeded statements, the history equals {@code information_schema} and a mirror
@@ -18,8 +19,11 @@ import org.junit.jupiter.api.extension.ExtendWith;
 final class SeededFollowTest {
   private static final int STEP_COUNT = 100;
 
-  @Test
-  void historyAndMirrorEqualMysqlAfterEachStatement(FollowedDatabase database) throws Exception {
+  /** With a {@code batchSize} above 1, MySQL is ahead of the statement that is followed. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void historyAndMirrorEqualMysqlAfterEachStatement(int batchSize, FollowedDatabase database)
+      throws Exception {
     int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
     int seedCount = Integer.getInteger("binlog.seeds", 6);
     List<String> failures = new ArrayList<>();
@@ -27,7 +31,7 @@ final class SeededFollowTest {
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       List<String> executed = new ArrayList<>();
       try {
-        runSeed(seed, database, executed);
+        runSeed(seed, batchSize, database, executed);
       } catch (Exception | AssertionError failure) {
         failures.add(
             "Seed %d:\n%s\nFailure: %s\n".formatted(seed, String.join(";\n", executed), failure));
@@ -58,7 +62,8 @@ final class SeededFollowTest {
     }
   }
 
-  static void runSeed(int seed, FollowedDatabase database, List<String> executed) throws Exception {
+  static void runSeed(int seed, int batchSize, FollowedDatabase database, List<String> executed)
+      throws Exception {
     database.reset();
     database.execute("SET explicit_defaults_for_timestamp = " + (seed % 3 != 0));
     RandomStatements statements = new RandomStatements(seed);
@@ -71,11 +76,16 @@ final class SeededFollowTest {
         database.execute(sql);
       } catch (SQLException _) {
         // A refused write to MyISAM can have changed rows.
-        database.follow(Integer.MAX_VALUE);
+        if (batchSize == 1) {
+          database.follow(Integer.MAX_VALUE);
+        }
         continue;
       }
       executed.add(sql);
-      checkStatement(sql, database);
+      if (executed.size() % batchSize != 0 && !database.history.catalog().toSortedMap().isEmpty()) {
+        continue;
+      }
+      checkStatement(batchSize == 1 ? sql : "", database);
       if (step % 15 == 0) {
         database.resume();
       } else if (step == STEP_COUNT / 2 && seed % 2 == 0) {

@@ -121,6 +121,12 @@ final class StringTypes {
       }
       return createLabeledType(type.kind(), labels, collation, column, rules);
     }
+    if (rules.session() != null
+        && type.collation().maxBytesPerCharacter() > 1
+        && (long) type.length() * collation.maxBytesPerCharacter() > MAX_VARIABLE_BYTES) {
+      // MySQL gives a VARCHAR of a multi-byte character set less than its capacity.
+      return applyCollation(TypeKind.TEXT, 0, collation);
+    }
     return type.kind().isLargeObject()
         ? createLargeObjectType(countCharacters(type), collation)
         : createStringType(type.kind(), type.length(), collation, column, rules);
