@@ -26,3 +26,17 @@ Failing once for each shard was rejected, since there can be 256.
 ## Cost
 
 Up to 200 defaults in an offset. The shard's records wait while the log is reread.
+
+## What a second tester found
+
+An independent tester (a model) found more faults. `DdlEffectsTest` shows those fixed in code.
+
+| Fault | Fix |
+|---|---|
+| A column, or a table, that returned with a finer type was rounded. | The offset remembers the types of 200 removed columns, and a table is compared with its former definition. |
+| A table that returned with another key collation moved keys between shards, so the deletes removed live rows. | That is a change of the key, and sends no deletes by itself. |
+| A canary's `DECIMAL` default was not listed. | Every constant default of a `NOT NULL` column is. |
+| A canary's NULL, or a canary from before the snapshot, contradicted nothing. | NULL counts, and a dropped column is listed too. |
+| A sink's `CHAR` dropped the trailing spaces of a later `VARCHAR`. | That change fails the task. |
+| The recovery named one shard's rows, but acceptance passes all shards. | The message and the manual name all. |
+| A name that was dropped under 0.4.0 returns unnoticed. | Not fixed: those offsets have no names, and the log of the drop may be pruned. |

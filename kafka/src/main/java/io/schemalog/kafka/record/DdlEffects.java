@@ -5,15 +5,18 @@ import static io.schemalog.kafka.record.SinkColumns.isFilledBySink;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.kafka.record.SinkColumns.Precision;
 import io.schemalog.kafka.shard.ColumnFills;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,16 +50,16 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       if (after != null) {
         checkKeys(change, table, after, removal);
         boolean isAccepted = options.acceptsDdlChange().test(name);
+        if (!isAccepted) {
+          checkTypes(change, table, after, initial);
+        }
         boolean hasSentDeletes = change.position().equals(initial.findEmptyPosition(name));
         Effect effect = hasSentDeletes ? Effect.NONE : findEffect(logged, initial, index);
         if (effect == Effect.REPLACED && !isAccepted) {
           throw new ConnectException(
               ("The statement at position %s replaces the rows of table %s without events, so sinks would keep those that it had on shard %d: %s."
-                      + " Delete those rows from the sinks, and restart the task with the table in accept.ddl.changes; or mirror the table again from a snapshot under a new topic.prefix.")
+                      + " Delete from the sinks the rows of every shard that runs this statement, and restart the task with the table in accept.ddl.changes, which passes it on all shards; or mirror the table again from a snapshot under a new topic.prefix.")
                   .formatted(change.position(), name, change.position().shard(), change.ddl()));
-        }
-        if (!isAccepted) {
-          checkTypes(change, table, after);
         }
         // No sink can derive rows that it has been emptied of, or has never received.
         if (table.rowSource() != null
@@ -112,9 +115,9 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
 
   private static ColumnFills.Fill createFill(String table, Column column) {
     return new ColumnFills.Fill(
-        TopicState.computeDigest(getRemovalName(column)),
-        column.defaultValue() instanceof ColumnDefault.Literal literal
-            ? TopicState.computeDigest(literal.value().toString())
+        digestName(column),
+        !column.nullable() && column.defaultValue() instanceof ColumnDefault.Literal literal
+            ? TopicState.computeDigest(Arrays.deepToString(new Object[] {literal.value()}))
             : "",
         table);
   }
@@ -131,11 +134,18 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
               .withFormerDefinition(name, before);
     } else if (before != null && after != null) {
       for (Column column : subtractColumns(before, after)) {
-        state = state.withRemoval(getRemovalName(column), new TopicState.Removal(index, ""));
+        String type = Precision.of(column.type()).format();
+        state =
+            state
+                .withRemoval(getRemovalName(column), new TopicState.Removal(index, ""))
+                .withFormerType(new ColumnFills.Fill(digestName(column), type, name))
+                .withFill(createFill(name, column));
       }
       for (Column column : after.columns()) {
         Column old = findColumn(before, column.name());
-        if (isFilledBySink(column)
+        boolean hasSchemaDefault =
+            !column.nullable() && column.defaultValue() instanceof ColumnDefault.Literal;
+        if ((hasSchemaDefault || isFilledBySink(column))
             && (old == null
                 || (!old.defaultValue().equals(column.defaultValue())
                     && initial.findRemoval(getAdditionName(column), index) != null))) {
@@ -152,25 +162,33 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
   }
 
   private void checkTypes(
-      ChangeEvent.SchemaChanged change, ChangeEvent.ChangedTable table, TableDefinition after) {
+      ChangeEvent.SchemaChanged change,
+      ChangeEvent.ChangedTable table,
+      TableDefinition after,
+      TopicState state) {
     String name = table.name();
-    TableDefinition before = table.before();
+    TableDefinition before =
+        findRemoval(table, state, change.position().index()) != null
+            ? state.findFormerDefinition(name)
+            : table.before();
     if (before == null || CutOver.isToolTable(name) || options.acceptsTypeChange().test(name)) {
       return;
     }
     for (Column column : after.columns()) {
       Column old = before.findColumn(column.name());
-      if (old != null && SinkColumns.roundsValues(old.type(), column.type())) {
+      // A sink keeps the column of a name that the table has lost.
+      Stream<Precision> formerTypes =
+          old != null
+              ? Stream.of(Precision.of(old.type()))
+              : state.formerTypes().listValues(name, digestName(column)).stream()
+                  .map(Precision::parse);
+      if (formerTypes.anyMatch(former -> SinkColumns.roundsValues(former, column.type()))
+          || (old != null && SinkColumns.dropsTrailingSpaces(old, column))) {
         throw new ConnectException(
-            ("The statement at position %s changes column %s of table %s from %s to %s, so a sink that keeps the former type would round its values: %s."
+            ("The statement at position %s makes column %s of table %s a %s, so a sink that keeps the former type would round its values: %s."
                     + " Alter the column in the sinks, and restart the task with the table in accept.type.changes.")
                 .formatted(
-                    change.position(),
-                    column.name(),
-                    name,
-                    old.type().toSql(),
-                    column.type().toSql(),
-                    change.ddl()));
+                    change.position(), column.name(), name, column.type().toSql(), change.ddl()));
       }
     }
   }
@@ -263,6 +281,10 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
   /** The table is left out, so that one change of thousands of tables is remembered once. */
   private static String getRemovalName(Column column) {
     return "\0" + column.name().toLowerCase(Locale.ROOT);
+  }
+
+  private static String digestName(Column column) {
+    return TopicState.computeDigest(getRemovalName(column));
   }
 
   private static String getAdditionName(Column column) {

@@ -20,11 +20,27 @@ final class SinkColumns {
         && Objects.equals(old.generation(), column.generation());
   }
 
+  /** The part of a type that decides how it rounds. */
+  record Precision(TypeKind.Family family, int scale) {
+    static Precision of(ColumnType type) {
+      return new Precision(type.family(), type.scale());
+    }
+
+    static Precision parse(String text) {
+      String[] fields = text.split("-", 2);
+      return new Precision(TypeKind.Family.valueOf(fields[0]), Integer.parseInt(fields[1]));
+    }
+
+    String format() {
+      return family + "-" + scale;
+    }
+  }
+
   /**
    * Returns whether a column of type {@code old} stores some value of {@code type} as another,
    * without an error. A value that is merely too long or too large fails the sink.
    */
-  static boolean roundsValues(ColumnType old, ColumnType type) {
+  static boolean roundsValues(Precision old, ColumnType type) {
     boolean isExact =
         switch (type.family()) {
           case INTEGER, DECIMAL, YEAR, BIT -> true;
@@ -40,6 +56,15 @@ final class SinkColumns {
               : type.family() != TypeKind.Family.DATE;
       case BIT, STRING, BYTES, ENUM, SET, JSON -> false;
     };
+  }
+
+  /** {@link ColumnSchema} makes a sink create a CHAR only for a column whose default it states. */
+  static boolean dropsTrailingSpaces(Column old, Column column) {
+    return old.type().kind() == TypeKind.CHAR
+        && column.type().kind() != TypeKind.CHAR
+        && column.type().family() == TypeKind.Family.STRING
+        && !old.nullable()
+        && old.defaultValue() instanceof ColumnDefault.Literal;
   }
 
   /** Returns whether existing rows get NULL when {@code column} is added. */

@@ -86,7 +86,9 @@ final class TableSchema {
                 TypeConversion.preservesEncoding(getKeyType(index), next.getKeyType(index)));
   }
 
-  /** Returns a text that differs between tables whose keys are serialized differently. */
+  /**
+   * Returns a text that differs between tables whose keys are serialized or sharded differently.
+   */
   String describeKey() {
     return definition.primaryKeyOrdinals().stream()
         .map(ordinal -> {
@@ -94,7 +96,12 @@ final class TableSchema {
           Schema schema = columns.get(ordinal).getSchema();
           int paddedLength = column.type().kind() == TypeKind.BINARY ? column.type().length() : 0;
           return Arrays.asList(
-                  column.name(), schema.type(), schema.name(), schema.parameters(), paddedLength)
+                  column.name(),
+                  schema.type(),
+                  schema.name(),
+                  schema.parameters(),
+                  paddedLength,
+                  column.type().collation())
               .toString();
         })
         .toList()

@@ -50,11 +50,20 @@ public record ColumnFills(List<Fill> entries) {
             updated.subList(Math.max(0, updated.size() - MAX_ENTRY_COUNT), updated.size())));
   }
 
+  public List<String> listValues(String table, String columnDigest) {
+    return entries.stream()
+        .filter(fill ->
+            fill.columnDigest.equals(columnDigest)
+                && (fill.table.equals(table) || fill.table.equals(ALL_TABLES)))
+        .map(Fill::valueDigest)
+        .toList();
+  }
+
   /** Returns those of {@code others} that this shard lacks and contradicts, by the common table. */
   List<Fill> listConflicts(Collection<Fill> others) {
     Set<Fill> known = Set.copyOf(entries);
     return others.stream()
-        .filter(other -> !other.valueDigest.isEmpty() && !known.contains(other))
+        .filter(other -> !known.contains(other))
         .filter(other -> !known.contains(other.withTable(ALL_TABLES)))
         .flatMap(other ->
             entries.stream()

@@ -1,6 +1,8 @@
 package io.schemalog.kafka.shard;
 
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.transport.EventLoop;
@@ -17,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Deletes the rows that a shard has sent before a replacement, such as TRUNCATE: all since the
@@ -132,9 +135,25 @@ final class RowRetraction implements AutoCloseable {
   private static boolean isEmptiedByConnector(
       String table, TopicState state, ChangeEvent.SchemaChanged change) {
     return change.tables().stream()
-            .anyMatch(changed -> changed.name().equals(table) && changed.rowSource() == null)
+            .anyMatch(changed ->
+                changed.name().equals(table)
+                    && changed.rowSource() == null
+                    && keepsKeyTypes(changed, state))
         && state.acceptances().stream()
             .noneMatch(mark -> WildcardSyntax.GLOB.matches(mark.glob(), table));
+  }
+
+  /** Otherwise a key can move to another shard, whose row a delete would remove. */
+  private static boolean keepsKeyTypes(ChangeEvent.ChangedTable table, TopicState state) {
+    return listKeyTypes(
+            table.before() != null ? table.before() : state.findFormerDefinition(table.name()))
+        .equals(listKeyTypes(table.after()));
+  }
+
+  private static List<ColumnType> listKeyTypes(@Nullable TableDefinition table) {
+    return table == null
+        ? List.of()
+        : table.primaryKeyOrdinals().stream().map(table.columnTypes()::get).toList();
   }
 
   private static String getRemovalName(String table) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param takesNewNames the property new.names
  * @param removals the latest {@link Removal}s of table and column names, encoded, oldest first
  * @param formerDefinitions those of the latest removed table names, encoded, oldest first
+ * @param formerTypes the types of the latest removed column names, in place of defaults
  * @param acceptances where each glob entered the property accept.ddl.changes
  * @param emptyTables where the latest tables started empty, of which every row in Kafka is
  *     therefore in the later log
@@ -37,6 +38,7 @@ public record TopicState(
     TableSelection selection,
     List<String> removals,
     List<String> formerDefinitions,
+    ColumnFills formerTypes,
     ColumnFills fills,
     List<TableMark> acceptances,
     List<TableMark> emptyTables) {
@@ -61,6 +63,7 @@ public record TopicState(
         List.of(),
         List.of(),
         ColumnFills.EMPTY,
+        ColumnFills.EMPTY,
         List.of(),
         List.of());
   }
@@ -76,6 +79,7 @@ public record TopicState(
         selection,
         removals,
         formerDefinitions,
+        formerTypes,
         fills,
         acceptances,
         emptyTables);
@@ -89,6 +93,7 @@ public record TopicState(
         newSelection,
         removals,
         formerDefinitions,
+        formerTypes,
         fills,
         acceptances,
         emptyTables.stream().filter(mark -> !refreshed.coversGlob(mark.glob())).toList());
@@ -107,6 +112,7 @@ public record TopicState(
         selection,
         removals,
         formerDefinitions,
+        formerTypes,
         fills,
         acceptances,
         retainLast(updated, MAX_EMPTY_TABLE_COUNT));
@@ -134,8 +140,22 @@ public record TopicState(
         selection,
         removals,
         formerDefinitions,
+        formerTypes,
         fills,
         updated,
+        emptyTables);
+  }
+
+  public TopicState withFormerType(ColumnFills.Fill type) {
+    return new TopicState(
+        hasShardInKey,
+        takesNewNames,
+        selection,
+        removals,
+        formerDefinitions,
+        formerTypes.withFill(type),
+        fills,
+        acceptances,
         emptyTables);
   }
 
@@ -146,6 +166,7 @@ public record TopicState(
         selection,
         removals,
         formerDefinitions,
+        formerTypes,
         fills.withFill(fill),
         acceptances,
         emptyTables);
@@ -172,6 +193,7 @@ public record TopicState(
         selection,
         putEntry(removals, name, value, MAX_REMOVAL_COUNT),
         formerDefinitions,
+        formerTypes,
         fills,
         acceptances,
         emptyTables);
@@ -202,6 +224,7 @@ public record TopicState(
         selection,
         removals,
         updated,
+        formerTypes,
         fills,
         acceptances,
         emptyTables);
@@ -225,8 +248,8 @@ public record TopicState(
     stored.put("stale", encodeNames(selection.staleTables()));
     stored.put("removed", String.join(",", removals));
     stored.put("former_definitions", String.join(",", formerDefinitions));
-    stored.put(
-        "fills", encodeNames(fills.entries().stream().map(ColumnFills.Fill::format).toList()));
+    stored.put("former_types", encodeFills(formerTypes));
+    stored.put("fills", encodeFills(fills));
     stored.put("accepted", encodeNames(acceptances.stream().map(TableMark::format).toList()));
     stored.put("empty", encodeNames(emptyTables.stream().map(TableMark::format).toList()));
     return stored;
@@ -243,8 +266,8 @@ public record TopicState(
             decodeNames(stored.get("stale"))),
         splitList(stored.get("removed")),
         splitList(stored.get("former_definitions")),
-        new ColumnFills(
-            decodeNames(stored.get("fills")).stream().map(ColumnFills.Fill::parse).toList()),
+        decodeFills(stored.get("former_types")),
+        decodeFills(stored.get("fills")),
         decodeNames(stored.get("accepted")).stream().map(TableMark::parse).toList(),
         decodeNames(stored.get("empty")).stream().map(TableMark::parse).toList());
   }
@@ -269,6 +292,14 @@ public record TopicState(
         .map(entry -> entry.substring(prefix.length()))
         .findFirst()
         .orElse(null);
+  }
+
+  private static String encodeFills(ColumnFills fills) {
+    return encodeNames(fills.entries().stream().map(ColumnFills.Fill::format).toList());
+  }
+
+  private static ColumnFills decodeFills(@Nullable Object value) {
+    return new ColumnFills(decodeNames(value).stream().map(ColumnFills.Fill::parse).toList());
   }
 
   private static String encodeNames(List<String> names) {

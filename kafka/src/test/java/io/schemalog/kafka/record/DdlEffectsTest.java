@@ -16,6 +16,8 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
+import java.math.BigDecimal;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.junit.jupiter.api.Test;
@@ -190,6 +192,61 @@ final class DdlEffectsTest {
     }
     assertThat(applyChange("t", TABLE, createTable(ID, AMOUNT.withType(ColumnType.BIGINT))))
         .isEmpty();
+  }
+
+  @Test
+  void nameThatReturnsWithAFinerTypeFails() {
+    TableDefinition finer =
+        createTable(ID, AMOUNT.withId(3).withType(ColumnType.of(TypeKind.DECIMAL, 12, 4)));
+    for (TableDefinition between : Arrays.asList(createTable(ID), null)) {
+      state = TopicState.EMPTY;
+      String rowSource = between == null ? null : "t";
+      applyChange(rowSource, TABLE, between);
+
+      assertThatThrownBy(() -> applyChange(rowSource, between, finer))
+          .hasMessageContaining("accept.type.changes");
+    }
+  }
+
+  @Test
+  void keyThatReturnsWithAnotherCollationFails() {
+    ColumnType text = ColumnType.varchar(9);
+    applyChange(null, createTable(ID.withType(text.withCollation(Collation.DEFAULT))), null);
+
+    assertThatThrownBy(() ->
+            applyChange(
+                null, null, createTable(ID.withType(text.withCollation(Collation.SERVER_DEFAULT)))))
+        .hasMessageContaining("changes the record keys");
+  }
+
+  @Test
+  void nullableColumnThatAnotherShardDropsContradictsADefault() {
+    applyChange("t", createTable(ID, Column.of(3, "status", STATUS.type(), true)), createTable(ID));
+    var canaryFills = state.fills().entries();
+    state = TopicState.EMPTY.withSelection(TableSelection.of(List.of("*")));
+    applyChange("t", createTable(ID), createTable(ID, STATUS));
+
+    assertThat(state.reconcileFills(canaryFills, _ -> false).selection().listRefreshGlobs())
+        .containsExactly("t");
+  }
+
+  @Test
+  void textForWhichASinkHasACharColumnFails() {
+    Column padded = STATUS.withType(ColumnType.of(TypeKind.CHAR, 9, 0));
+
+    assertThatThrownBy(() -> applyChange("t", createTable(ID, padded), createTable(ID, STATUS)))
+        .hasMessageContaining("accept.type.changes");
+  }
+
+  @Test
+  void decimalDefaultIsRecordedForTheOtherShards() {
+    Column fee =
+        STATUS
+            .withType(ColumnType.of(TypeKind.DECIMAL, 5, 0))
+            .withDefault(new ColumnDefault.Literal(BigDecimal.TEN));
+    applyChange("t", TABLE, createTable(ID, AMOUNT, fee));
+
+    assertThat(state.fills().entries()).hasSize(1);
   }
 
   @Test
