@@ -56,12 +56,17 @@ public sealed interface QueryRequest extends QueryMessage {
       if (requestId != null) {
         requestId.encodeDeadline(writer);
       }
-      if (!reservedKeys.valuesByShard().isEmpty()) {
+      if (mayWrite(requestId, transactionId) && !reservedKeys.valuesByShard().isEmpty()) {
         if (requestId != null && requestId.deadlineNanos() == RequestId.NO_DEADLINE) {
           writer.writeLong(RequestId.NO_DEADLINE);
         }
         reservedKeys.encode(writer);
       }
+    }
+
+    /** Only such a request has optional fields: in a datagram, the next message follows a read. */
+    private static boolean mayWrite(@Nullable RequestId requestId, long transactionId) {
+      return requestId != null || transactionId != AUTOCOMMIT;
     }
 
     static Execute decode(ByteReader reader) {
@@ -76,6 +81,7 @@ public sealed interface QueryRequest extends QueryMessage {
       boolean beginsTransaction = reader.readBoolean();
       byte[] plan = reader.readBytes();
       byte[] parameters = reader.readBytes();
+
       return new Execute(
           correlationId,
           table,
@@ -88,7 +94,9 @@ public sealed interface QueryRequest extends QueryMessage {
           beginsTransaction,
           plan,
           parameters,
-          reader.remaining() == 0 ? ShardKeyLimits.NONE : ShardKeyLimits.decode(reader));
+          mayWrite(requestId, transactionId) && reader.remaining() > 0
+              ? ShardKeyLimits.decode(reader)
+              : ShardKeyLimits.NONE);
     }
   }
 
