@@ -9,13 +9,15 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.regex.Pattern;
 
 /**
  * Gives a table that is created on some shards, as by a revert or a repair, the AUTO_INCREMENT
- * option of the shards that have it. Their rows may hold the lower values. Thread-safe.
+ * option of the shards that have it. Their rows may hold the lower values. A rollout that states an
+ * option keeps it. Thread-safe.
  */
 final class KeyReservingCaller implements PrimaryCaller {
   private static final Pattern CREATE = Pattern.compile("CREATE", Pattern.CASE_INSENSITIVE);
@@ -64,15 +66,24 @@ final class KeyReservingCaller implements PrimaryCaller {
             change.tables().stream()
                 .map(table ->
                     table instanceof TableChange.Create create
+                            && (change.rolloutId() == null || create.autoIncrementStart() == 0)
                         ? raiseOption(changeId, create)
                         : table)
                 .toList()));
   }
 
+  /** Returns the AUTO_INCREMENT column, unless it is the sharding column. */
+  static Optional<Column> findSharedColumn(TableChange.Create create) {
+    return create.definition().columns().stream()
+        .filter(Column::autoIncrement)
+        .findFirst()
+        .filter(column -> column.id() != create.definition().getShardingColumn().id());
+  }
+
   private TableChange raiseOption(String changeId, TableChange.Create create) {
     TableDefinition definition = create.definition();
-    if (definition.columns().stream().noneMatch(Column::autoIncrement)
-        || definition.getShardingColumn().autoIncrement()) {
+    Column column = findSharedColumn(create).orElse(null);
+    if (column == null) {
       return create;
     }
     Creation creation = new Creation(changeId, create.name());
@@ -84,7 +95,9 @@ final class KeyReservingCaller implements PrimaryCaller {
       }
       reservedKeys.put(creation, reservedKey);
     }
-    return reservedKey == 0
+    boolean fitsColumn =
+        Long.SIZE - Long.numberOfLeadingZeros(reservedKey) <= column.type().magnitudeBitCount();
+    return reservedKey == 0 || !fitsColumn
         ? create
         : new TableChange.Create(
             create.name(),

@@ -20,6 +20,7 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.rollout.ParsedScript.Step;
 import io.schemalog.sql.breaking.BreakingChange;
 import io.schemalog.sql.breaking.BreakingChanges;
+import io.schemalog.sql.ddl.DdlResolver;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,6 +51,7 @@ final class ShardMigration implements ShardTask {
   private final long epoch;
   private final boolean allowBreaking;
   private final BitSet completed = new BitSet();
+  private final Map<String, Integer> firstStepIndexes = new HashMap<>();
   private @Nullable LogPosition lastPosition;
   private boolean hasSentChange;
 
@@ -318,7 +320,28 @@ final class ShardMigration implements ShardTask {
                 context.followsMysql()
                     ? MysqlPreconditions.addExpectedVersions(
                         changes, step.resolver().listTableNames(), tables)
-                    : changes)));
+                    : changes.stream().map(change -> restartKeys(step, change)).toList())));
+  }
+
+  /** A table that the script replaces states its option, so it inherits none from other shards. */
+  private TableChange restartKeys(Step step, TableChange change) {
+    if (!(change instanceof TableChange.Create create)
+        || create.autoIncrementStart() != 0
+        || !(step.resolver() instanceof DdlResolver)
+        || KeyReservingCaller.findSharedColumn(create).isEmpty()) {
+      return change;
+    }
+    if (firstStepIndexes.isEmpty()) {
+      script
+          .steps()
+          .forEach(each ->
+              each.resolver()
+                  .listTableNames()
+                  .forEach(name -> firstStepIndexes.putIfAbsent(name, each.index())));
+    }
+    return firstStepIndexes.getOrDefault(create.name(), step.index()) < step.index()
+        ? new TableChange.Create(create.name(), create.expectedIndex(), create.definition(), 1)
+        : change;
   }
 
   private boolean locksDefinitions(Step step) {

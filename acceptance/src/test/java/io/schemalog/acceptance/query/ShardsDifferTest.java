@@ -336,6 +336,29 @@ class ShardsDifferTest {
         .containsExactly("1");
   }
 
+  @Test
+  void tableThatAMigrationReplacesStartsItsKeysAgain() throws SQLException {
+    String create =
+        "CREATE TABLE ticket (customer INT, id INT AUTO_INCREMENT, PRIMARY KEY (customer, id), KEY (id))";
+    cluster.execute("orders", create + " AUTO_INCREMENT = 1000");
+
+    cluster
+        .runCommand(
+            "rollout",
+            "start",
+            "--sql",
+            "DROP TABLE ticket; " + create,
+            "--shards",
+            "0",
+            "--allow-breaking",
+            "--wait")
+        .requireSuccess();
+
+    cluster.execute("orders", "INSERT INTO ticket (customer) VALUES (1)");
+    assertThat(cluster.queryRows("orders", "SELECT customer FROM ticket WHERE id < 100"))
+        .containsExactly("1");
+  }
+
   /** Creates eight rows in which each string is its column's name followed by the id. */
   private static String createParcels(String prefix, int suffix) throws SQLException {
     String table = prefix + suffix;
