@@ -60,4 +60,22 @@ final class LargeReadConflictTest {
     assertThat(reader.call("UPDATE item SET quantity = 2"))
         .isInstanceOf(QueryResponse.RolledBack.class);
   }
+
+  @ParameterizedTest
+  @CsvSource({"quantity, false, false", "position, false, true", "quantity, true, true"})
+  void largeLockingReadRefreshesItsLastRow(
+      String lockedColumn, boolean readsAgain, boolean expectsConflict) {
+    writer.insertRows("item", 6000, "%1$d, -%1$d, 0");
+    reader.begin().queryRows("SELECT SUM(quantity) FROM item");
+    reader.queryRows("SELECT MAX(quantity) FROM item");
+    writer.write("UPDATE item SET quantity = 1 WHERE id = 6000");
+    reader.queryRows("SELECT %s FROM item FOR UPDATE".formatted(lockedColumn));
+    if (readsAgain) {
+      reader.queryRows("SELECT SUM(quantity) FROM item");
+    }
+
+    assertThat(reader.call("UPDATE item SET quantity = 2 WHERE id = 6000"))
+        .isInstanceOf(
+            expectsConflict ? QueryResponse.RolledBack.class : QueryResponse.Written.class);
+  }
 }

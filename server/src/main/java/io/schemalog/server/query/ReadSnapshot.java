@@ -142,20 +142,25 @@ final class ReadSnapshot {
           range.setReads(internReads(range.getReads().addPlainRead(examinedIds, computedValues))));
       pendingRanges.clear();
     } else if (!columns.omitsRows()) {
-      trackLockedRows(layout, rows.lockedKeys());
       Set<Integer> returnedIds = columns.listReturnedIds();
+      UnaryOperator<RowReads> refresh =
+          reads -> reads.addLockingRead(returnedIds, computedValues.keySet());
+      if (storageKeys == null) {
+        trackLockedRows(layout, rows.lockedKeys());
+      } else {
+        ranges.forEach(range -> range.addLockingRead(storageKeys, refresh));
+      }
       updateReads(
           storageKeys != null
               ? readKeys.keySet().stream().filter(storageKeys::contains)
               : rows.lockedKeys().stream().map(layout::getStorageKey).map(HashedKey::new),
-          reads -> reads.addLockingRead(returnedIds, computedValues.keySet()));
+          refresh);
     }
   }
 
   /** Gives locked rows of a range their own records, which the locking read then refreshes. */
   private void trackLockedRows(TableLayout layout, List<byte[]> keys) {
-    int count = ranges.isEmpty() ? 0 : Math.min(keys.size(), MAX_SCANNED_ROWS);
-    for (byte[] key : keys.subList(0, count)) {
+    for (byte[] key : keys) {
       RowReads reads = findRangeReads(layout, key);
       if (reads != null
           && readKeys.putIfAbsent(new HashedKey(layout.getStorageKey(key)), reads) == null) {
@@ -171,10 +176,11 @@ final class ReadSnapshot {
       return null;
     }
     TableView table = new TableView(layout, view);
+    HashedKey storageKey = new HashedKey(layout.getStorageKey(primaryKey));
     return ranges.stream()
         .filter(range -> range.coversRow(table, primaryKey))
-        .map(ScannedRange::getReads)
-        .reduce((first, second) -> first.addPlainRead(second.columnIds(), second.computedValues()))
+        .map(range -> range.getRowReads(storageKey))
+        .reduce(RowReads::mergeReads)
         .orElse(null);
   }
 

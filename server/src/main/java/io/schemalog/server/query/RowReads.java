@@ -47,6 +47,11 @@ record RowReads(
         isRefreshed || repeatsValue || !returnedIds.isEmpty());
   }
 
+  RowReads mergeReads(RowReads other) {
+    RowReads merged = addPlainRead(other.columnIds, other.computedValues);
+    return new RowReads(merged.columnIds, merged.computedValues, isRefreshed && other.isRefreshed);
+  }
+
   boolean dependsOnColumn(int columnId) {
     return columnIds.contains(columnId)
         || computedValues.values().stream().anyMatch(ids -> ids.contains(columnId));

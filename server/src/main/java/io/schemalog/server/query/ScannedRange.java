@@ -3,13 +3,21 @@ package io.schemalog.server.query;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.KeyCodec;
+import io.schemalog.server.execution.HashedKey;
 import io.schemalog.server.execution.StoredRow;
 import io.schemalog.server.storage.TableView;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Rows that a transaction has read, and that are too many to record one by one. */
 final class ScannedRange {
+  private record LockingRead(Set<HashedKey> storageKeys, UnaryOperator<RowReads> refresh) {}
+
+  private final List<LockingRead> lockingReads = new ArrayList<>();
   private final TableVersion version;
   private final @Nullable KeyCodec indexCodec;
 
@@ -39,7 +47,21 @@ final class ScannedRange {
     return reads;
   }
 
+  RowReads getRowReads(HashedKey storageKey) {
+    RowReads result = reads;
+    for (LockingRead read : lockingReads) {
+      result = read.storageKeys.contains(storageKey) ? read.refresh.apply(result) : result;
+    }
+    return result;
+  }
+
+  /** Records a large locking read, whose {@code storageKeys} the lock table retains anyway. */
+  void addLockingRead(Set<HashedKey> storageKeys, UnaryOperator<RowReads> refresh) {
+    lockingReads.add(new LockingRead(storageKeys, refresh));
+  }
+
   void setReads(RowReads newReads) {
+    lockingReads.clear();
     reads = newReads;
   }
 
