@@ -34,9 +34,9 @@ An independent tester (a model) found more faults. `DdlEffectsTest` shows those 
 | Fault | Fix |
 |---|---|
 | A column, or a table, that returned with a finer type was rounded. | The offset remembers the types of 200 removed columns, and a table is compared with its former definition. |
-| A table that returned with another key collation moved keys between shards, so the deletes removed live rows. | That is a change of the key, and sends no deletes by itself. |
+| A table that returned with another key collation moved keys between shards, so the deletes removed live rows. | That is a change of the key. Only a table that returns with the same definition gets deletes by itself. |
 | A canary's `DECIMAL` default was not listed. | Every constant default of a `NOT NULL` column is. |
 | A canary's NULL, or a canary from before the snapshot, contradicted nothing. | NULL counts, and a dropped column is listed too. |
 | A sink's `CHAR` dropped the trailing spaces of a later `VARCHAR`. | That change fails the task. |
-| The recovery named one shard's rows, but acceptance passes all shards. | The message and the manual name all. |
+| The recovery named one shard's rows, but acceptance passes all shards. | The message and the manual name all. A shard that has passed the statement by deletes sends the table again (`KafkaDdlTest`). |
 | A name that was dropped under 0.4.0 returns unnoticed. | Not fixed: those offsets have no names, and the log of the drop may be pruned. |

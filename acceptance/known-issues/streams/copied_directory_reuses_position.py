@@ -3,40 +3,42 @@
 
 Usage: copied_directory_reuses_position.py SCHEMALOG_PATH BASE_PORT [--control]
 
-Each start from the copy chooses one of 1,000 terms, so two of about 40 starts share one. With --control there are only two starts.
+At each start from the copy, each shard chooses one of 1,000 terms. With 32 shards, about 8 starts repeat one. With --control there is one start.
 """
 import shutil
 import time
 
 from schemalog_env import Cluster, execute_sql, run_script
 
+SHARD_COUNT = 32
 SEARCH_SECONDS = 200
 
 
 def check_bug(environment):
-    cluster = Cluster(environment, "--shards", 1)
+    cluster = Cluster(environment, "--shards", SHARD_COUNT, "--servers-per-process", SHARD_COUNT)
     execute_sql(cluster.connect(), "CREATE TABLE invoice (id INT PRIMARY KEY)")
     data, copy = cluster.directory / "data", environment.directory / "copy"
     cluster.run_command("cluster", "down")
     shutil.copytree(data, copy)
-    positions_by_term = {}
+    former_positions = set()
+    first_key = 0
     deadline = time.monotonic() + SEARCH_SECONDS
-    while time.monotonic() < deadline and not (environment.is_control and len(positions_by_term) == 2):
+    while time.monotonic() < deadline and not (environment.is_control and first_key > 0):
         cluster.run_command("cluster", "down")
         shutil.rmtree(data)
         shutil.copytree(copy, data)
         cluster.run_command("cluster", "up")
         connection = cluster.connect()
-        for offset in range(10):
-            execute_sql(connection, f"INSERT INTO invoice VALUES ({10 * len(positions_by_term) + offset})")
-        position = next(event for event in cluster.read_events("--from", "earliest") if "op" in event)["source"]["position"]
-        term = position.split(":")[1]
-        if term in positions_by_term:
-            result = cluster.run_command("stream", "--until", "now", "--from", positions_by_term[term], check=False)
-            print(f"position {positions_by_term[term]} of a replaced log: expected exit status 4, actual {result.returncode}")
+        for key in range(first_key, first_key + 10 * SHARD_COUNT):
+            execute_sql(connection, f"INSERT INTO invoice VALUES ({key})")
+        first_key += 10 * SHARD_COUNT
+        positions = {event["source"]["position"] for event in cluster.read_events("--from", "earliest") if "op" in event}
+        for position in positions & former_positions:
+            result = cluster.run_command("stream", "--until", "now", "--from", position, check=False)
+            print(f"position {position} of a replaced log: expected exit status 4, actual {result.returncode}")
             return result.returncode == 0
-        positions_by_term[term] = position
-    print(f"{len(positions_by_term)} starts chose different terms")
+        former_positions |= positions
+    print("no start has repeated a position")
     return False
 
 

@@ -88,6 +88,34 @@ final class KafkaDdlTest {
       execute("TRUNCATE staged; INSERT INTO staged VALUES (" + id + ")");
       assertThat(mirror.waitUntilMirrored("SELECT id FROM staged")).containsExactly(id);
     }
+    execute("DROP TABLE staged; CREATE TABLE staged (id INT PRIMARY KEY, amount INT)");
+    assertThat(mirror.connect.waitUntilFailed("staged")).contains("replaces the rows");
+  }
+
+  @Test
+  void acceptanceRefillsTheSinkOfAShardThatHasPassedTruncate() throws Exception {
+    mirror.connect.callApi("DELETE", "/connectors/" + table);
+    execute(
+        "CREATE TABLE passed (id INT PRIMARY KEY); TRUNCATE passed; INSERT INTO passed VALUES (1)");
+    mirror.createSource("passed", Map.of("start", "earliest"));
+    mirror.createSink("passed");
+    mirror.waitUntilMirrored("SELECT id FROM passed");
+    waitUntil(
+        "the row's offset is committed",
+        () ->
+            mirror
+                .connect
+                .callApi("GET", "/connectors/passed/offsets")
+                .findPath("writer")
+                .asText()
+                .endsWith(":1"));
+    mirror.connect.callApi("DELETE", "/connectors/passed");
+    try (var statement = mirror.target.createStatement()) {
+      statement.execute("DELETE FROM passed");
+    }
+
+    mirror.createSource("passed", Map.of("accept.ddl.changes", "passed"));
+    assertThat(mirror.waitUntilMirrored("SELECT id FROM passed")).containsExactly("1");
   }
 
   @ParameterizedTest

@@ -33,6 +33,7 @@ final class PeerConnections {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnections.class);
   private static final Duration MIN_REDIAL_DELAY = Duration.ofMillis(50);
   private static final Duration MAX_REDIAL_DELAY = Duration.ofSeconds(1);
+  private static final Duration CLOCK_CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration CLOCK_SAMPLE_INTERVAL = Duration.ofSeconds(5);
 
   private final EventLoop loop;
@@ -56,6 +57,7 @@ final class PeerConnections {
   void start() {
     running = true;
     sampleClocksPeriodically();
+    checkClockPeriodically();
     for (Peer peer : peers) {
       if (!peer.name.equals(name)) {
         peer.dialIfDisconnected();
@@ -65,6 +67,14 @@ final class PeerConnections {
 
   void requestClockSamples() {
     peers.forEach(Peer::requestClockSample);
+  }
+
+  /** Notices a step of all clocks before an entry is stamped with the time before it. */
+  private void checkClockPeriodically() {
+    if (running) {
+      var _ = clock.getCorrectionMillis();
+      loop.schedule(CLOCK_CHECK_INTERVAL, this::checkClockPeriodically);
+    }
   }
 
   private void sampleClocksPeriodically() {

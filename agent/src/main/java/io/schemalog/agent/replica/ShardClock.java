@@ -17,6 +17,7 @@ final class ShardClock {
   private static final long TOLERANCE_MILLIS = 3;
 
   private static final long WARNING_MILLIS = 1000;
+  private static final long MIN_STEP_MILLIS = 10;
 
   /** The bounds of a peer's wall clock minus this server's monotonic clock. */
   private record Offset(long minMillis, long maxMillis) {}
@@ -67,10 +68,12 @@ final class ShardClock {
     long correctionMillis =
         (Math.max(maxOffsetMillis, plausibleOffset.minMillis()) - maxOffsetMillis)
             + (Math.min(minOffsetMillis, plausibleOffset.maxMillis()) - minOffsetMillis);
-    if (Math.abs(correctionMillis - reportedCorrectionMillis) > WARNING_MILLIS) {
+    if (Math.abs(correctionMillis - reportedCorrectionMillis) > MIN_STEP_MILLIS) {
       reportedCorrectionMillis = correctionMillis;
-      LOG.warn(
-          "The clock differs by {} ms from the median of the shard's servers", -correctionMillis);
+      if (Math.abs(correctionMillis) > WARNING_MILLIS) {
+        LOG.warn(
+            "The clock differs by {} ms from the median of the shard's servers", -correctionMillis);
+      }
       stepListener.run();
     }
     return correctionMillis;

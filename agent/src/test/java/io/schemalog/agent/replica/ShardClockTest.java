@@ -42,7 +42,7 @@ final class ShardClockTest {
   void stepOfAllClocksIsAdoptedWithTheSamplesThatItRequests() {
     clock.addSample(1, 0, ORIGIN_MILLIS);
     clock.addSample(2, 0, ORIGIN_MILLIS);
-    errorMillis = 60_000;
+    errorMillis = 500;
     assertThat(clock.getCorrectionMillis()).isNegative();
     assertThat(stepCount).isOne();
 

@@ -65,7 +65,10 @@ public final class OffsetMigration {
   }
 
   private TopicState migrateTopics(@Nullable ReaderDescription description) {
-    TopicState state = isLegacy() ? restoreProperties(description) : stored.topics();
+    TopicState state =
+        isLegacy()
+            ? restoreProperties(description).withAcceptedGlobs(target.acceptedGlobs(), null)
+            : RowRetraction.acceptGlobs(stored.topics(), target.acceptedGlobs(), position);
     TableSelection selection = state.selection();
     if (state.takesNewNames() != target.takesNewNames()) {
       if (description == null) {
@@ -77,7 +80,6 @@ public final class OffsetMigration {
     }
     return state
         .withNewNames(target.takesNewNames())
-        .withAcceptedGlobs(target.acceptedGlobs(), isLegacy() ? null : position)
         .withSelection(selection.withGlobs(target.globs(), target.acceptsDdlChange()));
   }
 

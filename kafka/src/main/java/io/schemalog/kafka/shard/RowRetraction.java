@@ -1,8 +1,6 @@
 package io.schemalog.kafka.shard;
 
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.transport.EventLoop;
@@ -18,6 +16,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +26,14 @@ import org.jspecify.annotations.Nullable;
  * Not thread-safe.
  */
 final class RowRetraction implements AutoCloseable {
+  private static final String PASSED_SUFFIX = "\0passed";
+
+  private final EventLoop loop;
+  private final ClusterConfig cluster;
+  private final ReaderOptions options;
   private final ChangeEvent.SchemaChanged change;
   private final Map<String, LogPosition> startsByTable;
-  private final ChangeStreamReader reader;
+  private ChangeStreamReader reader;
   private long rowCount;
   private boolean isPruned;
 
@@ -40,6 +44,9 @@ final class RowRetraction implements AutoCloseable {
       ChangeEvent.SchemaChanged change,
       Map<String, LogPosition> startsByTable)
       throws StreamRefusedException {
+    this.loop = loop;
+    this.cluster = cluster;
+    this.options = options;
     this.change = change;
     this.startsByTable = startsByTable;
     options
@@ -78,6 +85,26 @@ final class RowRetraction implements AutoCloseable {
     return starts;
   }
 
+  /**
+   * Returns the state once accept.ddl.changes is {@code globs}. The operator has emptied the sinks
+   * for another shard's failure, so a table whose replacement this shard has passed is sent again.
+   */
+  static TopicState acceptGlobs(
+      TopicState state, List<String> globs, @Nullable LogPosition position) {
+    GlobSet accepted = new GlobSet(globs);
+    List<TableMark> passed =
+        state.emptyTables().stream()
+            .filter(mark ->
+                accepted.coversGlob(mark.glob())
+                    && state.findRemoval(mark.glob() + PASSED_SUFFIX, Long.MAX_VALUE) != null)
+            .toList();
+    // If the accepted statement is a later one, its deletes must also cover those rows.
+    return state
+        .withAcceptedGlobs(globs, passed.isEmpty() ? position : passed.getFirst().since())
+        .withSelection(
+            state.selection().withUnsentGlobs(passed.stream().map(TableMark::glob).toList()));
+  }
+
   /** Passes on the deletes of the rows that have arrived, and returns whether they are the last. */
   boolean pollDeletes(Consumer<ChangeEvent> listener)
       throws StreamRefusedException, InterruptedException {
@@ -100,14 +127,18 @@ final class RowRetraction implements AutoCloseable {
       }
     }
     LogPosition polled = reader.getCheckpoint().findPosition(change.position().shard());
-    return isPruned || (polled != null && polled.index() >= change.position().index());
+    return polled != null && polled.index() >= change.position().index();
   }
 
   TopicState recordCompletion(TopicState initial) {
     TopicState state = initial;
     for (String table : startsByTable.keySet()) {
       if (isEmptiedByConnector(table, initial, change)) {
-        state = state.withEmptyTable(table, isPruned ? null : change.position());
+        state =
+            state
+                .withEmptyTable(table, isPruned ? null : change.position())
+                .withRemoval(
+                    table + PASSED_SUFFIX, new TopicState.Removal(change.position().index(), ""));
         continue;
       }
       state =
@@ -126,8 +157,10 @@ final class RowRetraction implements AutoCloseable {
     try {
       return reader.poll(Duration.ZERO);
     } catch (PositionPrunedException _) {
-      // The statement then fails, unless its acceptance is older than the log and so permanent.
+      // The statement then fails, unless it is accepted.
       isPruned = true;
+      reader.close();
+      reader = ChangeStreamReader.open(loop, cluster, options.from(StartPoint.EARLIEST));
       return List.of();
     }
   }
@@ -138,22 +171,16 @@ final class RowRetraction implements AutoCloseable {
             .anyMatch(changed ->
                 changed.name().equals(table)
                     && changed.rowSource() == null
-                    && keepsKeyTypes(changed, state))
+                    && keepsDefinition(changed, state))
         && state.acceptances().stream()
             .noneMatch(mark -> WildcardSyntax.GLOB.matches(mark.glob(), table));
   }
 
-  /** Otherwise a key can move to another shard, whose row a delete would remove. */
-  private static boolean keepsKeyTypes(ChangeEvent.ChangedTable table, TopicState state) {
-    return listKeyTypes(
-            table.before() != null ? table.before() : state.findFormerDefinition(table.name()))
-        .equals(listKeyTypes(table.after()));
-  }
-
-  private static List<ColumnType> listKeyTypes(@Nullable TableDefinition table) {
-    return table == null
-        ? List.of()
-        : table.primaryKeyOrdinals().stream().map(table.columnTypes()::get).toList();
+  /** Otherwise a key can move to another shard, and a sink can apply a former default. */
+  private static boolean keepsDefinition(ChangeEvent.ChangedTable table, TopicState state) {
+    return Objects.equals(
+        table.before() != null ? table.before() : state.findFormerDefinition(table.name()),
+        table.after());
   }
 
   private static String getRemovalName(String table) {
