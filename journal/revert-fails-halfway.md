@@ -9,6 +9,8 @@
 
 The strict test also found two wrong statements: a restored foreign key renamed the index that MySQL had once created for it, and two `FULLTEXT` indexes need `ALGORITHM=COPY`.
 
+A second tester (a model) found that a query only warns where DDL fails, as for a division by zero, so those warnings now refuse the revert.
+
 A trial on a copy of the table would be exact. It was rejected: a temporary table needs another privilege and has no foreign keys, and a real one would be logged or left behind.
 A write after the check can still fail a shard, as can a full disk.
 

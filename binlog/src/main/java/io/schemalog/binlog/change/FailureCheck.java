@@ -43,6 +43,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +69,17 @@ public final class FailureCheck {
           "USER",
           "UUID",
           "UUID_SHORT");
+
+  /** Conversions and divisions that only warn in a query, and fail in strict DDL. */
+  private static final Set<String> STRICT_WARNINGS =
+      Set.of(
+          "1105", "1264", "1265", "1292", "1365", "1366", "1411", "1441", "3020", "3155", "3156");
+
+  /** The operations for which a functional index can reject a row. */
+  private static final Pattern FALLIBLE_OPERATION =
+      Pattern.compile("(?i)cast|convert|json|date|div|mod|[-+*/%]");
+
+  private static final Pattern ARRAY_CAST = Pattern.compile("(?s)cast\\((.*) as (.*) array\\)");
 
   private final MysqlSession session;
   private final TableInspector inspector;
@@ -167,13 +180,19 @@ public final class FailureCheck {
         AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm()
             == AlterAlgorithm.COPY);
     for (IndexDefinition index : rows.target().indexes()) {
+      checkKeyExpressions(rows, index);
       checkUniqueness(rows, index);
     }
-    for (Constraint constraint : Revert.listAddedConstraints(rows.source(), rows.target())) {
-      requireUniqueName(constraint);
+    List<Constraint> added = Revert.listAddedConstraints(rows.source(), rows.target());
+    added.forEach(this::requireUniqueName);
+    for (Constraint constraint : rows.target().constraints()) {
       String sql = constraint.sql();
-      requireNoRow(
-          rows.formatTable(),
+      if (!added.contains(constraint)
+          && !(constraint.kind() == Constraint.Kind.CHECK && rows.convertsInput(sql))) {
+        continue;
+      }
+      requireValidRows(
+          rows,
           switch (constraint.kind()) {
             case CHECK ->
                 sql.endsWith(")") ? List.of("NOT " + sql.substring(sql.indexOf('('))) : List.of();
@@ -200,9 +219,17 @@ public final class FailureCheck {
               "MySQL cannot add column %s with the default %s; add the column yourself, and then set its default"
                   .formatted(name, expression));
         } else if (copiesTable || isIndexed(column, rows.target())) {
-          requireNoRow(rows.formatTable(), RejectedValues.listResultConditions(column), message);
+          requireValidRows(rows, RejectedValues.listResultConditions(column), message);
         }
       } else if (old != null) {
+        if (column.autoIncrement() && !old.autoIncrement()) {
+          messagesByCondition.put(
+              "IFNULL(%s, 0) = 0 AND EXISTS (SELECT 1 FROM %s WHERE %1$s > 0)"
+                  .formatted(quoteIdentifier(old.name()), quoteIdentifier(rows.table())),
+              "AUTO_INCREMENT could replace a 0 or NULL of column "
+                  + name
+                  + " with the value of another row");
+        }
         RejectedValues.listConditions(old, column)
             .forEach(condition -> messagesByCondition.put(condition, message));
         if (copiesTable && hasDate(old) && hasDate(column)) {
@@ -221,6 +248,40 @@ public final class FailureCheck {
     int index = findMatch(quoteIdentifier(rows.table()), conditions);
     if (index >= 0) {
       throw createError(requireNonNull(messagesByCondition.get(conditions.get(index))));
+    }
+  }
+
+  private void checkKeyExpressions(RestoredRows rows, IndexDefinition index) throws SQLException {
+    List<String> evaluations = new ArrayList<>();
+    for (IndexDefinition.KeyPart part : index.parts()) {
+      String sql = part.expression();
+      if (sql != null
+          && FALLIBLE_OPERATION.matcher(sql).find()
+          && (!rows.source().indexes().contains(index) || rows.convertsInput(sql))) {
+        Matcher array = ARRAY_CAST.matcher(sql);
+        // These conditions are never true, and serve only for their warnings.
+        evaluations.add(
+            array.matches()
+                ? "(SELECT MIN(CRC32(CAST(JSON_UNQUOTE(v) AS %s))) FROM JSON_TABLE(JSON_MERGE_PRESERVE('[]', %s), '$[*]' COLUMNS (v JSON PATH '$')) AS elements) < 0"
+                    .formatted(array.group(2), array.group(1))
+                : "CRC32(%s) < 0".formatted(sql));
+      }
+    }
+    requireValidRows(
+        rows, evaluations, "A row has no valid value for the restored index " + index.name());
+  }
+
+  /** Like {@link #requireNoRow}, and also throws if an expression warns for one of the rows. */
+  private void requireValidRows(RestoredRows rows, List<String> conditions, String message)
+      throws SQLException {
+    if (conditions.isEmpty()) {
+      return;
+    }
+    requireNoRow(rows.formatTable(), conditions, message);
+    for (List<String> warning : session.queryRows("SHOW WARNINGS")) {
+      if (warning.getFirst().equals("Warning") && STRICT_WARNINGS.contains(warning.get(1))) {
+        throw createError(message + ": " + warning.getLast());
+      }
     }
   }
 

@@ -83,6 +83,12 @@ record ForeignKeyCheck(
     TableDefinition oldParent =
         key.parent().database() != null ? null : findDefinition(before, key.parent().name());
     TableDefinition parent = findDefinition(after, namesAfter.get(key.parent().name()));
+    List<Column> namesakes = listColumns(key.parentColumns(), parent, parent);
+    if (oldParent != null
+        && !namesakes.isEmpty()
+        && !namesakes.equals(listColumns(key.parentColumns(), oldParent, parent))) {
+      return "the parent's columns, whose names other columns take in the same statement";
+    }
     // With foreign_key_checks=0, a key can already be incomplete.
     return findProblem(
                 oldColumns, oldParent, listColumns(key.parentColumns(), oldParent, oldParent))

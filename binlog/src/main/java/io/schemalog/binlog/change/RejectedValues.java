@@ -88,7 +88,9 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
       case INTEGER, DECIMAL, FLOAT, DOUBLE, YEAR ->
           hasFamily(Family.STRING, Family.BYTES, Family.JSON)
               ? List.of(formatMismatch(NUMBER_PATTERN), formatOutOfRange())
-              : List.of(formatOutOfRange());
+              : source == null
+                  ? List.of(formatOutOfRange(), "CONCAT(%s) = ''".formatted(value))
+                  : List.of(formatOutOfRange());
       case BIT ->
           source == null || hasFamily(Family.BIT, Family.INTEGER)
               ? List.of("%s >> %d <> 0".formatted(value, target.length()))
@@ -190,7 +192,11 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
     } else if (!hasFamily(Family.TIME)) {
       return rejectAll();
     }
-    if (target.kind() == TypeKind.TIMESTAMP) {
+    if (source != null && source.scale() > target.scale() && target.kind() == TypeKind.DATETIME) {
+      // Rounding can exceed the last date.
+      conditions.add(
+          "%s IS NOT NULL AND CAST(%1$s AS DATETIME(%d)) IS NULL".formatted(value, target.scale()));
+    } else if (target.kind() == TypeKind.TIMESTAMP) {
       conditions.add(
           "CAST(%s AS DATETIME(%d)) NOT BETWEEN '1970-01-01 00:00:01' AND '2038-01-19 03:14:07.999999'"
               .formatted(value, target.scale()));

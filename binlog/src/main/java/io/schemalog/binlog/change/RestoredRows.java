@@ -13,6 +13,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueText;
 import io.schemalog.sql.ddl.syntax.ExpressionText;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,12 @@ record RestoredRows(String table, TableDefinition source, TableDefinition target
     return old != null
         && findExpression(column) == null
         && formatValue(column).equals(quoteIdentifier(old.name()));
+  }
+
+  /** Returns whether the change converts or replaces a column that expression {@code sql} reads. */
+  boolean convertsInput(String sql) {
+    return StoredExpression.parse(sql).listColumns(target).stream()
+        .anyMatch(column -> !keepsValuesDistinct(column.id()));
   }
 
   /** Returns {@code value} as a column of {@code type} rounds and compares it. */

@@ -186,6 +186,58 @@ final class RevertFormsTest {
         .contains(reason);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          c JSON, g INT AS (c->>'$.n') STORED        | DROP g               | '{"n": 1}'   | '{"n": null}'
+          c JSON, g INT AS (c->>'$.n') STORED        | DROP g               | '{"n": "1"}' | '{"n": ""}'
+          c INT, g INT AS (7 / c) STORED             | DROP g               | 2            | 0
+          c INT, CONSTRAINT k CHECK (7 / c > 0)      | DROP CHECK k         | 2            | 0
+          c TEXT, g DATE AS (CAST(c AS DATE)) STORED | DROP g               | '2027-01-02' | 'soon'
+          c TEXT, KEY k ((CAST(c AS CHAR(4))))       | DROP KEY k           | 'four'       | 'longer'
+          c JSON, KEY k ((CAST(c->'$.a' AS UNSIGNED ARRAY))) | DROP KEY k   | '{"a": [1]}' | '{"a": [1, "x"]}'
+          c INT AUTO_INCREMENT KEY                   | MODIFY c INT         | 1            | 0
+          c DATETIME                                 | MODIFY c DATETIME(6) | '2027-01-02 03:04:05.9' | '9999-12-31 23:59:59.999999'
+          c DECIMAL(9,2), CHECK (c > 0)              | MODIFY c DECIMAL(12,3) | 0.011      | 0.001
+          """)
+  void rowForWhichAnExpressionOrRoundingFailsRefusesTheRevert(
+      String elements,
+      String clause,
+      String validValue,
+      String invalidValue,
+      FollowedDatabase database)
+      throws Exception {
+    database.execute("CREATE TABLE t (" + elements + ")");
+    database.follow(Integer.MAX_VALUE);
+    String alter = "ALTER TABLE t " + clause;
+    assertThat(
+            runRevert(
+                planRevert(alter, database, "INSERT t (c) VALUES (" + validValue + ")"),
+                true,
+                database))
+        .isNull();
+    assertThat(
+            runRevert(
+                planRevert(alter, database, "INSERT t (c) VALUES (" + invalidValue + ")"),
+                true,
+                database))
+        .isNotNull();
+  }
+
+  @Test
+  void refusesToGiveAReferencedColumnsNameToAnother(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (id INT PRIMARY KEY, c INT)");
+    Revert revert =
+        planRevert(
+            "ALTER TABLE t DROP c, RENAME COLUMN id TO c",
+            database,
+            "CREATE TABLE u (n INT, FOREIGN KEY (n) REFERENCES t (c))");
+    assertThat(runRevert(revert, false, database)).contains("whose names other columns take");
+  }
+
   @Test
   void refusesToAddAColumnWithANondeterministicDefault(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (n INT, c CHAR(36) DEFAULT (UUID()))");

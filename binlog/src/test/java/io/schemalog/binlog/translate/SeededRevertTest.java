@@ -7,6 +7,7 @@ import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.revert.Revert;
@@ -175,7 +176,11 @@ final class SeededRevertTest {
         database.history.getVersionsAt(database.history.knownIndex()).entrySet()) {
       for (Column column : table.getValue().definition().columns()) {
         String sql =
-            "SELECT CONVERT(`%s` USING utf8mb4) FROM %s".formatted(column.name(), table.getKey());
+            "SELECT CONVERT(`%s`%s USING utf8mb4) FROM %s"
+                .formatted(
+                    column.name(),
+                    column.type().kind() == TypeKind.BIT ? " + 0" : "",
+                    table.getKey());
         if (column.generation() == null) {
           values.put(
               table.getValue().tableId() + "." + column.id(),
