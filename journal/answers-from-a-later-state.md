@@ -8,6 +8,7 @@ Found by an independent tester (a model).
 - Fix: `LogLookahead` reads the rest of the binary log from the statement's byte offset, and traces the table through later DDL. A query is
   repeated until no such DDL was logged during it. The scan's row limit grows by the bytes inserted since. `ForeignKeyIndexes` replays each
   possible origin of a covered index through the later statements, and keeps the one that contradicts MySQL least.
+- A tester found that the first version repeated a scan after any `ALTER TABLE`, so a series of them refused readers. Only a changed name repeats it now.
 - Rejected: repairing the answer at the later rename leaves the earlier version wrong. A limit by elapsed time scans every large table after a
   short lag. A dump by GTID makes MySQL search up to 1 GB for each question.
 - Test: `LaggingDdlTest`.

@@ -30,12 +30,14 @@ final class ForeignKeyReferences {
    *
    * @param parentMapper gives a parent as written its stored name
    * @param nameMapper gives the name of a changed table as a parent
+   * @param movesParents whether {@code parentMapper} renames tables of other databases
    */
   static void updateReferences(
       List<TableChange> changes,
       SchemaHistory history,
       UnaryOperator<TableName> parentMapper,
-      Function<String, TableName> nameMapper) {
+      Function<String, TableName> nameMapper,
+      boolean movesParents) {
     Map<String, TableChange.Alter> altersBySource = new HashMap<>();
     Map<String, TableDefinition> changed = new HashMap<>();
     for (TableChange change : changes) {
@@ -77,7 +79,8 @@ final class ForeignKeyReferences {
                   alter.fillValues());
           case TableChange.Drop drop -> drop;
         });
-    if (altersBySource.values().stream().anyMatch(alter -> renamesAnything(alter, history))) {
+    if (movesParents
+        || altersBySource.values().stream().anyMatch(alter -> renamesAnything(alter, history))) {
       Map<String, TableDefinition> children = new TreeMap<>();
       history
           .catalog()

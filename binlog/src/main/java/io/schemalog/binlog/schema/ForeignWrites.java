@@ -96,6 +96,7 @@ record ForeignWrites(String database, TableNames names, ServerFacts server) {
     List<List<String>> rows =
         lookahead.queryTable(
             table,
+            TableTrace::names,
             (name, _) ->
                 server.query(session ->
                     SessionServer.queryIfPresent(

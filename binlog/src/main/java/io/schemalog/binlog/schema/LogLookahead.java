@@ -19,8 +19,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +35,7 @@ public final class LogLookahead {
   /** A parsed statement retains many times its text. */
   private static final long MAX_TEXT_BYTES = 2 << 20;
 
-  private static final int MAX_QUERY_COUNT = 10;
+  private static final int MAX_QUERY_COUNT = 100;
 
   /** Below MySQL's {@code net_write_timeout}, after which the rest of a transaction is not sent. */
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
@@ -88,18 +90,24 @@ public final class LogLookahead {
   /**
    * Returns the result of {@code query} for a trace of {@code table} that was complete while it
    * ran, or null if the table has no {@link TableTrace#name}.
+   *
+   * @param inputMapper gives what the query depends on besides the name; other DDL does not repeat
+   *     it
    */
-  <T> @Nullable T queryTable(String table, BiFunction<String, TableTrace, @Nullable T> query) {
+  <I, T> @Nullable T queryTable(
+      String table, Function<TableTrace, I> inputMapper, BiFunction<String, I, @Nullable T> query) {
     TableTrace trace = TableTrace.create(table, statements.values());
     for (int count = 0; count < MAX_QUERY_COUNT; count++) {
       String name = trace.name();
-      T result = name == null ? null : query.apply(name, trace);
+      T result = name == null ? null : query.apply(name, inputMapper.apply(trace));
       // DDL is logged before it releases the table, so this reads each that the query has seen.
       TableTrace previous = trace;
       trace = traceTable(table);
       if (!isComplete) {
         return null;
-      } else if (trace.equals(previous)) {
+      } else if (Objects.equals(name, trace.name())
+          && trace.names().equals(previous.names())
+          && inputMapper.apply(trace).equals(inputMapper.apply(previous))) {
         return result;
       }
     }
@@ -114,14 +122,18 @@ public final class LogLookahead {
 
   /** Returns {@code table} as the server has it now, or null. */
   @Nullable ShownTable readTable(String table) {
-    return queryTable(table, (name, trace) -> ShownTable.read(server, database, name, trace));
+    return queryTable(
+        table, trace -> trace, (name, trace) -> ShownTable.read(server, database, name, trace));
   }
 
   TableTrace traceTable(String table) {
     return scanLog() ? TableTrace.create(table, statements.values()) : TableTrace.UNKNOWN;
   }
 
-  /** Returns whether a table or trigger of the database {@code name} may be gone since. */
+  /**
+   * Returns whether a later statement drops or renames something, and names the database or table
+   * {@code name}.
+   */
   boolean mayHaveRemovedObject(String name) {
     return !scanLog()
         || statements.values().stream().anyMatch(statement -> statement.mayRemoveObject(name));

@@ -28,6 +28,7 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.DropTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
+import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
@@ -171,9 +172,14 @@ public final class LoggedDdl {
       addUnloggedChanges(create.table(), create.clauses(), history, changes);
     }
     importedNames.removeIf(TableNames::isForeignName);
-    importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
+
     ForeignKeyReferences.updateReferences(
-        changes, history, names::mapParent, names::findForeignName);
+        changes,
+        history,
+        parent -> mapMovedParent(names.mapParent(parent), parsed),
+        names::findForeignName,
+        /* movesParents= */ !importedNames.isEmpty());
+    importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
     changes.removeIf(change -> TableNames.isForeignName(change.name()));
     return changes;
   }
@@ -294,6 +300,30 @@ public final class LoggedDdl {
         : change;
   }
 
+  /**
+   * Returns the name that {@code statement} gives a foreign key's {@code parent} in another
+   * database.
+   */
+  private TableName mapMovedParent(TableName parent, DdlStatement statement) {
+    if (parent.database() == null || importedNames.isEmpty()) {
+      return parent;
+    }
+    List<RenameTables.Step> steps =
+        switch (statement) {
+          case RenameTables rename -> rename.steps();
+          case AlterTable alter -> List.of(new RenameTables.Step(alter.table(), alter.newName()));
+          default -> List.of();
+        };
+    TableName current = parent;
+    for (RenameTables.Step step : steps) {
+      current =
+          names.normalizeName(step.from()).equals(current)
+              ? names.normalizeName(step.to())
+              : current;
+    }
+    return current;
+  }
+
   /** A table from another database has the definition that the server shows. A view is omitted. */
   private void addImportedTable(
       String name, SchemaHistory history, LogLookahead lookahead, List<TableChange> changes) {
@@ -302,10 +332,15 @@ public final class LoggedDdl {
       return;
     }
     TableDefinition definition = shown == null ? null : shown.undoAlterations();
-    if (definition == null) {
+    // The server shows a foreign key with its parent's current name.
+    if (definition == null
+        || definition.constraints().stream()
+            .filter(key -> key.kind() == Constraint.Kind.FOREIGN_KEY)
+            .anyMatch(key ->
+                lookahead.mayHaveRemovedObject(ForeignKeySpec.parse(key.sql()).parent().name()))) {
       throw DdlErrors.create(
           SqlError.NOT_SUPPORTED,
-          "table '%s' comes from another database, and was redefined or dropped before its definition could be read",
+          "table '%s' comes from another database, and it or a parent was redefined or dropped before its definition could be read",
           name);
     }
     TableVersion replaced = history.findCurrent(name);

@@ -98,6 +98,9 @@ record ShownTable(TableDefinition definition, TableTrace trace) {
           case TableClause.AddIndex(IndexSpec index)
               when index.name() != null && index.kind() != IndexDefinition.Kind.PRIMARY ->
               inverse.add(new TableClause.DropIndex(requireNonNull(index.name())));
+          case TableClause.AddIndex(IndexSpec index)
+              when index.parts().stream()
+                  .allMatch(part -> addsColumn(alteration, part.column())) -> {}
           case TableClause.StorageOption _,
               TableClause.ChangePartitions _,
               TableClause.Unenforceable _,
@@ -111,5 +114,12 @@ record ShownTable(TableDefinition definition, TableTrace trace) {
       result = new TableTrace.Alteration(inverse, alteration.rules()).applyTo("", result);
     }
     return result;
+  }
+
+  private static boolean addsColumn(TableTrace.Alteration alteration, @Nullable String name) {
+    return alteration.clauses().stream()
+        .anyMatch(clause ->
+            clause instanceof TableClause.AddColumn add
+                && add.column().name().equalsIgnoreCase(name));
   }
 }

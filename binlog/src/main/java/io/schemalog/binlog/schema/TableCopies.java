@@ -118,17 +118,16 @@ record TableCopies(
       DateScan scan =
           lookahead.queryTable(
               change.name(),
-              (table, trace) -> {
-                List<String> columns =
-                    dates.stream()
-                        .flatMap(date ->
-                            Stream.ofNullable(
-                                trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
-                        .toList();
-                return columns.isEmpty()
-                    ? DateScan.NO_ZERO_DATE
-                    : session.server().scanDates(table, columns, assumedRowCount);
-              });
+              trace ->
+                  dates.stream()
+                      .flatMap(date ->
+                          Stream.ofNullable(
+                              trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
+                      .toList(),
+              (table, columns) ->
+                  columns.isEmpty()
+                      ? DateScan.NO_ZERO_DATE
+                      : session.server().scanDates(table, columns, assumedRowCount));
       if (scan == DateScan.NOT_COPIED) {
         // An inserted row has at least one byte.
         insertedRowCount = lookahead.countInsertedBytes(lookahead.traceTable(change.name()));

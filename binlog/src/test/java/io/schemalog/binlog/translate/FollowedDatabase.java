@@ -3,6 +3,8 @@ package io.schemalog.binlog.translate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.binlog.event.BinlogEvent;
+import io.schemalog.binlog.event.BinlogOffset;
+import io.schemalog.binlog.event.BinlogScanner;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
@@ -60,6 +62,9 @@ final class FollowedDatabase implements AutoCloseable {
   SchemaHistory history;
   SourceState state;
   MysqlSession session;
+
+  /** Runs between each query of the translator and its scan of the later events. */
+  String statementBeforeLookahead;
 
   private final Path directory;
   private BinlogTranslator translator;
@@ -126,7 +131,7 @@ final class FollowedDatabase implements AutoCloseable {
         new BinlogTranslator(
             "orders",
             mysql,
-            new DumpScanner(mysql),
+            this::scanEvents,
             () -> history,
             () -> Attempts.EMPTY,
             state,
@@ -316,5 +321,16 @@ final class FollowedDatabase implements AutoCloseable {
 
   private LogPosition getNextPosition() {
     return new LogPosition(0, 1, history.knownIndex() + 1);
+  }
+
+  private boolean scanEvents(BinlogOffset start, BinlogScanner.Visitor visitor) throws IOException {
+    if (statementBeforeLookahead != null) {
+      try {
+        session.execute(statementBeforeLookahead);
+      } catch (SQLException failure) {
+        throw new IOException(failure);
+      }
+    }
+    return new DumpScanner(mysql).scanEvents(start, visitor);
   }
 }

@@ -21,6 +21,8 @@ final class LaggingDdlTest {
         "ALTER TABLE implicit ADD KEY wide (n, m); RENAME TABLE implicit TO u",
         "ALTER TABLE dropped ADD KEY wide (n, m)",
         "ALTER TABLE dropped ADD KEY (n, m)",
+        "CREATE TABLE other.t (n INT); CREATE TABLE t LIKE other.t; ALTER TABLE t ADD m INT UNIQUE",
+        "CREATE TABLE other.t (n INT KEY); CREATE TABLE u (n INT, FOREIGN KEY (n) REFERENCES other.t (n)); RENAME TABLE other.t TO t",
         "CREATE TABLE other.t (n INT) PARTITION BY HASH (n); CREATE TABLE t LIKE other.t; ALTER TABLE t REMOVE PARTITIONING",
         "ALTER TABLE implicit ADD KEY (n, m); ALTER TABLE implicit RENAME KEY n TO j, RENAME COLUMN n TO o",
         "ALTER TABLE implicit ADD KEY wide (m, n); ALTER TABLE implicit DROP m",
@@ -99,5 +101,16 @@ final class LaggingDdlTest {
         "CREATE TABLE t (n INT)", "INSERT t VALUES (1)", "ALTER TABLE t ENGINE BLACKHOLE");
 
     database.check();
+  }
+
+  @Test
+  void unrelatedAlterationsDoNotRepeatAScan(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (d DATE)", "INSERT t VALUES ('2021-02-01')");
+    database.execute("OPTIMIZE TABLE t");
+    database.statementBeforeLookahead = "ALTER TABLE t COMMENT 'c', ALGORITHM = INPLACE";
+
+    database.follow(1);
+
+    assertThat(database.unloggedCauses).isEmpty();
   }
 }
