@@ -19,3 +19,20 @@ SHARDS=2 ROUTERS=2 CONSUMERS=1 RATES=20000 WORKLOAD=mixed FIRST_WARM_UP_SECONDS=
 
 Routers used 0.1 to 0.2 more cores in each pair. The latencies follow the withheld time, so these runs neither show nor exclude a difference in them.
 No request failed or was wrong.
+
+## With the later fixes
+
+The same command, for be3cf3db and 0013ab7b, which adds probes between servers, keep-alives and the counts of an `UPDATE`.
+
+| | 0.4.0 | With the fixes |
+|---|---|---|
+| Routers' cores | 1.8, 2.0, 1.7 | 1.8, 2.1, 1.9 |
+| Servers' cores | 3.4, 3.3, 3.2 | 3.5, 3.5, 3.5 |
+| Read p50, ms | 0.66, 0.57, 0.45 | 0.50, 0.61, 0.55 |
+| Read p99, ms | 37, 194, 3 | 5, 1163, 18 |
+| Write p50, ms | 2.19, 1.75, 1.31 | 1.46, 1.88, 1.65 |
+| CPU time that the host withheld, s | 51, 13, 4 | 14, 20, 10 |
+
+Servers used 0.1 to 0.3 more cores. No request failed or was wrong. The stall of 1.2 s in the second run was not traced.
+
+An earlier run, of 9b33bcba, failed a third of its requests: an optional field at the end of a request swallowed the next one in a datagram. No test noticed, since few put two reads in one datagram.

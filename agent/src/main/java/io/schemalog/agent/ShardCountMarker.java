@@ -19,7 +19,7 @@ final class ShardCountMarker {
       disk.syncDirectory();
     } else if (!name.equals(PREFIX + shardCount)) {
       throw new IllegalStateException(
-          "the data belongs to a cluster of %s shards, as its file '%s' records, but cluster.yaml lists %d; use the original file"
+          "the data belongs to a cluster of %1$s shards, as its file '%2$s' records, but cluster.yaml lists %3$d; use the original cluster.yaml, or delete '%2$s' if an incomplete one created it"
               .formatted(name.substring(PREFIX.length()), name, shardCount));
     }
     return disk;

@@ -138,6 +138,10 @@ class StatementReplyTest {
             {uri: process.argv[1], user: "app", password: process.argv[2]});
           const [result] = await connection.execute("UPDATE scripted SET amount = ? / ? WHERE id = 1", [9, 2]);
           console.log(`matched=${result.affectedRows} changed=${result.changedRows}`);
+          await connection.query("CREATE TABLE priced (id INT PRIMARY KEY, price DECIMAL(12,2) DEFAULT 30000000)");
+          await connection.query("INSERT INTO priced (id) VALUES (1)");
+          await connection.execute("UPDATE priced SET price = price * (? / ?) WHERE id = 1", [2, 3]);
+          console.log((await connection.query("SELECT price FROM priced"))[0][0].price);
           await connection.end();
         })();
         """;
@@ -145,7 +149,7 @@ class StatementReplyTest {
     assertThat(
             CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))
                 .requireSuccess())
-        .contains("matched=2 changed=1");
+        .contains("matched=2 changed=1", "20000000.00");
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.mysql.wire.StatusFlag;
 import java.net.InetSocketAddress;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -347,13 +348,20 @@ public final class ClientConnection {
     return handshake.isConnectorJ();
   }
 
-  void sendPrepared(int statementId, int parameterCount, @Nullable ResultLayout columns) {
+  void sendPrepared(
+      int statementId, SessionHandler.Statement statement, @Nullable ResultLayout columns) {
+    int parameterCount = statement.getParameterCount();
+    BitSet integerParameters = new BitSet();
+    if (handshake.needsIntegerParameters()) {
+      integerParameters.set(0, parameterCount);
+      integerParameters.andNot(statement.findFractionalParameters());
+    }
     PacketWriter writer = beginReply();
     writer.beginPacket().writeInt1(Marker.OK).writeInt4(statementId);
     writer.writeInt2(columns == null ? 0 : columns.getTypes().size());
     writer.writeInt2(parameterCount).writeZeros(3).endPacket();
     if (parameterCount > 0) {
-      ResultLayout.writeParameters(writer, parameterCount, handshake.needsIntegerParameters());
+      ResultLayout.writeParameters(writer, parameterCount, integerParameters);
       StatusPackets.writeEndOfColumns(writer, deprecateEof, getStatusFlags());
     }
     if (columns != null) {

@@ -96,7 +96,7 @@ final class PreparedStatements {
                 connection.isStatementTranscoded(),
                 null,
                 columns == null ? null : columns.getNamesDigest()));
-    connection.sendPrepared(id, shared.parameterCount, columns);
+    connection.sendPrepared(id, statement, columns);
   }
 
   void execute(PacketReader packet, SessionHandler session) {

@@ -6,6 +6,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.PacketWriter;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -59,10 +60,14 @@ public final class ResultLayout {
     return digest;
   }
 
-  static void writeParameters(PacketWriter writer, int parameterCount, boolean areIntegers) {
-    byte[] definition = areIntegers ? INTEGER_PARAMETER_DEFINITION : PARAMETER_DEFINITION;
+  static void writeParameters(PacketWriter writer, int parameterCount, BitSet integerParameters) {
     for (int index = 0; index < parameterCount; index++) {
-      writer.beginPacket().writeBytes(NO_TABLE_PREFIX).writeBytes(definition).endPacket();
+      writer
+          .beginPacket()
+          .writeBytes(NO_TABLE_PREFIX)
+          .writeBytes(
+              integerParameters.get(index) ? INTEGER_PARAMETER_DEFINITION : PARAMETER_DEFINITION)
+          .endPacket();
     }
   }
 

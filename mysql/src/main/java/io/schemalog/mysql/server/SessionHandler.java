@@ -19,6 +19,11 @@ public interface SessionHandler {
       return 0;
     }
 
+    /** Returns the parameters for which an integer argument is not computed as an integer. */
+    default BitSet findFractionalParameters() {
+      return new BitSet();
+    }
+
     /** Returns the parameters that take a BIGINT UNSIGNED now, on any shard. */
     default BitSet findUnsignedParameters() {
       return new BitSet();

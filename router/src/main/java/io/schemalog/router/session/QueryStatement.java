@@ -68,4 +68,9 @@ record QueryStatement(
     }
     return parameters;
   }
+
+  @Override
+  public BitSet findFractionalParameters() {
+    return query.findFractionalParameters();
+  }
 }

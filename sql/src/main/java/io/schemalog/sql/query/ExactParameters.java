@@ -1,12 +1,17 @@
 package io.schemalog.sql.query;
 
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.NumericScale;
 import io.schemalog.plan.Operator;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,8 @@ final class ExactParameters {
   /** Among an operator's operands, a later constant prevails. */
   private enum OperandType {
     UNKNOWN,
-    EXACT,
+    INTEGER,
+    DECIMAL,
     APPROXIMATE
   }
 
@@ -26,8 +32,7 @@ final class ExactParameters {
 
   // Indexed like Expression.Parameter, so one element serves all rows of a template.
   private final @Nullable Object[] slotValues;
-  private final BitSet exactSlots = new BitSet();
-  private final BitSet approximateSlots = new BitSet();
+  private final Map<Integer, OperandType> arithmeticSlots = new HashMap<>();
 
   private ExactParameters(TableDefinition definition, @Nullable Object[] slotValues) {
     this.definition = definition;
@@ -37,17 +42,25 @@ final class ExactParameters {
   /** Returns the indexes of those placeholders in {@link ScannedStatement#values}. */
   static BitSet findValueIndexes(
       Shape shape, ScannedStatement scanned, TableDefinition definition) {
-    return findIndexes(shape, scanned, definition, /* isExact= */ true);
+    return findIndexes(
+        shape, scanned, definition, EnumSet.of(OperandType.INTEGER, OperandType.DECIMAL));
   }
 
   /** Returns the placeholders in arithmetic where an integer argument is a DOUBLE. */
   static BitSet findApproximateIndexes(
       Shape shape, ScannedStatement scanned, TableDefinition definition) {
-    return findIndexes(shape, scanned, definition, /* isExact= */ false);
+    return findIndexes(shape, scanned, definition, EnumSet.of(OperandType.APPROXIMATE));
+  }
+
+  /** Returns the placeholders in arithmetic that MySQL does not type as integers. */
+  static BitSet findFractionalIndexes(
+      Shape shape, ScannedStatement scanned, TableDefinition definition) {
+    return findIndexes(
+        shape, scanned, definition, EnumSet.complementOf(EnumSet.of(OperandType.INTEGER)));
   }
 
   private static BitSet findIndexes(
-      Shape shape, ScannedStatement scanned, TableDefinition definition, boolean isExact) {
+      Shape shape, ScannedStatement scanned, TableDefinition definition, Set<OperandType> types) {
     int[] slots = ParameterWalker.listSlots(shape, scanned);
     @Nullable Object[] slotValues = new Object[shape.getParameterCount()];
     for (int index = 0; index < slots.length; index++) {
@@ -65,7 +78,8 @@ final class ExactParameters {
     for (int index = 0; index < slots.length; index++) {
       indexes.set(
           index,
-          (isExact ? finder.exactSlots : finder.approximateSlots).get(slots[index])
+          finder.arithmeticSlots.containsKey(slots[index])
+              && types.contains(finder.arithmeticSlots.get(slots[index]))
               && ScannedStatement.PLACEHOLDER.equals(scanned.values()[index]));
     }
     return indexes;
@@ -73,8 +87,9 @@ final class ExactParameters {
 
   private void markOperands(Expression expression, OperandType context, boolean isInArithmetic) {
     if (expression instanceof Expression.Parameter(int slot)) {
-      exactSlots.set(slot, isInArithmetic && context == OperandType.EXACT);
-      approximateSlots.set(slot, isInArithmetic && context == OperandType.APPROXIMATE);
+      if (isInArithmetic) {
+        arithmeticSlots.put(slot, context);
+      }
     } else if (expression instanceof Expression.Call call) {
       boolean keepsType = keepsType(call.operator());
       OperandType own = inferCommonType(call.operands());
@@ -101,11 +116,17 @@ final class ExactParameters {
       case Expression.Parameter(int slot)
           when ScannedStatement.PLACEHOLDER.equals(slotValues[slot]) ->
           OperandType.UNKNOWN;
-      default ->
-          NumericScale.inferScale(expression, parameter -> slotValues[parameter.index()])
-                  .isApproximate()
-              ? OperandType.APPROXIMATE
-              : OperandType.EXACT;
+      default -> {
+        NumericScale scale =
+            NumericScale.inferScale(expression, parameter -> slotValues[parameter.index()]);
+        boolean isDecimal =
+            scale.digitCount() > 0
+                || (expression instanceof Expression.Field field
+                    && field.type().kind() == TypeKind.DECIMAL);
+        yield scale.isApproximate()
+            ? OperandType.APPROXIMATE
+            : isDecimal ? OperandType.DECIMAL : OperandType.INTEGER;
+      }
     };
   }
 
@@ -116,7 +137,7 @@ final class ExactParameters {
     }
     int ordinal = definition.resolveOrdinal(name);
     return ordinal < 0
-        ? OperandType.EXACT
+        ? OperandType.INTEGER
         : inferType(Expression.Field.of(Expression.Source.TABLE, definition, ordinal));
   }
 

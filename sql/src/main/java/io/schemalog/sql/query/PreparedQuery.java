@@ -96,6 +96,23 @@ public final class PreparedQuery {
     return UnsignedParameters.find(shape, scanned, definition);
   }
 
+  /** Returns the indexes of the parameters in arithmetic that is not on integers. */
+  public BitSet findFractionalParameters() {
+    BitSet valueIndexes = new BitSet();
+    definitions
+        .get()
+        .forEach(definition ->
+            valueIndexes.or(ExactParameters.findFractionalIndexes(shape, scanned, definition)));
+    BitSet parameters = new BitSet();
+    int parameterIndex = 0;
+    for (int index = 0; index < scanned.values().length; index++) {
+      if (ScannedStatement.PLACEHOLDER.equals(scanned.values()[index])) {
+        parameters.set(parameterIndex++, valueIndexes.get(index));
+      }
+    }
+    return parameters;
+  }
+
   /** Returns one execution. Arguments are as in {@link Values}, or {@link BigInteger}s. */
   public Query bind(@Nullable Object[] arguments) {
     return bind(arguments, Collation.SERVER_DEFAULT, false);
