@@ -5,7 +5,7 @@ With --control the table cache is not flushed.
 """
 import signal
 
-from mysql_shard import run_check
+from mysql_shard import SetupError, run_check
 
 
 def check_snapshot(environment, is_control):
@@ -27,6 +27,8 @@ def check_snapshot(environment, is_control):
     status, events, error = environment.read_stream("--from", "snapshot", timeout=20)
     ids = [event["after"]["id"] for event in events if "op" in event]
     print(f"expected: exit status 0, the ids [1]\nactual: exit status {status}, the ids {ids}; {error.strip()[-500:]}")
+    if status is None and "MEMORY table" not in error.strip()[-500:]:
+        raise SetupError("the reader reports only the last server that it asked, which was not the one that takes the snapshot")
     return status == 0 and ids == [1]
 
 
