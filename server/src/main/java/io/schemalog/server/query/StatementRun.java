@@ -158,14 +158,11 @@ abstract class StatementRun implements SliceScheduler.Task {
       failAsOverloaded("The statement did not finish within query_timeout");
       return true;
     }
-    // A locking statement holds its table's gate, so it must not wait for one router.
-    if (kind == PlanKind.SELECT && connection.waitIfCongested(this::scheduleStep)) {
-      current.leave();
-      return true;
-    } else if (kind == PlanKind.SELECT && !current.tryAdmit()) {
+    if (deferIfCongested() || (kind == PlanKind.SELECT && !current.tryAdmit())) {
       return true;
     } else if (usesWorker && !connection.isClosed()) {
-      service.getWorker().submitStep(this::runStepOnWorker, loop);
+      // The results of the steps ahead of this one may congest the connection.
+      service.getWorker().submitStep(this::deferIfCongested, this::runStepOnWorker, loop);
       return true;
     } else if (runStepOnLoop()) {
       return true;
@@ -176,6 +173,15 @@ abstract class StatementRun implements SliceScheduler.Task {
       createScan();
     }
     return false;
+  }
+
+  /** A locking statement holds its table's gate, so it must not wait for one router. */
+  private boolean deferIfCongested() {
+    boolean deferred = kind == PlanKind.SELECT && connection.waitIfCongested(this::scheduleStep);
+    if (deferred) {
+      requireNonNull(scan).leave();
+    }
+    return deferred;
   }
 
   private ScanQueue.Scan createScan() {

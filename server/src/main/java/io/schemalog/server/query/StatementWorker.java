@@ -4,6 +4,7 @@ import io.schemalog.server.execution.PlanExecutor;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
@@ -15,8 +16,8 @@ final class StatementWorker {
   private final Executor thread;
   private final PlanExecutor executor;
 
-  /** The first is running. */
-  private final Queue<Runnable> steps = new ArrayDeque<>();
+  private final Queue<Step> steps = new ArrayDeque<>();
+  private boolean running;
 
   /** {@code executor} is confined to {@code thread}. */
   StatementWorker(Executor thread, PlanExecutor executor) {
@@ -24,20 +25,32 @@ final class StatementWorker {
     this.executor = executor;
   }
 
-  /** Runs {@code step} on the thread, and then the task that it returns on {@code loop}. */
-  void submitStep(Function<PlanExecutor, Runnable> step, Executor loop) {
-    steps.add(() -> {
-      Runnable continuation = step.apply(executor);
-      loop.execute(() -> {
-        continuation.run();
-        steps.remove();
-        if (!steps.isEmpty()) {
-          thread.execute(steps.element());
-        }
-      });
-    });
-    if (steps.size() == 1) {
-      thread.execute(steps.element());
+  /**
+   * Runs {@code action} on the thread, and then the task that it returns on {@code loop}. The step
+   * is dropped if {@code tryDefer}, which the loop calls when the thread is free, returns true.
+   */
+  void submitStep(
+      BooleanSupplier tryDefer, Function<PlanExecutor, Runnable> action, Executor loop) {
+    steps.add(new Step(tryDefer, action));
+    startNextStep(loop);
+  }
+
+  private void startNextStep(Executor loop) {
+    while (!running && !steps.isEmpty()) {
+      Step step = steps.remove();
+      if (!step.tryDefer().getAsBoolean()) {
+        running = true;
+        thread.execute(() -> {
+          Runnable continuation = step.action().apply(executor);
+          loop.execute(() -> {
+            continuation.run();
+            running = false;
+            startNextStep(loop);
+          });
+        });
+      }
     }
   }
+
+  private record Step(BooleanSupplier tryDefer, Function<PlanExecutor, Runnable> action) {}
 }
