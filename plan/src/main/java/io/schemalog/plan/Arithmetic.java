@@ -56,6 +56,11 @@ public final class Arithmetic {
     return number.scale() <= 0 ? Values.fromInteger(number.toBigInteger()) : number;
   }
 
+  /** Returns whether several 64-bit integers can have {@code value} as their nearest double. */
+  public static boolean isLargeInteger(double value) {
+    return Math.abs(value) >= 0x1p53 && Math.abs(value) <= 0x1p64;
+  }
+
   /** Returns whether MySQL types this literal as BIGINT UNSIGNED. */
   public static boolean isUnsignedLiteral(BigDecimal value) {
     return value.scale() == 0 && value.signum() > 0 && value.unscaledValue().bitLength() == 64;

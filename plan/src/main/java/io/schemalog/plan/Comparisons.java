@@ -7,6 +7,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.value.ValueCoercion;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -103,6 +104,10 @@ final class Comparisons {
       converted = literal.toNumber();
     } else if (value instanceof String text && otherKind != TypeKind.BIT) {
       converted = Objects.requireNonNullElse(Numbers.parse(text), value);
+    } else if (otherKind == TypeKind.BIGINT
+        && value instanceof Double number
+        && Arithmetic.isLargeInteger(number)) {
+      converted = new BigDecimal(number);
     }
     if (otherKind == TypeKind.YEAR
         && converted instanceof Number year

@@ -241,9 +241,9 @@ public final class Evaluator {
     int order =
         Comparisons.compare(
             left,
-            findType(operands.get(0)),
+            findComparedType(operands.get(0), left),
             right,
-            findType(operands.get(rightIndex)),
+            findComparedType(operands.get(rightIndex), right),
             resolveCollation(call.collation(), left, right));
     // MySQL ignores the scale in BETWEEN, and in IN with several values.
     if (order != 0
@@ -261,6 +261,11 @@ public final class Evaluator {
           case GREATER_OR_EQUAL -> order >= 0;
           default -> order == 0;
         });
+  }
+
+  /** Only a constant DOUBLE is converted to the type of the column that it is compared with. */
+  private static @Nullable ColumnType findComparedType(Expression operand, Object value) {
+    return value instanceof Double && !operand.isConstant() ? ColumnType.DOUBLE : findType(operand);
   }
 
   private @Nullable Long evaluateIn(Expression.Call call, FieldValues row) {

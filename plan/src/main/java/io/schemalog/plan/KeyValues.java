@@ -35,7 +35,9 @@ final class KeyValues {
     if (constant == null) {
       return NO_MATCH;
     }
-    Object value = Comparisons.convertConstant(constant, type);
+    Object value =
+        Comparisons.convertConstant(
+            constant, type.family() == TypeKind.Family.INTEGER ? ColumnType.BIGINT : type);
     return switch (type.family()) {
       case INTEGER, BIT, YEAR, DECIMAL ->
           value instanceof Number number ? convertToExact(number, type) : null;

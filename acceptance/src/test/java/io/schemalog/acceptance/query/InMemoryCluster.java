@@ -17,6 +17,7 @@ import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.query.MergedResult;
+import io.schemalog.sql.query.OperandWidening;
 import io.schemalog.sql.query.PlanCache;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
@@ -161,10 +162,16 @@ final class InMemoryCluster implements Database {
               .mapToLong(part -> runWhole(part.query(), part.shard()).affectedRows())
               .sum());
     }
+    List<TableDefinition> definitions =
+        parts.stream()
+            .map(part -> getTable(part.shard(), query.getTableName()).definition())
+            .toList();
     List<ShardResult> results = new ArrayList<>();
     for (Route.Part part : parts) {
+      TableDefinition definition = definitions.get(results.size());
       QueryPlan plan =
-          cache.getPartialPlan(query, getTable(part.shard(), query.getTableName()).definition());
+          cache.getPartialPlan(
+              query, definition, OperandWidening.find(query, definition, definitions));
       ExecutionResult.Rows rows = (ExecutionResult.Rows) runPlan(plan, query, part.shard());
       results.add(new ShardResult(plan, rows.rowCount(), rows.content().toByteArray()));
     }

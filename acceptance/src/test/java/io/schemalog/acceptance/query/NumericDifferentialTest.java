@@ -385,6 +385,95 @@ class NumericDifferentialTest {
     engine.assertSameOutcomes("SELECT * FROM share", reference);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE sample SET stock = ? / ?",
+        "UPDATE sample SET stock = -? / ?",
+        "UPDATE sample SET fee = ? / ?",
+        "UPDATE sample SET fee = ? / ? + 1",
+        "UPDATE sample SET fee = stock * ? / ?",
+        "UPDATE sample SET fee = stock / 2 * (? / ?)",
+        "UPDATE sample SET label = CONCAT(stock, ? / ?)",
+        "DELETE FROM sample WHERE stock = ? / ?",
+        "INSERT INTO sample (id) VALUES (? / ?)"
+      })
+  void quotientOfPlaceholdersHasTheTypeOfItsContext(String sql) {
+    for (List<Object> arguments :
+        List.<List<Object>>of(List.of(7L, 2L), List.of("7", "2"), List.of(7.0, 2L))) {
+      InMemoryCluster engine = createSamples(1);
+      assertSameOutcome(engine, sql, arguments);
+      engine.assertSameOutcomes("SELECT id, stock, fee, label FROM sample", reference);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "COALESCE(built, ?)",
+        "COALESCE(?, 0)",
+        "COALESCE(?, NULL, 0.5)",
+        "COALESCE(?, '0')"
+      })
+  void stringArgumentIsANumberBesideAYearOrANumericLiteral(String operand) {
+    InMemoryCluster engine = new InMemoryCluster(1);
+    engine.assertSameOutcomes(
+        """
+        DROP TABLE IF EXISTS house
+        CREATE TABLE house (id INT PRIMARY KEY, built YEAR)
+        INSERT INTO house VALUES (1, 2009), (2, NULL)
+        """,
+        reference);
+    assertSameOutcome(engine, "SELECT id FROM house WHERE " + operand + " = ?", List.of("9", "9"));
+    assertSameOutcome(engine, "SELECT id FROM house WHERE " + operand + " < ?", List.of("9", "10"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"id = ?", "id > ?", "? >= id", "copy = ?", "id + 0 = ?", "id = ratio + 0 * ?"})
+  void constantDoubleIsComparedWithABigintExactly(String condition) {
+    InMemoryCluster engine = new InMemoryCluster(3);
+    engine.assertSameOutcomes(
+        """
+        DROP TABLE IF EXISTS event
+        CREATE TABLE event (id BIGINT PRIMARY KEY, copy BIGINT UNSIGNED, ratio DOUBLE)
+        INSERT INTO event (id) VALUES (9007199254740992), (9007199254740993), (1234567890123456768), (1234567890123456800)
+        UPDATE event SET copy = id, ratio = id
+        """,
+        reference);
+    String sql = "SELECT id FROM event WHERE " + condition;
+    for (String number : List.of("9007199254740992e0", "1234567890123456800e0")) {
+      assertSameOutcome(engine, sql.replace("?", number), List.of());
+      assertSameOutcome(engine, sql, List.of(Double.valueOf(number)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void functionsOfAFloatHaveTheDigitsOfMySql(int shardCount) {
+    createSamples(shardCount)
+        .assertSameOutcomes(
+            """
+            SELECT COALESCE(weight, 0), COALESCE(weight, 16777217), COALESCE(weight, stock) FROM sample
+            SELECT MAX(COALESCE(weight, 0)), COALESCE(MAX(weight), 0), SUM(COALESCE(weight, 0)) FROM sample
+            SELECT COALESCE(serial, weight) FROM sample
+            INSERT INTO sample (id) VALUES (3), (4), (5)
+            SELECT id FROM sample ORDER BY COALESCE(weight, 1000000000 + id) DESC LIMIT 1
+            SELECT id FROM sample ORDER BY COALESCE(weight, 1000000000 - id) DESC LIMIT 1
+            """,
+            reference);
+    createOffers(shardCount, "FLOAT(10,2)")
+        .assertSameOutcomes(
+            "SELECT CONCAT(SUM(price)), CONCAT(MAX(price * 2)), CONCAT(SUM(price) + 1) FROM offer WHERE id < 3",
+            reference);
+  }
+
+  private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {
+    assertThat(engine.execute(sql, arguments).sortRows())
+        .as("%s with %s", sql, arguments)
+        .isEqualTo(reference.execute(sql, arguments).sortRows());
+  }
+
   private static InMemoryCluster createSamples(int shardCount) {
     InMemoryCluster engine = new InMemoryCluster(shardCount);
     engine.assertSameOutcomes(

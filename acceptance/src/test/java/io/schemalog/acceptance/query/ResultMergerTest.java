@@ -76,11 +76,6 @@ class ResultMergerTest {
           INT             | VARCHAR(20)     | SELECT MAX(v) FROM t
           "ENUM('1','2')" | "ENUM('2','1')" | SELECT id FROM t ORDER BY v LIMIT 1
           "ENUM('2','1')" | VARCHAR(20)     | SELECT id FROM t ORDER BY v LIMIT 1
-          INT             | DECIMAL(20,2)   | SELECT DISTINCT v / 3 FROM t
-          DECIMAL(9,1)    | DECIMAL(20,2)   | SELECT DISTINCT 1 + 7 / (v + 2) FROM t
-          INT             | DECIMAL(20,2)   | SELECT id FROM t ORDER BY v / 3, id
-          INT             | DECIMAL(20,2)   | SELECT id, v / 3 FROM t ORDER BY 2, 1
-          INT             | DECIMAL(20,2)   | SELECT SUM(COALESCE(v, 0) / 3) FROM t
           INT             | VARCHAR(20)     | SELECT DISTINCT v = '1.0' FROM t
           INT             | DOUBLE          | SELECT COUNT(*), MAX(v / 3 > 0.33333) FROM t
           INT             | INT FIRST       | SELECT * FROM t ORDER BY 1
@@ -89,6 +84,32 @@ class ResultMergerTest {
     createShard(0, firstType, "'1'");
     createShard(1, secondType, "'1'");
     assertThat(cluster.execute(sql).errorNumber()).isEqualTo(SqlError.SCHEMA_MISMATCH.number());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INT             | DECIMAL(20,2)   | SELECT DISTINCT v / 3 FROM t
+          DECIMAL(9,1)    | DECIMAL(20,2)   | SELECT DISTINCT 1 + 7 / (v + 2) FROM t
+          INT             | DECIMAL(20,2)   | SELECT id FROM t ORDER BY v / 3, id
+          INT             | DECIMAL(20,2)   | SELECT id, v / 3 FROM t ORDER BY 2, 1
+          INT             | DECIMAL(20,2)   | SELECT SUM(COALESCE(v, 0) / 3) FROM t
+          INT             | DECIMAL(20,2)   | SELECT DISTINCT CONCAT(v) FROM t
+          FLOAT           | DOUBLE          | SELECT SUM(v * 2), MAX(COALESCE(v, 0)) FROM t
+          DATE            | DATETIME(3)     | SELECT DISTINCT COALESCE(v, v), v IS NULL FROM t
+          DATETIME        | DATETIME(3)     | SELECT id FROM t ORDER BY v IS NULL, id
+          """)
+  void combinedExpressionHasItsValueAfterTheWidening(
+      String narrowType, String wideType, String sql) {
+    createShard(0, narrowType, "'200102'");
+    createShard(1, wideType, "'200102'");
+    StatementOutcome during = cluster.run(sql);
+    cluster.run("DROP TABLE t");
+    createShard(0, wideType, "'200102'");
+    createShard(1, wideType, "'200102'");
+    assertThat(during).isEqualTo(cluster.run(sql));
   }
 
   @Test

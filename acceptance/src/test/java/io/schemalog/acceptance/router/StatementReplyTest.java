@@ -136,7 +136,7 @@ class StatementReplyTest {
         (async () => {
           const connection = await require("mysql2/promise").createConnection(
             {uri: process.argv[1], user: "app", password: process.argv[2]});
-          const [result] = await connection.execute("UPDATE scripted SET amount = ? / ? WHERE id = 1", [9, 2]);
+          const [result] = await connection.execute("UPDATE scripted SET amount = ? / ? WHERE id = 1", [11, 2]);
           console.log(`matched=${result.affectedRows} changed=${result.changedRows}`);
           await connection.query("CREATE TABLE priced (id INT PRIMARY KEY, price DECIMAL(12,2) DEFAULT 30000000)");
           await connection.query("INSERT INTO priced (id) VALUES (1)");

@@ -78,7 +78,8 @@ abstract class PlannedCall extends ShardCall {
       query.checkKeyGeneration(definition);
       plan =
           part.partial()
-              ? plans.getPartialPlan(query, definition)
+              ? plans.getPartialPlan(
+                  query, definition, shard.getContext().findWidening(query, definition))
               : plans.getPlan(query, definition);
     } catch (SqlException e) {
       confirmError(e, view);

@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.query.OperandWidening;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
 import java.util.List;
@@ -36,7 +37,10 @@ record QueryPreparation(
       for (TableDefinition definition : definitions) {
         var _ =
             partial
-                ? context.plans().getPartialPlan(query, definition)
+                ? context
+                    .plans()
+                    .getPartialPlan(
+                        query, definition, OperandWidening.find(query, definition, definitions))
                 : context.plans().getPlan(query, definition);
       }
     } catch (SqlException _) {

@@ -8,6 +8,7 @@ import io.schemalog.sql.query.ResultMerger;
 import io.schemalog.sql.query.Route;
 import io.schemalog.sql.query.ShardResult;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -95,6 +96,8 @@ final class ReadGatherer {
         (merged, error) -> {
           if (error == null) {
             finish(new Outcome.MergedRows(merged));
+          } else if (hasOutdatedWidening()) {
+            finish(new CallOutcome.Misrouted(RoutingErrors.toSqlException(error)));
           } else {
             finish(new Outcome.Failed(RoutingErrors.toSqlException(error)));
           }
@@ -111,6 +114,15 @@ final class ReadGatherer {
         throw RoutingErrors.createTableSwapped(query.getTableName());
       }
     }
+  }
+
+  /** Returns whether a part was planned before the view had a wider type of one of its operands. */
+  private boolean hasOutdatedWidening() {
+    return Arrays.stream(results)
+        .map(ShardResult::partialPlan)
+        .distinct()
+        .anyMatch(
+            plan -> !plan.getWidening().equals(context.findWidening(query, plan.definition())));
   }
 
   private CompletableFuture<Void> checkOmittedColumns() {

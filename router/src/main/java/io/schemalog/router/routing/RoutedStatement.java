@@ -275,7 +275,9 @@ final class RoutedStatement implements Consumer<CallOutcome> {
       var _ =
           query.getKind().isWrite()
               ? context.plans().getPlan(query, definition)
-              : context.plans().getPartialPlan(query, definition);
+              : context
+                  .plans()
+                  .getPartialPlan(query, definition, context.findWidening(query, definition));
       return query.routesAlike(routedWith, definition);
     } catch (SqlException _) {
       return false;

@@ -4,7 +4,9 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.server.ConnectionBudget;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.sql.query.OperandWidening;
 import io.schemalog.sql.query.PlanCache;
+import io.schemalog.sql.query.Query;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.SchemaSubscriber;
 import io.schemalog.tracker.ShardView;
@@ -36,5 +38,9 @@ public record RoutingContext(
   @Nullable TableDefinition findTable(int shard, String table) {
     ShardView shardView = view().getShardView(shard);
     return shardView == null ? null : shardView.findTable(table);
+  }
+
+  OperandWidening findWidening(Query query, TableDefinition definition) {
+    return OperandWidening.find(query, definition, view().listDefinitions(query.getTableName()));
   }
 }

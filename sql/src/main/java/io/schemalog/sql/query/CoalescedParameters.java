@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the placeholders in a COALESCE that MySQL types as numbers, dates or times, from its other
@@ -22,17 +23,20 @@ final class CoalescedParameters {
   private static final ColumnType DATETIME = ColumnType.of(TypeKind.DATETIME, 0, 6);
 
   private final TableDefinition definition;
+  private final @Nullable Object[] slotValues;
   private final Map<Integer, ColumnType> typesBySlot = new HashMap<>();
 
-  private CoalescedParameters(TableDefinition definition) {
+  private CoalescedParameters(TableDefinition definition, @Nullable Object[] slotValues) {
+    this.slotValues = slotValues;
     this.definition = definition;
   }
 
   /** Returns the types of those placeholders, by their index in {@link ScannedStatement#values}. */
   static Map<Integer, ColumnType> findTypes(
       Shape shape, ScannedStatement scanned, TableDefinition definition) {
-    CoalescedParameters finder = new CoalescedParameters(definition);
-    new ParameterWalker(definition, (expression, _) -> finder.visitExpression(expression))
+    CoalescedParameters finder =
+        new CoalescedParameters(definition, ParameterWalker.listSlotValues(shape, scanned));
+    new ParameterWalker(definition, (expression, _) -> finder.visitExpression(expression, true))
         .visitStatement(shape.getStatement());
     int[] slots = ParameterWalker.listSlots(shape, scanned);
     Map<Integer, ColumnType> types = new HashMap<>();
@@ -61,7 +65,8 @@ final class CoalescedParameters {
     }
   }
 
-  private void visitExpression(Expression expression) {
+  /** {@code acceptsNumber} is false in a comparison that would refuse a number. */
+  private void visitExpression(Expression expression, boolean acceptsNumber) {
     if (!(expression instanceof Expression.Call call)) {
       return;
     }
@@ -75,6 +80,9 @@ final class CoalescedParameters {
               .map(this::inferWidestType)
               .distinct()
               .toList();
+      if (types.isEmpty() && acceptsNumber && startsWithNumericLiteral(operands)) {
+        types = List.of(ColumnType.BIGINT);
+      }
       for (Expression operand : operands) {
         if (operand instanceof Expression.Parameter(int slot)
             && !types.isEmpty()
@@ -84,7 +92,28 @@ final class CoalescedParameters {
         }
       }
     }
-    operands.forEach(this::visitExpression);
+    boolean refusesNumbers =
+        call.operator() == Operator.LIKE
+            || (call.operator().isComparison()
+                && operands.stream()
+                    .anyMatch(operand ->
+                        operand instanceof Expression.Name
+                            && !inferWidestType(operand).equals(ColumnType.BIGINT)));
+    operands.forEach(operand -> visitExpression(operand, !refusesNumbers));
+  }
+
+  /** Returns whether the first of {@code operands} that is not a placeholder is a number. */
+  private boolean startsWithNumericLiteral(List<Expression> operands) {
+    for (Expression operand : operands) {
+      Object value =
+          operand instanceof Expression.Parameter(int slot)
+              ? slotValues[slot]
+              : ((Expression.Constant) operand).value();
+      if (!ScannedStatement.PLACEHOLDER.equals(value)) {
+        return value instanceof Number;
+      }
+    }
+    return false;
   }
 
   private static Stream<Expression> flattenOperands(Expression expression) {
@@ -109,8 +138,7 @@ final class CoalescedParameters {
       family = definition.columns().get(definition.resolveOrdinal(name)).type().family();
     }
     return switch (family) {
-      case INTEGER, DECIMAL, FLOAT, DOUBLE, BIT -> ColumnType.BIGINT;
-      case YEAR -> ColumnType.of(TypeKind.YEAR);
+      case INTEGER, DECIMAL, FLOAT, DOUBLE, BIT, YEAR -> ColumnType.BIGINT;
       case DATE -> ColumnType.of(TypeKind.DATE);
       case DATETIME -> DATETIME;
       case TIME -> ColumnType.of(TypeKind.TIME, 0, 6);

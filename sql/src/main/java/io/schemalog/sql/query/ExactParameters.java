@@ -9,9 +9,11 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,53 +35,66 @@ final class ExactParameters {
   // Indexed like Expression.Parameter, so one element serves all rows of a template.
   private final @Nullable Object[] slotValues;
   private final Map<Integer, OperandType> arithmeticSlots = new HashMap<>();
+  private final Set<Integer> integerComparisonSlots = new HashSet<>();
+  private final Set<Expression> integerQuotients = new HashSet<>();
+  private final ScannedStatement scanned;
+  private final int[] slots;
 
-  private ExactParameters(TableDefinition definition, @Nullable Object[] slotValues) {
+  ExactParameters(Shape shape, ScannedStatement scanned, TableDefinition definition) {
     this.definition = definition;
-    this.slotValues = slotValues;
+    this.scanned = scanned;
+    this.slots = ParameterWalker.listSlots(shape, scanned);
+    this.slotValues = ParameterWalker.listSlotValues(shape, scanned);
+    new ParameterWalker(
+            definition,
+            (expression, column) -> markOperands(expression, getColumnType(column), false))
+        .visitStatement(shape.getStatement());
+    if (shape.getColumnNames().stream().anyMatch(name -> definition.resolveOrdinal(name) < 0)) {
+      integerQuotients.clear();
+    }
   }
 
   /** Returns the indexes of those placeholders in {@link ScannedStatement#values}. */
-  static BitSet findValueIndexes(
-      Shape shape, ScannedStatement scanned, TableDefinition definition) {
-    return findIndexes(
-        shape, scanned, definition, EnumSet.of(OperandType.INTEGER, OperandType.DECIMAL));
+  BitSet findValueIndexes() {
+    return findIndexes(EnumSet.of(OperandType.INTEGER, OperandType.DECIMAL));
   }
 
   /** Returns the placeholders in arithmetic where an integer argument is a DOUBLE. */
-  static BitSet findApproximateIndexes(
-      Shape shape, ScannedStatement scanned, TableDefinition definition) {
-    return findIndexes(shape, scanned, definition, EnumSet.of(OperandType.APPROXIMATE));
+  BitSet findApproximateIndexes() {
+    return findIndexes(EnumSet.of(OperandType.APPROXIMATE));
+  }
+
+  /** Returns the placeholders in arithmetic that MySQL types as integers. */
+  BitSet findIntegerIndexes() {
+    return findIndexes(EnumSet.of(OperandType.INTEGER));
   }
 
   /** Returns the placeholders in arithmetic that MySQL does not type as integers. */
-  static BitSet findFractionalIndexes(
-      Shape shape, ScannedStatement scanned, TableDefinition definition) {
-    return findIndexes(
-        shape, scanned, definition, EnumSet.complementOf(EnumSet.of(OperandType.INTEGER)));
+  BitSet findFractionalIndexes() {
+    return findIndexes(EnumSet.complementOf(EnumSet.of(OperandType.INTEGER)));
   }
 
-  private static BitSet findIndexes(
-      Shape shape, ScannedStatement scanned, TableDefinition definition, Set<OperandType> types) {
-    int[] slots = ParameterWalker.listSlots(shape, scanned);
-    @Nullable Object[] slotValues = new Object[shape.getParameterCount()];
-    for (int index = 0; index < slots.length; index++) {
-      if (!ScannedStatement.PLACEHOLDER.equals(slotValues[slots[index]])) {
-        slotValues[slots[index]] = scanned.values()[index];
-      }
-    }
-    ExactParameters finder = new ExactParameters(definition, slotValues);
-    new ParameterWalker(
-            definition,
-            (expression, column) ->
-                finder.markOperands(expression, finder.getColumnType(column), false))
-        .visitStatement(shape.getStatement());
+  /** Returns the placeholders that are compared with an integer column. */
+  BitSet findComparedIndexes() {
+    return findPlaceholders(integerComparisonSlots::contains);
+  }
+
+  /** Returns the divisions that {@link IntegerQuotients} describes. */
+  Set<Expression> getIntegerQuotients() {
+    return integerQuotients;
+  }
+
+  private BitSet findIndexes(Set<OperandType> types) {
+    return findPlaceholders(
+        slot -> arithmeticSlots.containsKey(slot) && types.contains(arithmeticSlots.get(slot)));
+  }
+
+  private BitSet findPlaceholders(IntPredicate acceptsSlot) {
     BitSet indexes = new BitSet();
     for (int index = 0; index < slots.length; index++) {
       indexes.set(
           index,
-          finder.arithmeticSlots.containsKey(slots[index])
-              && types.contains(finder.arithmeticSlots.get(slots[index]))
+          acceptsSlot.test(slots[index])
               && ScannedStatement.PLACEHOLDER.equals(scanned.values()[index]));
     }
     return indexes;
@@ -92,8 +107,22 @@ final class ExactParameters {
       }
     } else if (expression instanceof Expression.Call call) {
       boolean keepsType = keepsType(call.operator());
-      OperandType own = inferCommonType(call.operands());
+      boolean compares = call.operator().isComparison();
+      OperandType own =
+          keepsType || compares ? inferCommonType(call.operands()) : OperandType.UNKNOWN;
+      if (call.operator() == Operator.DIVIDE
+          && own == OperandType.UNKNOWN
+          && context == OperandType.INTEGER) {
+        integerQuotients.add(call);
+      }
+      boolean comparesIntegerColumn =
+          compares
+              && own == OperandType.INTEGER
+              && call.operands().stream().anyMatch(Expression.Name.class::isInstance);
       for (Expression operand : call.operands()) {
+        if (comparesIntegerColumn && operand instanceof Expression.Parameter(int slot)) {
+          integerComparisonSlots.add(slot);
+        }
         markOperands(
             operand,
             keepsType && own == OperandType.UNKNOWN ? context : own,
@@ -112,7 +141,14 @@ final class ExactParameters {
   private OperandType inferType(Expression expression) {
     return switch (expression) {
       case Expression.Name name -> getColumnType(name.name());
-      case Expression.Call call when keepsType(call.operator()) -> inferCommonType(call.operands());
+      case Expression.Call call when keepsType(call.operator()) -> {
+        OperandType common = inferCommonType(call.operands());
+        yield switch (call.operator()) {
+          case INTEGER_DIVIDE -> OperandType.INTEGER;
+          case DIVIDE -> common == OperandType.INTEGER ? OperandType.DECIMAL : common;
+          default -> common;
+        };
+      }
       case Expression.Parameter(int slot)
           when ScannedStatement.PLACEHOLDER.equals(slotValues[slot]) ->
           OperandType.UNKNOWN;

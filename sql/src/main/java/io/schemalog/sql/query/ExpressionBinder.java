@@ -23,11 +23,17 @@ import java.util.function.Consumer;
 
 /** Resolves the names in expressions against a definition, and records the columns they read. */
 final class ExpressionBinder {
+  /** Its conditions select rows by the shard's own types, without {@link OperandWidening}. */
+  static final String WHERE_CLAUSE = "where clause";
+
   private final TableDefinition definition;
+  private final OperandWidening widening;
   private final Map<Integer, Column> readColumnsById = new HashMap<>();
+  private List<Plan.Aggregate> aggregates = List.of();
   private List<ColumnType> aggregateTypes = List.of();
 
-  ExpressionBinder(TableDefinition definition) {
+  ExpressionBinder(TableDefinition definition, OperandWidening widening) {
+    this.widening = widening;
     this.definition = definition;
   }
 
@@ -46,7 +52,8 @@ final class ExpressionBinder {
     return readColumnsById.values();
   }
 
-  void setAggregateTypes(List<ColumnType> types) {
+  void setAggregates(List<Plan.Aggregate> selected, List<ColumnType> types) {
+    aggregates = selected;
     aggregateTypes = types;
   }
 
@@ -135,13 +142,25 @@ final class ExpressionBinder {
   private Expression bindCall(Expression.Call call, String clause) {
     List<Expression> operands = new ArrayList<>();
     for (Expression operand : call.operands()) {
-      operands.add(bind(operand, clause));
+      Expression value = bind(operand, clause);
+      value = clause.equals(WHERE_CLAUSE) ? value : widening.convertOperand(value);
+      operands.add(call.operator() == Operator.CONCAT ? removeSumScale(value) : value);
     }
     Expression.Call bound = new Expression.Call(call.operator(), operands);
     if (call.operator().isComparison()) {
       operands.forEach(operand -> checkComparable(operand, bound.collation()));
     }
     return bound;
+  }
+
+  /** As a string, MySQL's SUM of approximate numbers has all its digits, whatever their scale. */
+  private Expression removeSumScale(Expression operand) {
+    return operand instanceof Expression.Field field
+            && field.source() == Expression.Source.AGGREGATES
+            && aggregates.get(field.ordinal()).function() == AggregateFunction.SUM
+        ? new Expression.Field(
+            field.source(), 0, field.ordinal(), ResultTypes.removeFixedScale(field.type()))
+        : operand;
   }
 
   private Expression.Field bindColumn(Expression.Source source, String name, String clause) {

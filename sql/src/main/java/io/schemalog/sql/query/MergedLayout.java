@@ -9,12 +9,12 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.Expression;
-import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,8 +22,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The columns of a multi-shard result, and where each plan's rows have them. Columns are matched by
@@ -44,7 +42,7 @@ final class MergedLayout {
     this.plans = plans;
     checkReadColumns();
     if (plans.size() > 1) {
-      checkCombinedExpressions();
+      OperandWidening.listOperands(select).forEach(this::checkOperandTypes);
     }
     int[] nextIndexes = new int[plans.size()];
     for (Statement.Item item : select.items()) {
@@ -119,58 +117,24 @@ final class MergedLayout {
     }
   }
 
-  /** Checks the expressions whose values the merge compares or adds across shards. */
-  private void checkCombinedExpressions() {
-    List<Statement.Ordering> order = select.selection().order();
-    Stream<@Nullable Expression> items =
-        select.distinct() || order.stream().anyMatch(Statement.Ordering::positional)
-            ? select.items().stream().<@Nullable Expression>map(Statement.Item::expression)
-            : Stream.empty();
-    Stream.concat(
-            items,
-            Stream.concat(
-                order.stream().map(Statement.Ordering::expression),
-                select.aggregates().stream().map(Plan.Aggregate::argument)))
-        .forEach(expression -> {
-          if (expression instanceof Expression.Call call) {
-            checkOperandTypes(call, false);
-          }
-        });
-  }
-
-  /**
-   * Refuses an expression that gives equal rows different values on different shards. Between exact
-   * numeric types only a quotient differs, whose rounding depends on the scale.
-   */
-  private void checkOperandTypes(Expression expression, boolean dependsOnScale) {
-    if (expression instanceof Expression.Call call) {
-      boolean usesScale = dependsOnScale || call.operator() == Operator.DIVIDE;
-      call.operands().forEach(operand -> checkOperandTypes(operand, usesScale));
-    } else if (expression instanceof Expression.Name name) {
-      ColumnType first = getColumnType(0, name.name());
-      for (int planIndex = 1; planIndex < plans.size(); planIndex++) {
-        ColumnType other = getColumnType(planIndex, name.name());
-        boolean sameScale = first.scale() == other.scale();
-        boolean exact = CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(other);
-        boolean equivalent =
-            exact
-                ? sameScale || !dependsOnScale
-                : sameScale
-                    && first.family() == other.family()
-                    && (TypeConversion.preservesEncoding(first, other)
-                        || TypeConversion.preservesEncoding(other, first));
-        if (!equivalent) {
-          throw createMismatch(
-              "an expression uses column '%s', which is %s on some and %s on others"
-                  .formatted(name.name(), first, other));
-        }
+  /** Refuses an expression that gives equal rows different values on different shards. */
+  private void checkOperandTypes(OperandWidening.Operand operand) {
+    ColumnType first = plans.getFirst().getOperandType(operand.name());
+    for (QueryPlan plan : plans) {
+      ColumnType other = plan.getOperandType(operand.name());
+      boolean exact = CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(other);
+      boolean equivalent =
+          exact
+              ? first.scale() == other.scale() || !operand.dependsOnScale()
+              : (first.kind() == TypeKind.FLOAT) == (other.kind() == TypeKind.FLOAT)
+                  && (TypeConversion.isWidening(first, other)
+                      || TypeConversion.isWidening(other, first));
+      if (!equivalent) {
+        throw createMismatch(
+            "an expression uses column '%s', which is %s on some and %s on others"
+                .formatted(operand.name(), first, other));
       }
     }
-  }
-
-  private ColumnType getColumnType(int planIndex, String name) {
-    TableDefinition definition = getDefinition(planIndex);
-    return definition.columnTypes().get(definition.resolveOrdinal(name));
   }
 
   private void addCommonColumns(int[] firstIndexes) {

@@ -32,6 +32,18 @@ record ParameterWalker(
     return slots;
   }
 
+  /** Returns a value for each parameter index: a placeholder if any row of a template has one. */
+  static @Nullable Object[] listSlotValues(Shape shape, ScannedStatement scanned) {
+    int[] slots = listSlots(shape, scanned);
+    @Nullable Object[] slotValues = new Object[shape.getParameterCount()];
+    for (int index = 0; index < slots.length; index++) {
+      if (!ScannedStatement.PLACEHOLDER.equals(slotValues[slots[index]])) {
+        slotValues[slots[index]] = scanned.values()[index];
+      }
+    }
+    return slotValues;
+  }
+
   void visitStatement(Statement statement) {
     switch (statement) {
       case Statement.Select select -> visitConditions(select.selection());

@@ -30,7 +30,8 @@ public final class PlanCache {
   /** Bounds the plans of a long prepared statement, which outlives schema changes. */
   private static final int MAX_OWN_PLAN_COUNT = 4;
 
-  record PlanKey(Shape shape, TableDefinition definition, boolean partial) {}
+  record PlanKey(
+      Shape shape, TableDefinition definition, boolean partial, OperandWidening widening) {}
 
   private final Cache<ShapeKey, Shape> shapes =
       Caffeine.newBuilder()
@@ -53,12 +54,20 @@ public final class PlanCache {
    * @throws SqlException if the query is invalid for {@code definition}, which may be out of date
    */
   public QueryPlan getPlan(Query query, TableDefinition definition) {
-    return getPlan(new PlanKey(query.getShape(), definition, false));
+    return getPlan(new PlanKey(query.getShape(), definition, false, OperandWidening.NONE));
   }
 
   /** Like {@link #getPlan}, for one shard's part of a SELECT that {@link ResultMerger} merges. */
   public QueryPlan getPartialPlan(Query query, TableDefinition definition) {
-    return getPlan(new PlanKey(query.getShape(), definition, !query.getKind().isWrite()));
+    return getPartialPlan(query, definition, OperandWidening.NONE);
+  }
+
+  /**
+   * Returns a partial plan for a shard whose columns may be narrower than those of other shards.
+   */
+  public QueryPlan getPartialPlan(
+      Query query, TableDefinition definition, OperandWidening widening) {
+    return getPlan(new PlanKey(query.getShape(), definition, !query.getKind().isWrite(), widening));
   }
 
   /** Returns the approximate number of cached shapes. */
@@ -87,7 +96,8 @@ public final class PlanCache {
     QueryPlan plan = ownPlans == null ? plans.getIfPresent(key) : ownPlans.get(key);
     if (plan == null) {
       plan =
-          new QueryPlanner(key.definition()).createPlan(key.shape().getStatement(), key.partial());
+          new QueryPlanner(key.definition(), key.widening())
+              .createPlan(key.shape().getStatement(), key.partial());
       if (ownPlans == null) {
         plans.put(key, plan);
       } else {

@@ -9,12 +9,16 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
+import io.schemalog.plan.Arithmetic;
+import io.schemalog.plan.Expression;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +43,15 @@ public final class PreparedQuery {
       BitSet indexes,
       Map<Integer, ColumnType> coalescedTypes,
       BitSet coalescedIndexes,
-      BitSet approximateIndexes) {
+      BitSet approximateIndexes,
+      BitSet integerIndexes,
+      BitSet comparedIndexes,
+      Shape integerShape) {
+    boolean hasOnlyIntegers(@Nullable Object[] values) {
+      return integerIndexes.stream()
+          .allMatch(index -> values[index] == null || values[index] instanceof Long);
+    }
+
     Object convertArgument(String text, int index) {
       ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedTypes.get(index);
       return type == null ? text : CoalescedParameters.convertArgument(text, type);
@@ -102,7 +114,8 @@ public final class PreparedQuery {
     definitions
         .get()
         .forEach(definition ->
-            valueIndexes.or(ExactParameters.findFractionalIndexes(shape, scanned, definition)));
+            valueIndexes.or(
+                new ExactParameters(shape, scanned, definition).findFractionalIndexes()));
     BitSet parameters = new BitSet();
     int parameterIndex = 0;
     for (int index = 0; index < scanned.values().length; index++) {
@@ -144,12 +157,23 @@ public final class PreparedQuery {
               conversions.approximateIndexes().get(index)
                   ? Double.valueOf(integer.doubleValue())
                   : argument;
+        } else if (argument instanceof Double number && Arithmetic.isLargeInteger(number)) {
+          // Unlike a literal, MySQL converts an argument by its shortest decimal digits.
+          conversions = conversions == null ? findConversions() : conversions;
+          argument =
+              conversions.comparedIndexes().get(index)
+                  ? BigDecimal.valueOf(number).toBigInteger()
+                  : argument;
         }
         values[index] = normalizeArgument(argument);
       }
     }
     return Query.create(
-        shape,
+        conversions != null
+                && !conversions.integerShape().equals(shape)
+                && conversions.hasOnlyIntegers(values)
+            ? conversions.integerShape()
+            : shape,
         scanned,
         values,
         clock.instant(),
@@ -170,10 +194,18 @@ public final class PreparedQuery {
       BitSet indexes = new BitSet();
       BitSet approximateIndexes = new BitSet();
       BitSet coalescedIndexes = new BitSet();
+      BitSet integerIndexes = new BitSet();
+      BitSet comparedIndexes = new BitSet();
+      Set<Expression> quotients = null;
       Map<Integer, ColumnType> coalescedTypes = null;
       for (TableDefinition definition : known.isEmpty() ? List.of(UNKNOWN_TABLE) : known) {
-        indexes.or(ExactParameters.findValueIndexes(shape, scanned, definition));
-        approximateIndexes.or(ExactParameters.findApproximateIndexes(shape, scanned, definition));
+        ExactParameters parameters = new ExactParameters(shape, scanned, definition);
+        indexes.or(parameters.findValueIndexes());
+        approximateIndexes.or(parameters.findApproximateIndexes());
+        integerIndexes.or(parameters.findIntegerIndexes());
+        comparedIndexes.or(parameters.findComparedIndexes());
+        quotients = quotients == null ? new HashSet<>(parameters.getIntegerQuotients()) : quotients;
+        quotients.retainAll(parameters.getIntegerQuotients());
         Map<Integer, ColumnType> types = CoalescedParameters.findTypes(shape, scanned, definition);
         types.keySet().forEach(coalescedIndexes::set);
         if (coalescedTypes != null) {
@@ -188,7 +220,10 @@ public final class PreparedQuery {
               indexes,
               Map.copyOf(requireNonNull(coalescedTypes)),
               coalescedIndexes,
-              approximateIndexes);
+              approximateIndexes,
+              integerIndexes,
+              comparedIndexes,
+              IntegerQuotients.rewriteShape(shape, scanned, requireNonNull(quotients)));
       exactValues = cached;
     }
     return cached;

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryPlan {
   private final TableDefinition definition;
+  private final OperandWidening widening;
   private final byte[] encoded;
   private final List<ResultColumn> columns;
   private final List<ColumnType> rowTypes;
@@ -32,10 +33,12 @@ public final class QueryPlan {
 
   QueryPlan(
       TableDefinition definition,
+      OperandWidening widening,
       Plan plan,
       List<ResultColumn> columns,
       Collection<Column> readColumns) {
     this.definition = definition;
+    this.widening = widening;
     this.encoded = PlanCodec.encode(plan);
     this.columns = List.copyOf(columns);
     this.rowTypes =
@@ -132,5 +135,15 @@ public final class QueryPlan {
   /** Returns the aggregates' declared types. A partial plan's rows have them unrounded. */
   List<ColumnType> getAggregateTypes() {
     return aggregateTypes;
+  }
+
+  public OperandWidening getWidening() {
+    return widening;
+  }
+
+  /** Returns the type that the column {@code name} has in the expressions of the result. */
+  ColumnType getOperandType(String name) {
+    int ordinal = definition.resolveOrdinal(name);
+    return widening.typesByOrdinal().getOrDefault(ordinal, definition.columnTypes().get(ordinal));
   }
 }

@@ -23,13 +23,15 @@ final class QueryPlanner {
   private static final String ORDER_CLAUSE = "order clause";
 
   private final TableDefinition definition;
+  private final OperandWidening widening;
   private final ExpressionBinder binder;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Plan.Output> outputs = new ArrayList<>();
 
-  QueryPlanner(TableDefinition definition) {
+  QueryPlanner(TableDefinition definition, OperandWidening widening) {
+    this.widening = widening;
     this.definition = definition;
-    this.binder = new ExpressionBinder(definition);
+    this.binder = new ExpressionBinder(definition, widening);
   }
 
   QueryPlan createPlan(Statement statement, boolean partial) {
@@ -42,7 +44,7 @@ final class QueryPlanner {
                   bindSelection(update.selection()), bindAssignments(update.assignments()));
           case Statement.Delete delete -> new Plan.Delete(bindSelection(delete.selection()));
         };
-    return new QueryPlan(definition, plan, columns, binder.getReadColumns());
+    return new QueryPlan(definition, widening, plan, columns, binder.getReadColumns());
   }
 
   private Plan planSelect(Statement.Select select, boolean partial) {
@@ -51,7 +53,7 @@ final class QueryPlanner {
       aggregates.add(binder.bindAggregate(aggregate, FIELD_LIST));
     }
     List<ColumnType> aggregateTypes = aggregates.stream().map(ResultTypes::inferType).toList();
-    binder.setAggregateTypes(aggregateTypes);
+    binder.setAggregates(aggregates, aggregateTypes);
     for (Statement.Item item : select.items()) {
       Expression expression = item.expression();
       if (expression != null) {
@@ -118,7 +120,8 @@ final class QueryPlanner {
       outputs.clear();
     }
     for (Plan.Aggregate aggregate : aggregates) {
-      ColumnType type = ResultTypes.removeFixedScale(ResultTypes.inferType(aggregate));
+      ColumnType type =
+          ResultTypes.toMergeType(ResultTypes.inferType(aggregate), aggregate.argument());
       // A quotient has more digits than its type, and can have more than any DECIMAL.
       if (type.kind() == TypeKind.DECIMAL && aggregate.argument() instanceof Expression.Call) {
         type = ColumnType.of(TypeKind.TEXT);
@@ -129,7 +132,7 @@ final class QueryPlanner {
     }
     for (Plan.SortKey key : selection.order()) {
       ColumnType type = ResultTypes.inferType(key.expression());
-      outputs.add(createOutput(key.expression(), ResultTypes.removeFixedScale(type)));
+      outputs.add(createOutput(key.expression(), ResultTypes.toMergeType(type, key.expression())));
     }
   }
 
@@ -154,7 +157,7 @@ final class QueryPlanner {
   private Plan.Selection bindSelection(Statement.Selection selection) {
     List<Expression> conditions = new ArrayList<>();
     for (Expression condition : selection.conditions()) {
-      conditions.add(binder.bind(condition, "where clause"));
+      conditions.add(binder.bind(condition, ExpressionBinder.WHERE_CLAUSE));
     }
     List<Plan.SortKey> order = new ArrayList<>();
     for (Statement.Ordering ordering : selection.order()) {

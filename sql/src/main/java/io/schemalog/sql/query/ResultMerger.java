@@ -180,9 +180,10 @@ public final class ResultMerger {
   }
 
   private void addAggregatedRow(List<ShardCursor> cursors) {
-    ExpressionBinder binder = new ExpressionBinder(shards.getFirst().partialPlan().definition());
+    ExpressionBinder binder =
+        new ExpressionBinder(shards.getFirst().partialPlan().definition(), OperandWidening.NONE);
     List<ColumnType> types = layout.mergeAggregateTypes();
-    binder.setAggregateTypes(types);
+    binder.setAggregates(select.aggregates(), types);
     @Nullable Object[] values = new Object[select.aggregates().size()];
     for (ShardCursor cursor : cursors) {
       while (cursor.moveToNextRow()) {

@@ -53,6 +53,15 @@ final class ResultTypes {
         : type;
   }
 
+  /**
+   * Returns the type in which a shard sends {@code expression} for a merge, with all its digits.
+   */
+  static ColumnType toMergeType(ColumnType type, Expression expression) {
+    return type.kind() == TypeKind.FLOAT && expression instanceof Expression.Call
+        ? ColumnType.DOUBLE
+        : removeFixedScale(type);
+  }
+
   private static ColumnType applyFixedScale(ColumnType type, Expression expression) {
     if (type.kind() != TypeKind.DOUBLE) {
       return type;
@@ -153,6 +162,10 @@ final class ResultTypes {
 
   /** Unlike a merge of shards, COALESCE may lose precision. */
   private static @Nullable ColumnType findCoalescedType(ColumnType first, ColumnType second) {
+    if (keepsFloat(first, second)
+        || (keepsFloat(second, first) && first.kind() != TypeKind.BIGINT)) {
+      return ColumnType.of(TypeKind.FLOAT);
+    }
     ColumnType lossless = CommonTypes.findCommonType(first, second);
     if (lossless != null || !isNumber(first) || !isNumber(second)) {
       return lossless;
@@ -160,6 +173,14 @@ final class ResultTypes {
     return CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(second)
         ? createDecimal(Math.max(first.scale(), second.scale()))
         : ColumnType.DOUBLE;
+  }
+
+  /** MySQL combines FLOAT and an integer to FLOAT, except for INT and a preceding BIGINT. */
+  private static boolean keepsFloat(ColumnType type, ColumnType other) {
+    return type.kind() == TypeKind.FLOAT
+        && type.length() == 0
+        && other.family() == TypeKind.Family.INTEGER
+        && other.kind() != TypeKind.INT;
   }
 
   private static boolean isNumber(ColumnType type) {

@@ -64,44 +64,60 @@ final class Shape {
     this.columnNames = List.copyOf(columnNames);
     this.columnReferences = ColumnReferences.of(statement, columnNames);
     this.qualifiers = List.copyOf(qualifiers);
-    List<Expression> conditions =
+    this.equalities = findEqualities(statement);
+  }
+
+  private Shape(Shape original, Statement statement, int parameterCount) {
+    this.statement = statement;
+    this.parameterCount = parameterCount;
+    this.equalities = findEqualities(statement);
+    this.textLength = original.textLength;
+    this.ownPlans = original.ownPlans;
+    this.usesDoublePipe = original.usesDoublePipe;
+    this.mayMultiplyOrDivide = original.mayMultiplyOrDivide;
+    this.mayUseCoalesce = original.mayUseCoalesce;
+    this.columnNames = original.columnNames;
+    this.columnReferences = original.columnReferences;
+    this.qualifiers = original.qualifiers;
+    this.tableAlias = original.tableAlias;
+  }
+
+  private static List<ColumnCondition> findEqualities(Statement statement) {
+    return ImpliedEqualities.findAll(
         switch (statement) {
           case Statement.Select select -> select.selection().conditions();
           case Statement.Update update -> update.selection().conditions();
           case Statement.Delete delete -> delete.selection().conditions();
           case Statement.Insert _ -> List.of();
-        };
-    this.equalities = ImpliedEqualities.findAll(conditions);
+        });
   }
 
-  private Shape(Shape unlimited, Statement.Select select) {
-    Statement.Selection selection =
-        new Statement.Selection(
-            select.selection().conditions(),
-            select.selection().order(),
-            null,
-            new Expression.Parameter(unlimited.parameterCount));
-    this.statement =
-        new Statement.Select(
-            select.items(), select.aggregates(), selection, select.distinct(), select.locking());
-    this.textLength = unlimited.textLength;
-    this.ownPlans = unlimited.ownPlans;
-    this.usesDoublePipe = unlimited.usesDoublePipe;
-    this.mayMultiplyOrDivide = unlimited.mayMultiplyOrDivide;
-    this.mayUseCoalesce = unlimited.mayUseCoalesce;
-    this.parameterCount = unlimited.parameterCount + 1;
-    this.columnNames = unlimited.columnNames;
-    this.columnReferences = unlimited.columnReferences;
-    this.qualifiers = unlimited.qualifiers;
-    this.tableAlias = unlimited.tableAlias;
-    this.equalities = unlimited.equalities;
+  /** Returns the shape of {@code rewritten}, which has this one's columns and parameters. */
+  Shape withStatement(Statement rewritten) {
+    return new Shape(this, rewritten, parameterCount);
   }
 
   /** Returns this SELECT, which has no LIMIT, with one whose count is an added last parameter. */
   Shape getLimitedShape() {
     Shape limited = limitedShape;
     if (limited == null) {
-      limited = new Shape(this, (Statement.Select) statement);
+      Statement.Select select = (Statement.Select) statement;
+      Statement.Selection selection =
+          new Statement.Selection(
+              select.selection().conditions(),
+              select.selection().order(),
+              null,
+              new Expression.Parameter(parameterCount));
+      limited =
+          new Shape(
+              this,
+              new Statement.Select(
+                  select.items(),
+                  select.aggregates(),
+                  selection,
+                  select.distinct(),
+                  select.locking()),
+              parameterCount + 1);
       limitedShape = limited;
     }
     return limited;

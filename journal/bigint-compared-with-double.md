@@ -1,0 +1,8 @@
+# A double above 2^53 matched several `BIGINT` keys
+
+- **Found by** an independent tester (a model).
+- **Symptom.** `id = 9007199254740992e0` also selected 9007199254740993.
+- **Cause.** Both sides were compared as doubles. MySQL converts the constant to the column's type: a literal by its binary value, an argument by its shortest decimal digits.
+- **Fix.** `Comparisons` converts the literal, and `PreparedQuery` the argument.
+- **Test.** `NumericDifferentialTest.constantDoubleIsComparedWithABigintExactly`.
+- **Cost.** A 0.4.0 server still compares the literal as a double.
