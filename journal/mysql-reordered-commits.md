@@ -6,6 +6,6 @@ A lead of an independent tester (a model). A new test confirmed it with an order
 
 **Fix.** If both have the same origin, the saved transaction is verified in a dump of its own, and skipped when it arrives.
 
-**Left.** The shard still stops if the saved transaction is itself incomplete, or an open `XA PREPARE`.
+An incomplete saved transaction: see `mysql-reordered-incomplete-transaction.md`.
 
 **Test.** `MysqlResumeTest.reorderedCommitsOfAPromotedReplicaAreNoFork`. **Cost.** One file scan in that case.

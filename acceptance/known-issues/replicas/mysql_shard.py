@@ -98,6 +98,10 @@ class MysqlServer:
     def get_executed_set(self):
         return self.execute("SELECT @@GLOBAL.gtid_executed")[0][0].replace("\n", "")
 
+    def purge_binary_log(self):
+        wait_until(lambda: self.execute("FLUSH LOCAL BINARY LOGS", "PURGE BINARY LOGS BEFORE NOW() + INTERVAL 1 DAY",
+                                        "SELECT GTID_SUBSET(@@GLOBAL.gtid_executed, @@GLOBAL.gtid_purged)")[0][0], 60, "all is purged")
+
     def replicate_from(self, source):
         self.execute("STOP REPLICA", "SET GLOBAL super_read_only = ON",
                      f"CHANGE REPLICATION SOURCE TO SOURCE_HOST='127.0.0.1', SOURCE_PORT={source.port}, SOURCE_USER='admin',"

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""If a replication filter is removed before the cluster first starts, that replica's snapshots silently lack the filtered rows.
+"""A replica's snapshots silently lack rows that it filtered unobserved, if it has purged those transactions before any comparison.
 
 The other replica is stopped, so that the snapshot uses this one. With --control the filter names another table.
 """
@@ -18,6 +18,7 @@ def check_snapshot(environment, is_control):
     primary.execute("INSERT INTO orders.invoice VALUES (2)")
     environment.wait_for_replicas()
     set_filter("")
+    replica.purge_binary_log()
     environment.start_cluster()
     other_replica.stop()
     wait_until(lambda: "down" in [server["role"] for server in environment.get_source().get("servers", [])], 60, "a replica is down")

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -120,6 +123,99 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void promotedReplicaThatHasPurgedAFilteredRowIsAFork() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    setIgnoredTables("shop.item");
+    String filtered = shard.execute("INSERT item VALUES (1, 'one')");
+    assertPending(filtered);
+    setIgnoredTables("");
+    waitUntilRebuildIsRequested(filtered);
+    purgeBinaryLog(replica);
+    otherReplica.execute("START REPLICA");
+    shard.execute("INSERT item VALUES (2, 'two')");
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(shard.waitUntilStopped()).contains("has filtered", filtered);
+  }
+
+  @Test
+  void filterBetweenTwoPollsIsDetected() throws Exception {
+    shard.startCluster();
+    shard.waitUntilSaved();
+    assertThat(runSnapshot("item").requireSuccess()).doesNotContain("one");
+    for (NodeName server : NodeName.serversOf(0)) {
+      shard.getNodes().pause(server);
+    }
+    String filtered = insertFilteredRow();
+    for (NodeName server : NodeName.serversOf(0)) {
+      shard.getNodes().resume(server);
+    }
+    shard.waitUntilSaved();
+
+    assertSnapshotsHaveOneRow();
+    waitUntilRebuildIsRequested(filtered);
+  }
+
+  @Test
+  void filterBeforeTheFirstStartIsDetected() throws Exception {
+    String filtered = insertFilteredRow();
+    shard.startCluster();
+
+    assertSnapshotsHaveOneRow();
+    waitUntilRebuildIsRequested(filtered);
+
+    resetServer(
+        replica, ReplicaSet.queryExecutedSet(primary), "INSERT shop.item VALUES (1, 'one')");
+    replica.replicateFrom(primary);
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
+  }
+
+  @Test
+  void skippedRowOfATransactionIsDetected() throws Exception {
+    for (LocalMysql server : List.of(primary, otherReplica)) {
+      server.execute(
+          "SET GLOBAL super_read_only = OFF",
+          "SET sql_log_bin = 0",
+          "INSERT shop.item VALUES (1, 'one')");
+    }
+    shard.startCluster();
+    replica.execute("STOP REPLICA", "SET GLOBAL replica_exec_mode = IDEMPOTENT");
+    shard.execute("INSERT item VALUES (2, 'two')");
+    String skipped = shard.execute("UPDATE item SET name = 'renamed'");
+    shard.waitUntilSaved();
+    replica.execute("START REPLICA");
+    shard.mysql.waitForReplicas();
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.missingCount() == 0));
+    replica.execute("SET GLOBAL replica_exec_mode = STRICT");
+
+    waitUntilRebuildIsRequested(skipped);
+  }
+
+  @Test
+  void earlierTransactionsInOtherFormatsNeedNoRebuild() throws Exception {
+    shard.execute(
+        "CREATE TABLE note (id INT PRIMARY KEY, body JSON, tag SET('a'), size ENUM('s'), data LONGBLOB, KEY ((id + 1)))",
+        "INSERT note VALUES (1, JSON_ARRAY(REPEAT('x', 99), 1), 'a', 's', 'x'), (2, NULL, NULL, NULL, REPEAT('x', 2000000))",
+        "SET binlog_row_value_options = PARTIAL_JSON, binlog_row_image = MINIMAL",
+        "UPDATE note SET body = JSON_SET(body, '$[1]', 2), tag = ''",
+        "SET GLOBAL binlog_row_metadata = MINIMAL",
+        "UPDATE note SET id = id + 2",
+        "SET GLOBAL binlog_row_metadata = FULL",
+        "SET binlog_format = STATEMENT",
+        "INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+
+    assertSnapshotsHaveOneRow();
+    assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
+  }
+
+  @Test
   void promotedReplicaThatWasNeverComparedIsCheckedForAFork() throws Exception {
     shard.startCluster();
     replica.execute("STOP REPLICA", "SET GLOBAL replica_exec_mode = IDEMPOTENT");
@@ -223,6 +319,21 @@ final class MysqlReplicaTest extends FollowedShardFixture {
         assertThat(countSnapshotRows(reader, "item")).isOne();
       }
     }
+  }
+
+  private String insertFilteredRow() throws SQLException {
+    setIgnoredTables("shop.item");
+    String gtid = shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    setIgnoredTables("");
+    return gtid;
+  }
+
+  private void waitUntilRebuildIsRequested(String gtid) {
+    shard.waitForStatus(status ->
+        status.servers().stream()
+            .anyMatch(server ->
+                String.valueOf(server.problem()).contains(gtid + " under a replication filter")));
   }
 
   private void setIgnoredTables(String tables) throws SQLException {

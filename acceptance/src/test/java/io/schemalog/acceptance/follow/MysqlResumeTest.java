@@ -8,8 +8,13 @@ import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
@@ -59,6 +64,59 @@ final class MysqlResumeTest extends FollowedShardFixture {
     commitNumberedRow(replica, 1);
     switchPrimary(replica);
     shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+    assertThat(shard.readRows()).hasSize(3).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void commitBeforeAPartlySavedTransactionIsNoFork() throws Exception {
+    String insert =
+        "INSERT shop.document WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT REPEAT('x', 100000) FROM s";
+    shard.execute("CREATE TABLE document (body MEDIUMTEXT) ENGINE = MyISAM");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    replica.execute("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
+    try (ChangeStreamReader reader = openReader(/* untilNow= */ false)) {
+      commitNumbered(primary, 1, insert);
+      FollowedShard.waitUntil(() ->
+          reader.poll(Duration.ofSeconds(1)).stream()
+              .anyMatch(ChangeEvent.RowChanged.class::isInstance));
+      shard.getNodes().killAll();
+    }
+    commitNumberedRow(primary, 2);
+    commitNumberedRow(replica, 2);
+    commitNumbered(replica, 1, insert);
+    switchPrimary(replica);
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+    try (ChangeStreamReader reader = openReader(/* untilNow= */ true)) {
+      assertThat(countSnapshotRows(reader, "document")).isEqualTo(1_000);
+    }
+    assertThat(
+            shard
+                .run("stream", "--from", "earliest", "--until", "now", "--tables", "item")
+                .requireSuccess())
+        .containsOnlyOnce("numbered");
+  }
+
+  @Test
+  void commitBeforeASavedXaPrepareIsNoFork() throws Exception {
+    String[] prepare = {
+      "XA START 'x'", "INSERT shop.item VALUES (1, 'one')", "XA END 'x'", "XA PREPARE 'x'"
+    };
+    shard.startCluster();
+    replica.execute("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
+    commitNumbered(primary, 1, prepare);
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    commitNumberedRow(primary, 2);
+    commitNumberedRow(replica, 2);
+    commitNumbered(replica, 1, prepare);
+    switchPrimary(replica);
+    shard.run("cluster", "up").requireSuccess();
+    shard.execute("XA COMMIT 'x'");
 
     assertThat(writeAndAwaitOutcome().problem()).isNull();
     assertThat(shard.readRows()).hasSize(3).doesNotHaveDuplicates();
@@ -124,6 +182,14 @@ final class MysqlResumeTest extends FollowedShardFixture {
   }
 
   @Test
+  void reusedEarlyGtidThatIsPurgedStopsTheShard() throws Exception {
+    String reused =
+        promoteRestoredPrimary("INSERT shop.item VALUES (101, 'reused')", /* purgesLog= */ true);
+
+    assertThat(writeAndAwaitOutcome().problem()).contains(reused, "a fork cannot be excluded");
+  }
+
+  @Test
   void restoredServerThatReplicatesItsOwnTransactionsIsNoFork() throws Exception {
     promoteRestoredPrimary("DO 0");
 
@@ -134,6 +200,10 @@ final class MysqlResumeTest extends FollowedShardFixture {
    * Executes {@code statement} after the restore, and returns the first GTID that the dump lacks.
    */
   private String promoteRestoredPrimary(String statement) throws Exception {
+    return promoteRestoredPrimary(statement, /* purgesLog= */ false);
+  }
+
+  private String promoteRestoredPrimary(String statement, boolean purgesLog) throws Exception {
     GtidSet dumped = ReplicaSet.queryExecutedSet(primary);
     shard.startCluster();
     String first = shard.execute("INSERT item VALUES (1, 'one')");
@@ -144,6 +214,9 @@ final class MysqlResumeTest extends FollowedShardFixture {
     shard.run("cluster", "down").requireSuccess();
     resetServer(primary, dumped, "TRUNCATE shop.item");
     primary.execute(statement, "SET GLOBAL server_id = 99");
+    if (purgesLog) {
+      purgeBinaryLog(primary);
+    }
     primary.replicateFrom(replica);
     switchPrimary(primary);
     shard.run("cluster", "up").requireSuccess();
@@ -156,11 +229,24 @@ final class MysqlResumeTest extends FollowedShardFixture {
         () -> queryStatus(primary, "Com_show_binary_log_status") > pollCount + 4);
   }
 
+  private ChangeStreamReader openReader(boolean untilNow) throws Exception {
+    return ChangeStreamReader.open(
+        shard.cluster, new ReaderOptions("reader").from(StartPoint.EARLIEST).untilNow(untilNow));
+  }
+
   private static void commitNumberedRow(LocalMysql server, int number) throws SQLException {
-    server.execute(
-        "SET original_commit_timestamp = " + number,
-        "SET gtid_next = '" + new UUID(7, 7) + ":" + number + "'",
-        "INSERT shop.item VALUES (" + number + ", 'numbered')");
+    commitNumbered(server, number, "INSERT shop.item VALUES (" + number + ", 'numbered')");
+  }
+
+  private static void commitNumbered(LocalMysql server, int number, String... statements)
+      throws SQLException {
+    try (MysqlSession session = new MysqlSession(server)) {
+      session.execute("SET original_commit_timestamp = " + number);
+      session.execute("SET gtid_next = '" + new UUID(7, 7) + ":" + number + "'");
+      for (String statement : statements) {
+        session.execute(statement);
+      }
+    }
   }
 
   private static boolean isPurged(LocalMysql server, String gtid) throws SQLException {

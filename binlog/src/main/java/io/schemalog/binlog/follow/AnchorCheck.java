@@ -146,6 +146,14 @@ final class AnchorCheck {
         low = middle.number() + 1;
       }
     }
+    Gtid predecessor = new Gtid(anchor.gtid().source(), Math.max(1, low - 1));
+    if (low > 1
+        && !retained.contains(predecessor)
+        && new PurgeCheck(context, source).hasPurgedUnobservedFiles()) {
+      throw new UnfollowableException(
+          "the primary %s was restored, and has purged the binary log of its transaction %s, whose GTID it may have reused, so a fork cannot be excluded"
+              .formatted(context.shard().getAddress(source), predecessor));
+    }
   }
 
   /** A server with the same transaction can stand in for the primary. */

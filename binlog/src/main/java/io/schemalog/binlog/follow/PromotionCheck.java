@@ -54,13 +54,19 @@ final class PromotionCheck {
         untrusted = untrusted.subtract(selected);
       }
     }
-    if (untrusted.isEmpty() || (purged.containsAll(untrusted) && isRebuilt())) {
+    if (!untrusted.intersect(purged).isEmpty() && isRebuilt()) {
+      untrusted = untrusted.subtract(purged);
+    }
+    if (untrusted.isEmpty()) {
       return;
     }
+    GtidSet filtered = untrusted.intersect(records.getRecord(uuid).filtered());
     String stopReason = context.applied().get().stopReason();
     if (stopReason != null
         && stopReason.startsWith(requireNonNull(createError(GtidSet.EMPTY).getMessage()))) {
       throw new UnfollowableException(stopReason);
+    } else if (!filtered.isEmpty() && (hasReplica || purged.containsAll(filtered))) {
+      throw createError(filtered);
     } else if (!hasReplica) {
       throw new IOException(
           "no replica answers with which to compare its transactions " + untrusted);

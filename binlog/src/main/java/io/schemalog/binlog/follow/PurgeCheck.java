@@ -46,6 +46,16 @@ final class PurgeCheck {
     return false;
   }
 
+  /** Returns whether the primary has purged files, and lacks the newest that a leader has seen. */
+  boolean hasPurgedUnobservedFiles() throws IOException, SQLException, UnfollowableException {
+    try (MysqlSession session = context.openSession(source)) {
+      LogFile file = records.getRecord(session.queryValue("SELECT @@server_uuid")).logFile();
+      return file != null
+          && !BinlogFiles.queryFiles(session).hasFirstFile()
+          && !hasFile(source, file);
+    }
+  }
+
   private boolean isPrimaryUnchanged(Anchor last)
       throws IOException, SQLException, UnfollowableException {
     try (MysqlSession session = context.openSession(source)) {

@@ -13,15 +13,20 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares a replica's binary log with the primary's. A replica logs only the changes that it has
- * applied, so a filtered or skipped table or statement is missing there. Used by one thread.
+ * applied, so a filtered or skipped row or statement is missing there. Used by one thread.
  */
 final class ReplicaComparison {
+  /** {@code remaining} has {@code first} and the transactions that the replica logged after it. */
+  record Difference(Gtid first, GtidSet remaining) {}
+
   private final TailerContext context;
   private final int replica;
   private final int source;
@@ -43,13 +48,28 @@ final class ReplicaComparison {
   GtidSet compareTransactions(
       GtidSet selected, Consumer<Gtid> onVerified, BooleanSupplier isCancelled)
       throws IOException, SQLException, UnfollowableException {
+    Difference difference = findDifference(selected, this::hasSameChanges, onVerified, isCancelled);
+    return difference == null ? GtidSet.EMPTY : difference.remaining();
+  }
+
+  /**
+   * Returns null if {@code isAcceptable} holds for the source's and the replica's summary of each
+   * of {@code selected}.
+   */
+  @Nullable Difference findDifference(
+      GtidSet selected,
+      BiPredicate<Summary, Summary> isAcceptable,
+      Consumer<Gtid> onVerified,
+      BooleanSupplier isCancelled)
+      throws IOException, SQLException, UnfollowableException {
     GtidSet remaining = selected;
     // Two servers can log concurrent transactions in different orders.
     Map<Gtid, Summary> unmatched = new HashMap<>();
     try (SummaryReader sourceLog =
-            new SummaryReader(context.openSession(source), database, selected, isCancelled);
+            new SummaryReader(context.openSession(source), facts, database, selected, isCancelled);
         SummaryReader replicaLog =
-            new SummaryReader(context.openSession(replica), database, selected, isCancelled)) {
+            new SummaryReader(
+                context.openSession(replica), facts, database, selected, isCancelled)) {
       while (!remaining.isEmpty()) {
         Summary actual = replicaLog.readSummary();
         Gtid gtid = actual.header().gtid();
@@ -58,26 +78,27 @@ final class ReplicaComparison {
           Summary next = sourceLog.readSummary();
           unmatched.put(next.header().gtid(), next);
         }
-        if (!hasSameChanges(expected, actual)) {
-          break;
+        if (!isAcceptable.test(expected, actual)) {
+          return new Difference(gtid, remaining);
         }
         onVerified.accept(gtid);
         remaining = remaining.remove(gtid);
       }
     }
-    return remaining;
+    return null;
   }
 
   private boolean hasSameChanges(Summary expected, Summary actual) {
     return (expected.header().commitMicros() == actual.header().commitMicros()
-            && expected.tables().equals(actual.tables())
+            && expected.rowCounts().keySet().equals(actual.rowCounts().keySet())
+            && actual.listIncompleteTables(expected).isEmpty()
             && (expected.statement() == null) == (actual.statement() == null))
         || (!mayChangeDatabase(expected) && !mayChangeDatabase(actual));
   }
 
   private boolean mayChangeDatabase(Summary summary) {
     QueryEvent statement = summary.statement();
-    return !summary.tables().isEmpty()
+    return !summary.rowCounts().isEmpty()
         || (statement != null
             && (database.equalsIgnoreCase(statement.database())
                 || Pattern.compile("(?iU)(?<!\\w)" + Pattern.quote(database) + "[`\"]?\\s*\\.")

@@ -42,13 +42,26 @@ final class ServerAuditor {
     this.server = server;
   }
 
+  /** One pass of an auditor. */
+  @FunctionalInterface
+  interface Audit {
+    void runPass() throws IOException, SQLException, UnfollowableException, InterruptedException;
+  }
+
   void auditUntilInterrupted() {
+    repeatAudit(context, server, this::auditConnection);
+  }
+
+  /**
+   * Runs {@code audit} of {@code server} until the thread is interrupted, and logs its failures.
+   */
+  static void repeatAudit(TailerContext context, int server, Audit audit) {
     String lastFailure = "";
     try {
       while (true) {
         try {
           context.recordWriter().saveRecords();
-          auditConnection();
+          audit.runPass();
           Thread.sleep(CHECK_INTERVAL);
         } catch (IOException | SQLException | UnfollowableException | RuntimeException e) {
           String failure = TopologyMonitor.describeFailure(e);
@@ -130,12 +143,19 @@ final class ServerAuditor {
     ServerRecord record = records.getRecord(uuid);
     Topology topology = context.monitor().getTopology();
     ServerState primary = topology.findState(source);
-    if (record.getUntrustedSet().isEmpty() || primary == null) {
+    if ((record.getUntrustedSet().isEmpty() && record.findProblem() == null) || primary == null) {
       return;
     }
     // Read after the record, so that it lacks the record's transactions only after a restore.
     ServerState state = ServerState.query(session);
     trustTransactions(uuid, record.getUntrustedSet().subtract(state.executed()));
+    GtidSet incomplete = record.prior().incomplete();
+    if (!incomplete.isEmpty()
+        && (!state.executed().containsAll(incomplete)
+            || (state.purged().containsAll(incomplete)
+                && BinlogFiles.queryFiles(session).hasFirstFile()))) {
+      records.updateRecord(uuid, current -> current.withPrior(GtidSet.EMPTY, GtidSet.EMPTY));
+    }
     GtidSet incomparable =
         server == source ? state.executed() : state.purged().addAll(primary.purged());
     trustTransactions(

@@ -8,15 +8,19 @@ import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.row.RowCounter;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.codec.MalformedDataException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,10 +29,30 @@ final class SummaryReader implements AutoCloseable {
   /**
    * One transaction.
    *
-   * @param tables those of the tracked database in which it changes rows
+   * @param rowCounts for each table of the tracked database in which it changes rows, their count
+   *     or {@link #UNKNOWN_ROW_COUNT}
    * @param statement null unless it has one besides those that delimit it
    */
-  record Summary(GtidEvent header, Set<String> tables, @Nullable QueryEvent statement) {}
+  record Summary(GtidEvent header, Map<String, Long> rowCounts, @Nullable QueryEvent statement) {
+    /** Returns the tables in which this is known to change fewer rows than {@code expected}. */
+    List<String> listIncompleteTables(Summary expected) {
+      List<String> tables = new ArrayList<>();
+      expected.rowCounts.forEach((table, expectedCount) -> {
+        Long rowCount = rowCounts.get(table);
+        if (rowCount == null || (rowCount != UNKNOWN_ROW_COUNT && rowCount < expectedCount)) {
+          tables.add(table);
+        }
+      });
+      return tables;
+    }
+  }
+
+  /** {@code counter} is null if the table map is unreadable. */
+  private record MappedTable(String name, @Nullable RowCounter counter) {}
+
+  private static final long UNKNOWN_ROW_COUNT = -1;
+  private static final int MAX_COUNTED_EVENT_BYTES = 1 << 20;
+  private static final int MAX_CACHED_MAPS = 200;
 
   private static final int TABLE_ID_LENGTH = 6;
 
@@ -37,16 +61,23 @@ final class SummaryReader implements AutoCloseable {
   private final String database;
   private final GtidSet selected;
   private final BooleanSupplier isCancelled;
-  private final Map<Long, String> tablesById = new HashMap<>();
-  private final Set<String> tables = new HashSet<>();
+  private final ServerFacts facts;
+  private final Map<ByteBuffer, MappedTable> tablesByMap = new HashMap<>();
+  private final Map<Long, MappedTable> tablesById = new HashMap<>();
+  private final Map<String, Long> rowCounts = new HashMap<>();
   private @Nullable QueryEvent statement;
   private boolean hasBegun;
 
   /** Takes {@code session} over, to read the transactions in {@code selected}. */
   SummaryReader(
-      MysqlSession session, String database, GtidSet selected, BooleanSupplier isCancelled)
+      MysqlSession session,
+      ServerFacts facts,
+      String database,
+      GtidSet selected,
+      BooleanSupplier isCancelled)
       throws SQLException {
     this.session = session;
+    this.facts = facts;
     this.database = database;
     this.selected = selected;
     this.isCancelled = isCancelled;
@@ -62,7 +93,7 @@ final class SummaryReader implements AutoCloseable {
   Summary readSummary() throws IOException, UnfollowableException {
     GtidEvent header = null;
     tablesById.clear();
-    tables.clear();
+    rowCounts.clear();
     statement = null;
     hasBegun = false;
     while (!isCancelled.getAsBoolean()) {
@@ -73,10 +104,10 @@ final class SummaryReader implements AutoCloseable {
         GtidEvent event = dump.findGtidEvent();
         header = event != null && selected.contains(event.gtid()) ? event : null;
       } else if (acceptEvent(dump.getEvent())) {
-        return new Summary(header, Set.copyOf(tables), statement);
+        return new Summary(header, Map.copyOf(rowCounts), statement);
       }
     }
-    throw new IOException("the primary is no longer followed");
+    throw new IOException("the read of the binary log was cancelled");
   }
 
   @Override
@@ -88,21 +119,20 @@ final class SummaryReader implements AutoCloseable {
   private boolean acceptEvent(BinlogEvent event) throws IOException {
     EventReader body = event.getHead();
     switch (event.getType()) {
-      case EventTypes.TABLE_MAP -> {
-        long tableId = body.readLittleEndian(TABLE_ID_LENGTH);
-        body.skip(2);
-        if (body.readString(body.readPackedSize()).equalsIgnoreCase(database)) {
-          body.skip(1);
-          tablesById.put(tableId, body.readString(body.readPackedSize()));
-        }
-      }
+      case EventTypes.TABLE_MAP -> readTableMap(event.readBody());
       case EventTypes.WRITE_ROWS,
           EventTypes.UPDATE_ROWS,
           EventTypes.DELETE_ROWS,
           EventTypes.PARTIAL_UPDATE_ROWS -> {
-        String table = tablesById.get(body.readLittleEndian(TABLE_ID_LENGTH));
+        MappedTable table = tablesById.get(body.readLittleEndian(TABLE_ID_LENGTH));
         if (table != null) {
-          tables.add(table);
+          rowCounts.merge(
+              table.name(),
+              countRows(table.counter(), event),
+              (first, second) ->
+                  Math.min(first, second) == UNKNOWN_ROW_COUNT
+                      ? UNKNOWN_ROW_COUNT
+                      : first + second);
         }
       }
       case EventTypes.QUERY -> {
@@ -119,6 +149,44 @@ final class SummaryReader implements AutoCloseable {
       default -> {}
     }
     return event.getType() == EventTypes.XID || event.getType() == EventTypes.XA_PREPARE;
+  }
+
+  private void readTableMap(EventReader body) {
+    long tableId = body.readLittleEndian(TABLE_ID_LENGTH);
+    body.skip(2);
+    if (body.readName().equalsIgnoreCase(database)) {
+      if (tablesByMap.size() > MAX_CACHED_MAPS) {
+        tablesByMap.clear();
+      }
+      byte[] bytes = body.readRaw(body.remaining());
+      tablesById.put(
+          tableId,
+          tablesByMap.computeIfAbsent(
+              ByteBuffer.wrap(bytes), _ -> parseTable(new EventReader(bytes, 0, bytes.length))));
+    }
+  }
+
+  private MappedTable parseTable(EventReader body) {
+    String name = body.readName();
+    try {
+      return new MappedTable(name, new RowCounter(body, facts));
+    } catch (UnfollowableException | MalformedDataException _) {
+      return new MappedTable(name, null);
+    }
+  }
+
+  private static long countRows(@Nullable RowCounter counter, BinlogEvent event)
+      throws IOException {
+    if (counter == null || event.getBodyLength() > MAX_COUNTED_EVENT_BYTES) {
+      return UNKNOWN_ROW_COUNT;
+    }
+    EventReader body = event.readBody();
+    body.skip(TABLE_ID_LENGTH);
+    try {
+      return counter.countRows(event.getType(), body);
+    } catch (MalformedDataException _) {
+      return UNKNOWN_ROW_COUNT;
+    }
   }
 
   private boolean acceptQuery(QueryEvent query) {

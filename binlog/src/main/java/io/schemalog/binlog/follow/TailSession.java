@@ -76,7 +76,10 @@ final class TailSession {
     this.guard = new SourceGuard(context, source, /* isAttaching= */ false);
   }
 
-  /** Ends only with an exception. */
+  /**
+   * Returns once it has completed a partly saved transaction, before which the server may have
+   * logged unsaved ones. Without such a transaction, it ends only with an exception.
+   */
   void followLog() throws IOException, SQLException, UnfollowableException, InterruptedException {
     MysqlShard shard = context.shard();
     try (MysqlSession session = new MysqlSession(shard.getConnector(source, SILENCE_TIMEOUT));
@@ -94,15 +97,19 @@ final class TailSession {
         }
       }
       GtidSet resumeSet = start.getResumeSet().addAll(purged);
+      GtidSet excluded =
+          start.isInsideTransaction()
+              ? resumeSet.addAll(executed.subtract(start.executed()))
+              : resumeSet;
       BinlogDump dump =
-          new BinlogDump(session, anchor == null ? resumeSet : resumeSet.remove(anchor));
+          new BinlogDump(session, anchor == null ? excluded : excluded.remove(anchor));
       if (anchor == null) {
         guard.markVerified();
       }
       LOG.info("shard {} reads the binary log of {}", shard.shard(), address);
       context.progress().setWaitReason(null);
       try {
-        while (true) {
+        while (!start.isInsideTransaction() || anchor != null || translator.isInsideTransaction()) {
           if (dump.readEvent()) {
             acceptEvent(dump, translator, resumeSet);
           } else {
@@ -128,11 +135,11 @@ final class TailSession {
         if (isAnchor) {
           checkAnchor(event, dump);
         } else if (event.gtid().equals(reorderedAnchor)) {
-          skipsEvents = true;
+          skipsEvents = resumeSet.contains(event.gtid());
           reorderedAnchor = null;
         } else if (anchor != null
             && anchor.source().equals(event.gtid().source())
-            && resumeSet.contains(anchor)
+            && !start.isInsideTransaction()
             && !start.executed().contains(event.gtid())) {
           checkReorderedAnchor(anchor);
         }

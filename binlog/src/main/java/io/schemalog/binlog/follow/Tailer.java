@@ -82,6 +82,9 @@ public final class Tailer implements AutoCloseable {
       addThread(
           "mysql-auditor-" + shard.shard() + "-" + server,
           new ServerAuditor(context, server)::auditUntilInterrupted);
+      addThread(
+          "mysql-prior-auditor-" + shard.shard() + "-" + server,
+          new PriorAuditor(context, server)::auditUntilInterrupted);
     }
   }
 

@@ -110,6 +110,21 @@ final class FieldDecoder {
     }
   }
 
+  /** Skips one value that is not NULL, or a partial update. {@code scratch} is overwritten. */
+  void skipField(EventReader input, ByteWriter scratch) {
+    if (kind == TypeKind.JSON
+        || kind == TypeKind.SPATIAL
+        || type.family() == TypeKind.Family.STRING
+        || type.family() == TypeKind.Family.BYTES) {
+      input.skip(input.readSize(width));
+    } else if (kind == TypeKind.SET) {
+      input.skip(width);
+    } else {
+      scratch.clear();
+      writeField(input, scratch, scratch);
+    }
+  }
+
   boolean isHidden() {
     return isHidden;
   }

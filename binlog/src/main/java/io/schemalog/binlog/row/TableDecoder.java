@@ -10,7 +10,6 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowImages;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * Transcodes the row events of one table map, which has been checked against a definition. Confined
@@ -51,12 +50,9 @@ public final class TableDecoder {
       throws UnfollowableException {
     TableMap map = new TableMap(body, server);
     map.checkDefinition(definition);
-    List<MappedColumn> columns = map.getColumns();
+
     this.table = table;
-    fields =
-        columns.stream()
-            .map(column -> new FieldDecoder(column, server))
-            .toArray(FieldDecoder[]::new);
+    fields = map.createDecoders();
     valueOffsets = new int[fields.length];
     isKeyColumn = new boolean[definition.columns().size()];
     definition.primaryKeyOrdinals().forEach(ordinal -> isKeyColumn[ordinal] = true);
@@ -74,12 +70,7 @@ public final class TableDecoder {
    */
   public int writeRows(int eventType, EventReader body, ByteWriter output, Buffers buffers)
       throws UnfollowableException {
-    // The flags, and data about partitions whose length includes itself.
-    body.skip(2);
-    body.skip(body.readSize(2) - 2);
-    if (body.readPackedSize() != fields.length) {
-      throw new MalformedDataException("a row event's column count differs from its table map's");
-    }
+    skipHeader(body, fields.length);
     boolean hasBefore = eventType != EventTypes.WRITE_ROWS;
     boolean hasAfter = eventType != EventTypes.DELETE_ROWS;
     FieldDecoder[] firstFields = readPresentFields(body);
@@ -96,7 +87,9 @@ public final class TableDecoder {
       if (hasAfter) {
         decodeImage(
             afterFields,
-            eventType == EventTypes.PARTIAL_UPDATE_ROWS ? readPatchBitmap(body) : NO_PATCHES,
+            eventType == EventTypes.PARTIAL_UPDATE_ROWS
+                ? readPatchBitmap(body, fields)
+                : NO_PATCHES,
             body,
             buffers.key,
             buffers);
@@ -109,6 +102,16 @@ public final class TableDecoder {
       }
     }
     return rowCount;
+  }
+
+  /** Advances {@code body} from the end of the table id to the first bitmap of columns. */
+  static void skipHeader(EventReader body, int columnCount) {
+    // The flags, and data about partitions whose length includes itself.
+    body.skip(2);
+    body.skip(body.readSize(2) - 2);
+    if (body.readPackedSize() != columnCount) {
+      throw new MalformedDataException("a row event's column count differs from its table map's");
+    }
   }
 
   /** Reads the bitmap of the columns that images have, among which must be all declared ones. */
@@ -130,7 +133,7 @@ public final class TableDecoder {
   }
 
   /** Returns the offset of a bitmap that says which of the JSON columns have partial updates. */
-  private int readPatchBitmap(EventReader body) {
+  static int readPatchBitmap(EventReader body, FieldDecoder[] fields) {
     int jsonCount = (int) Arrays.stream(fields).filter(FieldDecoder::isJson).count();
     return (body.readPackedLong() & 1) == 0
         ? NO_PATCHES
@@ -177,7 +180,7 @@ public final class TableDecoder {
     output.writeRaw(image.array(), 0, image.size());
   }
 
-  private static boolean isSet(byte[] bytes, int bitmapOffset, int index) {
+  static boolean isSet(byte[] bytes, int bitmapOffset, int index) {
     return (bytes[bitmapOffset + (index >> 3)] >> (index & 7) & 1) != 0;
   }
 }

@@ -89,8 +89,10 @@ final class TableMap {
     }
   }
 
-  List<MappedColumn> getColumns() {
-    return columns;
+  FieldDecoder[] createDecoders() {
+    return columns.stream()
+        .map(column -> new FieldDecoder(column, server))
+        .toArray(FieldDecoder[]::new);
   }
 
   /** Throws unless the columns and the primary key are those of {@code definition}. */

@@ -8,7 +8,6 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.topology.MysqlShard;
-import io.schemalog.binlog.topology.ServerRecord;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.catalog.LogPosition;
@@ -99,8 +98,7 @@ public final class SnapshotOpener {
       MysqlConnector connector, TableFilter filter, BlockingQueue<AppliedEntry> entries)
       throws SQLException, InterruptedException {
     AppliedEntry start = latest;
-    String uuid = waitForReplica(connector, start.source());
-    checkTrusted(uuid);
+    checkTrusted(waitForReplica(connector, start.source()));
     Map<String, TableDefinition> tables = selectTables(start.history(), filter);
     MysqlSnapshot rows =
         MysqlSnapshot.open(
@@ -120,7 +118,9 @@ public final class SnapshotOpener {
       if (!selectTables(entry.history(), filter).equals(tables)) {
         throw new SQLException("a selected table has just changed");
       }
-      checkTrusted(uuid);
+      try (MysqlSession session = new MysqlSession(connector)) {
+        checkTrusted(ServerState.query(session));
+      }
       isOpened = true;
       return new ReplicaSnapshot(entry.position(), rows);
     } finally {
@@ -132,9 +132,9 @@ public final class SnapshotOpener {
 
   /**
    * Afterwards the server is at or after the log's position, so the log will reach the server's.
-   * Returns its UUID.
+   * Returns its state.
    */
-  private static String waitForReplica(MysqlConnector connector, AppliedSource source)
+  private static ServerState waitForReplica(MysqlConnector connector, AppliedSource source)
       throws SQLException {
     SourceState state = source.state();
     if (state == null || source.stopReason() != null) {
@@ -146,26 +146,21 @@ public final class SnapshotOpener {
       checkReplica(session, logged);
       ReadLocks.waitUntilExecuted(session, logged.toString());
       // The settings must also have held for the transactions that were awaited.
-      checkReplica(session, logged);
-      return session.queryValue("SELECT @@server_uuid");
+      return checkReplica(session, logged);
     }
   }
 
-  private void checkTrusted(String uuid) throws SQLException {
+  private void checkTrusted(ServerState server) throws SQLException {
     ServerRecords records = new ServerRecords();
     records.loadRecords(latest.records());
-    ServerRecord record = records.getRecord(uuid);
-    if (!record.getUntrustedSet().isEmpty()) {
-      throw new SQLException(
-          Objects.requireNonNullElse(
-              record.findProblem(),
-              "its transactions "
-                  + record.unverified()
-                  + " are not yet compared with the primary's"));
+    String problem = records.getRecord(server.uuid()).findSnapshotProblem(server);
+    if (problem != null) {
+      throw new SQLException(problem);
     }
   }
 
-  private static void checkReplica(MysqlSession session, GtidSet logged) throws SQLException {
+  private static ServerState checkReplica(MysqlSession session, GtidSet logged)
+      throws SQLException {
     ServerState server = ServerState.query(session);
     // A promoted server can keep its replication channel.
     if (server.isWritable()
@@ -184,6 +179,7 @@ public final class SnapshotOpener {
               + server.getOwnTransactions().subtract(logged)
               + " of its own");
     }
+    return server;
   }
 
   private static AppliedEntry findEntry(

@@ -90,6 +90,14 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return subtract(subtract(other));
   }
 
+  /** Returns the transactions among the {@code count} numbers up to each source's last. */
+  public GtidSet selectLatest(long count) {
+    SortedMap<String, List<Interval>> latest = new TreeMap<>(intervals);
+    latest.replaceAll((_, all) ->
+        List.of(new Interval(Math.max(1, all.getLast().last() - count + 1), all.getLast().last())));
+    return intersect(new GtidSet(latest));
+  }
+
   public GtidSet remove(Gtid gtid) {
     return subtract(EMPTY.add(gtid));
   }

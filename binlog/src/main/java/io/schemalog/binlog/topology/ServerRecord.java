@@ -15,10 +15,34 @@ import org.jspecify.annotations.Nullable;
  * @param observed a subset of what it had executed when it was last observed; null if it was
  *     current
  * @param logFile null until the server has been observed beside a verified primary
+ * @param applierStartCount a {@code Com_replica_start} such that the other components cover all
+ *     that the server executed before that start, or {@link #UNKNOWN_COUNT}
  */
 public record ServerRecord(
-    GtidSet unverified, GtidSet filtered, @Nullable GtidSet observed, @Nullable LogFile logFile) {
-  static final ServerRecord EMPTY = new ServerRecord(GtidSet.EMPTY, GtidSet.EMPTY, null, null);
+    GtidSet unverified,
+    GtidSet filtered,
+    @Nullable GtidSet observed,
+    @Nullable LogFile logFile,
+    long applierStartCount,
+    PriorTransactions prior) {
+  static final long UNKNOWN_COUNT = -1;
+
+  static final ServerRecord EMPTY =
+      new ServerRecord(
+          GtidSet.EMPTY,
+          GtidSet.EMPTY,
+          null,
+          null,
+          UNKNOWN_COUNT,
+          new PriorTransactions(GtidSet.EMPTY, GtidSet.EMPTY));
+
+  /**
+   * What the server executed before any leader observed it. These transactions delay no saving.
+   *
+   * @param uncompared those that are yet to be compared with the primary's
+   * @param incomplete those of which it has applied fewer rows than the primary
+   */
+  public record PriorTransactions(GtidSet uncompared, GtidSet incomplete) {}
 
   /**
    * The server's newest binary log file. While the server has it, no earlier transaction has been
@@ -33,29 +57,57 @@ public record ServerRecord(
     return unverified.addAll(filtered);
   }
 
-  /** Returns null unless {@link #filtered} has transactions. */
+  /** Returns null unless the server needs a rebuild. */
   public @Nullable String findProblem() {
-    return filtered.isEmpty()
+    GtidSet different = filtered.addAll(prior.incomplete());
+    return different.isEmpty()
         ? null
         : "it executed "
-            + filtered
+            + different
             + " under a replication filter, or with other changes than the primary; rebuild it";
   }
 
+  /** Returns why the server, which reports {@code state}, may lack rows, or null. */
+  public @Nullable String findSnapshotProblem(ServerState state) {
+    String problem = findProblem();
+    GtidSet uncompared = unverified.addAll(prior.uncompared());
+    if (problem != null) {
+      return problem;
+    } else if (!uncompared.isEmpty()) {
+      return "its transactions " + uncompared + " are not yet compared with the primary's";
+    }
+    return applierStartCount == UNKNOWN_COUNT || applierStartCount == state.applierStartCount()
+        ? null
+        : "the leader has not yet observed the restart of its applier";
+  }
+
   ServerRecord addUnverified(GtidSet set) {
-    return new ServerRecord(unverified.addAll(set), filtered, observed, logFile);
+    return new ServerRecord(
+        unverified.addAll(set), filtered, observed, logFile, applierStartCount, prior);
   }
 
   public ServerRecord addFiltered(GtidSet set) {
-    return new ServerRecord(unverified.subtract(set), filtered.addAll(set), observed, logFile);
+    return new ServerRecord(
+        unverified.subtract(set),
+        filtered.addAll(set),
+        observed,
+        logFile,
+        applierStartCount,
+        prior);
   }
 
   public ServerRecord removeTransactions(GtidSet set) {
-    return new ServerRecord(unverified.subtract(set), filtered.subtract(set), observed, logFile);
+    return new ServerRecord(
+        unverified.subtract(set),
+        filtered.subtract(set),
+        observed,
+        logFile,
+        applierStartCount,
+        prior);
   }
 
   ServerRecord withObserved(@Nullable GtidSet set) {
-    return new ServerRecord(unverified, filtered, set, logFile);
+    return new ServerRecord(unverified, filtered, set, logFile, applierStartCount, prior);
   }
 
   ServerRecord withObservedIfAbsent(GtidSet set) {
@@ -63,7 +115,21 @@ public record ServerRecord(
   }
 
   public ServerRecord withLogFile(LogFile file) {
-    return new ServerRecord(unverified, filtered, observed, file);
+    return new ServerRecord(unverified, filtered, observed, file, applierStartCount, prior);
+  }
+
+  ServerRecord withApplierStartCount(long count) {
+    return new ServerRecord(unverified, filtered, observed, logFile, count, prior);
+  }
+
+  public ServerRecord withPrior(GtidSet uncompared, GtidSet incomplete) {
+    return new ServerRecord(
+        unverified,
+        filtered,
+        observed,
+        logFile,
+        applierStartCount,
+        new PriorTransactions(uncompared, incomplete));
   }
 
   void encode(ByteWriter writer) {
@@ -77,6 +143,9 @@ public record ServerRecord(
           writer.writeVarLong(file.epochSecond());
           writer.writeVarLong(file.resetCount());
         });
+    writer.writeLong(applierStartCount);
+    writer.writeString(prior.uncompared().toString());
+    writer.writeString(prior.incomplete().toString());
   }
 
   static ServerRecord decode(ByteReader reader) {
@@ -85,6 +154,9 @@ public record ServerRecord(
         GtidSet.parse(reader.readString()),
         reader.readNullable(_ -> GtidSet.parse(reader.readString())),
         reader.readNullable(
-            _ -> new LogFile(reader.readString(), reader.readVarLong(), reader.readVarLong())));
+            _ -> new LogFile(reader.readString(), reader.readVarLong(), reader.readVarLong())),
+        reader.readLong(),
+        new PriorTransactions(
+            GtidSet.parse(reader.readString()), GtidSet.parse(reader.readString())));
   }
 }

@@ -49,7 +49,7 @@ public final class ServerRecords {
     records
         .entrySet()
         .removeIf(
-            entry -> !uuids.contains(entry.getKey()) && entry.getValue().filtered().isEmpty());
+            entry -> !uuids.contains(entry.getKey()) && entry.getValue().findProblem() == null);
   }
 
   public synchronized byte[] toBytes() {

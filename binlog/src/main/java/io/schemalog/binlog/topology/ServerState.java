@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isReceiving whether its replication receiver runs, connected or not
  * @param isApplying whether its replication applier runs
+ * @param applierStartCount its {@code Com_replica_start}; a filter changes only while the applier
+ *     is stopped
  * @param sourceUuid the server to which the receiver is connected, or null if it is not
  * @param replicationError the last error of its receiver or applier, or null if it has none
  * @param isRefusedBySource whether its source has refused its GTID set, so that the two may use one
@@ -31,6 +33,7 @@ public record ServerState(
     boolean isWritable,
     boolean isReceiving,
     boolean isApplying,
+    long applierStartCount,
     @Nullable String sourceUuid,
     @Nullable String replicationError,
     boolean isRefusedBySource,
@@ -84,6 +87,7 @@ public record ServerState(
         row.get(3).equals("0"),
         isReceiving,
         isApplying,
+        session.queryStatus("Com_replica_start"),
         sourceUuid,
         error,
         isRefused,

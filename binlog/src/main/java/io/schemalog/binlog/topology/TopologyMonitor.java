@@ -220,6 +220,7 @@ public final class TopologyMonitor implements AutoCloseable {
           pollDue = Deadline.after(MAX_POLL_INTERVAL);
           recordWrites(previous == null ? state : previous, state);
           recordUntrusted(previous, state);
+          recordApplierStarts(previous, state);
           recordObserved(state);
           publish(
               server,
@@ -263,7 +264,13 @@ public final class TopologyMonitor implements AutoCloseable {
     private void recordUntrusted(@Nullable ServerState previous, ServerState state) {
       ServerState last = lastState;
       lastState = state;
-      if (server == source || (previous != null && appliesAll(previous) && appliesAll(state))) {
+      // The recorded count was read before the executed set of the previous poll.
+      if (server == source
+          || (previous != null
+              && appliesAll(previous)
+              && appliesAll(state)
+              && records.getRecord(state.uuid()).applierStartCount()
+                  == state.applierStartCount())) {
         return;
       }
       boolean isFiltered = hasRowFilter(state);
@@ -283,6 +290,27 @@ public final class TopologyMonitor implements AutoCloseable {
       records.updateRecord(
           state.uuid(),
           isFiltered ? record -> record.addFiltered(added) : record -> record.addUnverified(added));
+    }
+
+    /** Only the next poll's executed set has all that preceded the count of {@code state}. */
+    private void recordApplierStarts(@Nullable ServerState previous, ServerState state) {
+      records.updateRecord(
+          state.uuid(),
+          record -> {
+            if (record.applierStartCount() == ServerRecord.UNKNOWN_COUNT) {
+              return record
+                  .withApplierStartCount(state.applierStartCount())
+                  .withPrior(
+                      state.executed().subtract(state.purged()).subtract(record.getUntrustedSet()),
+                      GtidSet.EMPTY);
+            }
+            return previous == null
+                ? record
+                : record.withApplierStartCount(previous.applierStartCount());
+          });
+      if (records.getRecord(state.uuid()).applierStartCount() != state.applierStartCount()) {
+        requests.release();
+      }
     }
 
     /** A later leader takes a replica without an observed set to have had all that was saved. */

@@ -1,0 +1,15 @@
+# A filter before the first start gave incomplete snapshots
+
+Found by an independent tester (a model). The snapshot succeeded without the filtered rows.
+
+**Cause.** All that a replica had executed before its first poll was trusted.
+
+**Fix.** `PriorAuditor` compares those transactions on a thread of its own, and only snapshots wait for it. Treating them as unverified would have
+delayed saving by the whole retained log. Only missing rows of existing tables count, since operators often skip DDL that they ran on each server.
+
+**Left.** A purged transaction leaves no trace but the rows, and finding those needs a scan of the primary. Without an evident filter, only the last
+million transactions of each origin are compared: weeks of binary log would delay each first snapshot by hours. See the known issue
+`removed_filter_gives_incomplete_snapshot`.
+
+**Tests.** `MysqlReplicaTest.filterBeforeTheFirstStartIsDetected`, `earlierTransactionsInOtherFormatsNeedNoRebuild`.
+**Cost.** The first snapshot waits once, also after the upgrade from 0.4.0.
