@@ -7,6 +7,6 @@ Stopping every leader with a lower term had been tried before, and stopped healt
 
 **Fix.** The marker also has the term of the data that the restore replaced. A leader near that term is certainly unrestored, and is told to exit.
 
-**Limit.** If the restored machine's previous data is lost too, it cannot tell such peers from ones that have continued after this restore, and follows them.
+If the restored machine's previous data is lost too, [uptimes](restore-without-previous-data.md) decide.
 
 **Test.** `SeveralMachinesTest.primaryThatRanThroughASecondRestoreExits`. There is no cost.

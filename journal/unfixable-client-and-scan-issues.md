@@ -15,8 +15,3 @@ A router sees the same bytes from a client that reuses such a cache and from one
 ## Concurrent scans
 
 Eight scans of cost c on one event loop end after 8c at the earliest. The manual promises that a scan ends within about 4c or gets 9004, so they cannot all succeed unless that promise is weakened.
-
-## A server that is replaced before its shard's first start
-
-Its peers have `new-log` markers and it has none. That is also the state after a shard has lost all data and two machines were set up again from the original directory, where starting an empty log would hide the loss.
-Nothing is stored yet, so the cluster can be created again.

@@ -1,2 +1,2 @@
-issue: 'A shard never gets a primary if a server is replaced before its first start.'
+issue: 'If a server is replaced before its shard has ever started, and while a peer is down, the shard waits until the command is repeated with `--new-shard`.'
 failure: 'has no primary \(3 of 3 servers answer\)'

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.stream.IntStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.Test;
@@ -63,10 +64,30 @@ class OvercommittedShardTest {
         CommandResult.runSchemalog("cluster", "up", "--cluster", directory.path().toString());
     CommandResult.runSchemalog("cluster", "down", "--cluster", directory.path().toString())
         .requireSuccess();
+    assertThat(result.errors()).contains("no row is lost. Raise server_heap");
     assertThat(Path.of(result.errors().replaceFirst("(?s).*; see ", "").strip()))
         .content()
-        .contains("no row is lost. Raise server_heap")
         .doesNotContain("OutOfMemoryError");
+  }
+
+  @Test
+  void packedServersWhoseRowsTogetherExceedTheHeapNameTheSetting() throws Exception {
+    try (TestCluster cluster =
+        TestCluster.start(2, 1, "servers_per_process=2", "server_heap=512MB")) {
+      cluster.execute("orders", "CREATE TABLE item (id INT PRIMARY KEY, body MEDIUMTEXT)");
+      String body = "x".repeat(200_000);
+      for (int firstId = 0; firstId < 1700; firstId += 50) {
+        cluster.execute(
+            "orders",
+            IntStream.range(firstId, firstId + 50)
+                .mapToObj(id -> "INSERT INTO item VALUES (" + id + ", '" + body + "')")
+                .toArray(String[]::new));
+      }
+      cluster.getNodes().killAll();
+
+      assertThat(cluster.runCommand("cluster", "up", "--set", "server_heap=64MB").errors())
+          .contains("no row is lost. Raise server_heap");
+    }
   }
 
   private static ClusterDirectory restoreCluster(

@@ -3,6 +3,8 @@ package io.schemalog.agent;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.codec.file.DurableDirectories;
+import io.schemalog.codec.file.FileOwners;
 import io.schemalog.protocol.admin.ProcessRequest;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
@@ -150,8 +152,8 @@ final class PackedServer {
       run.stop(handsOver);
       run = null;
       LOG.info("{} has stopped", name);
-      Files.createDirectories(requireNonNull(stopMarker.getParent()));
-      Files.writeString(stopMarker, reason);
+      DurableDirectories.createDirectories(requireNonNull(stopMarker.getParent()));
+      Files.writeString(FileOwners.createFileIfAbsent(stopMarker), reason);
     }
   }
 

@@ -24,9 +24,11 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
+import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.tracker.SchemaTimestamps;
 import io.schemalog.tracker.TrackerMessage;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -68,17 +70,19 @@ final class ShardMember {
       Consumer<Throwable> failureHandler) {
     Executor background = executors.getBackgroundExecutor();
     ClusterDirectory directory = loop.getDirectory();
+    if (Files.exists(directory.getUnfinishedRestoreMarker(name))) {
+      throw new IllegalStateException(
+          "the restore of " + directory.getDataDirectory(name) + " was interrupted; repeat it");
+    }
     this.name = name;
     this.loop = loop;
+    Disk disk = new LocalDisk(directory.getDataDirectory(name));
+    ShardCountMarker marker = new ShardCountMarker(directory, disk);
+    marker.checkShardCount();
     this.replica =
         new ReplicaHost(
-            loop,
-            directory.config(),
-            name,
-            ShardCountMarker.checkShardCount(
-                new LocalDisk(directory.getDataDirectory(name)), directory.config().shardCount()),
-            executors.getSyncExecutor(),
-            background);
+            loop, directory.config(), name, disk, executors.getSyncExecutor(), background);
+    replica.setAgreementListener(marker::recordShardCount);
     this.context =
         AgentContext.create(
             name.shard(),

@@ -9,6 +9,7 @@ import io.schemalog.protocol.cluster.ClusterFile;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,20 +35,33 @@ public final class ClusterInitializer {
   /** Does the same for a cluster that follows {@code mysql}, unless that is null. */
   public static ClusterDirectory create(
       Path path, ClusterLayout layout, MysqlFile.@Nullable Content mysql) {
-    ClusterConfig config = layout.createConfig(UUID.randomUUID().toString());
+    ClusterConfig config =
+        layout
+            .createConfig(UUID.randomUUID().toString())
+            .withMysql(mysql == null ? null : mysql.sources());
+    Path directory = path.toAbsolutePath();
     try (var _ = ClusterLock.lockDirectory(path)) {
-      ClusterDirectory cluster =
-          writeFiles(path, config.withMysql(mysql == null ? null : mysql.sources()), Map.of());
+      prepareDirectory(directory);
+      writeCredentials(directory, config, Map.of());
       if (mysql != null) {
-        writeMysqlLogin(cluster, mysql);
+        writeMysqlLogin(directory, mysql);
       }
-      for (NodeConfig server : cluster.config().servers()) {
-        // Without its marker, a server waits to recover from peers that have no log either.
-        PrivateFiles.write(cluster.getCreationMarker(server.name()), "");
+      for (NodeConfig server : config.servers()) {
+        writeCreationMarker(directory, server.name());
       }
-      return cluster;
+      return finishCreation(directory, config);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a cluster in " + path + ": " + e, e);
+    }
+  }
+
+  /** Without its marker, a server waits to recover from peers that have no log either. */
+  public static void writeCreationMarker(Path directory, NodeName server) {
+    Path marker = ClusterDirectory.getCreationMarker(directory, server);
+    try {
+      PrivateFiles.write(marker, "");
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot write " + marker + ": " + e, e);
     }
   }
 
@@ -55,37 +69,54 @@ public final class ClusterInitializer {
   public static ClusterDirectory createWithoutData(
       Path path, ClusterConfig config, Map<Credential, String> secrets) {
     try (var _ = ClusterLock.lockDirectory(path)) {
-      return writeFiles(path, config, secrets);
+      prepareDirectory(path.toAbsolutePath());
+      writeCredentials(path.toAbsolutePath(), config, secrets);
+      return finishCreation(path.toAbsolutePath(), config);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot create a cluster in " + path + ": " + e, e);
     }
   }
 
-  private static ClusterDirectory writeFiles(
-      Path path, ClusterConfig config, Map<Credential, String> secrets) {
-    Path directory = path.toAbsolutePath();
+  /** The cluster file comes last, so that an interrupted creation leaves no cluster. */
+  private static ClusterDirectory finishCreation(Path directory, ClusterConfig config)
+      throws IOException {
+    PrivateFiles.write(ClusterDirectory.getClusterFile(directory), ClusterFile.format(config));
+    return ClusterDirectory.open(directory);
+  }
+
+  /**
+   * Throws if {@code directory} has a cluster or data. Deletes an interrupted creation's markers.
+   */
+  private static void prepareDirectory(Path directory) throws IOException {
+    Path clusterFile = ClusterDirectory.getClusterFile(directory);
     Path data = directory.resolve("data");
-    for (Path existing : List.of(ClusterDirectory.getClusterFile(directory), data)) {
+    if (Files.notExists(clusterFile) && Files.isDirectory(data)) {
+      List<Path> servers = ServerDirectories.listDirectories(data);
+      if (servers.stream().noneMatch(Files::isSymbolicLink) && !ServerDirectories.hasData(data)) {
+        servers.forEach(FileTrees::delete);
+      }
+    }
+    for (Path existing : List.of(clusterFile, data)) {
       if (Files.exists(existing) && !FileTrees.isEmptyDirectory(existing)) {
         throw new LaunchException(
             existing + " already exists; a new cluster needs a directory of its own");
       }
     }
-    try {
-      for (Credential credential : Credential.values()) {
-        byte[] secret = new byte[16];
-        RANDOM.nextBytes(secret);
-        PrivateFiles.write(
-            ClusterDirectory.getSecretFile(directory, credential),
-            secrets.getOrDefault(credential, HexFormat.of().formatHex(secret)) + "\n");
+  }
+
+  private static void writeCredentials(
+      Path directory, ClusterConfig config, Map<Credential, String> secrets) throws IOException {
+    for (Credential credential : Credential.values()) {
+      byte[] randomBytes = new byte[16];
+      RANDOM.nextBytes(randomBytes);
+      String secret = secrets.getOrDefault(credential, HexFormat.of().formatHex(randomBytes));
+      PrivateFiles.write(ClusterDirectory.getSecretFile(directory, credential), secret + "\n");
+      if (credential == Credential.APPLICATION) {
+        writeClientOptions(directory, config, secret);
       }
-      if (config.usesTls()) {
-        Certificates.generate(directory, config, List.of());
-      }
-      PrivateFiles.write(ClusterDirectory.getClusterFile(directory), ClusterFile.format(config));
-      ClusterDirectory cluster = ClusterDirectory.open(directory);
-      writeClientOptions(cluster);
-      return cluster;
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot create a cluster in " + directory + ": " + e, e);
+    }
+    if (config.usesTls()) {
+      Certificates.generate(directory, config, List.of());
     }
   }
 
@@ -113,19 +144,17 @@ public final class ClusterInitializer {
   public static ClusterDirectory updateMysql(ClusterDirectory cluster, MysqlFile.Content mysql) {
     ClusterConfig config = cluster.config().withMysql(mysql.sources());
     try {
-      writeMysqlLogin(cluster, mysql);
+      writeMysqlLogin(cluster.path(), mysql);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to " + cluster.path() + ": " + e, e);
     }
     return update(cluster, config);
   }
 
-  private static void writeMysqlLogin(ClusterDirectory cluster, MysqlFile.Content mysql)
-      throws IOException {
-    PrivateFiles.write(ClusterDirectory.getMysqlPasswordFile(cluster.path()), mysql.password());
-    PrivateFiles.write(
-        ClusterDirectory.getMysqlSslModeFile(cluster.path()), mysql.sslMode().name());
-    Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(cluster.path());
+  private static void writeMysqlLogin(Path directory, MysqlFile.Content mysql) throws IOException {
+    PrivateFiles.write(ClusterDirectory.getMysqlPasswordFile(directory), mysql.password());
+    PrivateFiles.write(ClusterDirectory.getMysqlSslModeFile(directory), mysql.sslMode().name());
+    Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory);
     if (mysql.authority() == null) {
       Files.deleteIfExists(authorityFile);
     } else {
@@ -141,10 +170,11 @@ public final class ClusterInitializer {
             ClusterFile.format(config).getBytes(UTF_8));
   }
 
-  private static void writeClientOptions(ClusterDirectory cluster) throws IOException {
-    Address router = cluster.config().routers().getFirst().address();
+  private static void writeClientOptions(Path directory, ClusterConfig config, String password)
+      throws IOException {
+    Address router = config.routers().getFirst().address();
     PrivateFiles.write(
-        cluster.path().resolve("client.cnf"),
+        directory.resolve("client.cnf"),
         """
         [client]
         host=%s
@@ -153,10 +183,6 @@ public final class ClusterInitializer {
         password=%s
         default-character-set=utf8mb4
         """
-            .formatted(
-                router.host(),
-                router.port(),
-                ClusterDirectory.APPLICATION_USER,
-                cluster.getSecret(Credential.APPLICATION)));
+            .formatted(router.host(), router.port(), ClusterDirectory.APPLICATION_USER, password));
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.launcher;
 
+import io.schemalog.codec.file.FileOwners;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -27,6 +28,7 @@ public final class ClusterLock implements AutoCloseable {
         // The directory is private, and its owner must be able to lock a file that root has
         // created.
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-rw-rw-"));
+        FileOwners.inheritOwner(file);
       }
       if (channel.tryLock() == null) {
         System.err.println("Waiting: another command holds " + file);

@@ -2,12 +2,12 @@ package io.schemalog.launcher;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.codec.file.FileOwners;
 import io.schemalog.protocol.admin.ProcessRequest;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.cluster.ProcessLayout;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,12 +26,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 
 /**
- * The node processes of a cluster on this machine. Keeps no state of its own: each process is found
- * through {@code run/NODE.pid}, so separate commands can start and stop it.
+ * The node processes of a cluster on this machine. Each process is found through {@code
+ * run/NODE.pid}, so separate commands can start and stop it.
  */
 public final class LocalCluster {
   private static final Duration EXEC_TIMEOUT = Duration.ofMinutes(1);
@@ -41,6 +43,10 @@ public final class LocalCluster {
   private final String classPath;
   private final AotCache aotCache;
   private final RunFiles runFiles;
+  private final ProcessGroups groups;
+
+  /** The logs of the processes that this object has started. */
+  private final Map<NodeName, NodeLog> launchLogs = new ConcurrentHashMap<>();
 
   /** Nodes run on this JVM's class path. */
   public LocalCluster(ClusterDirectory directory) {
@@ -52,6 +58,7 @@ public final class LocalCluster {
     this.classPath = classPath;
     this.aotCache = new AotCache(directory, classPath);
     this.runFiles = new RunFiles(directory);
+    this.groups = new ProcessGroups(directory);
   }
 
   public AotCache getAotCache() {
@@ -71,7 +78,7 @@ public final class LocalCluster {
 
   /** The servers of a packed process share the first one's file. */
   public Path getLogFile(NodeName node) {
-    NodeName firstNode = directory.config().getProcesses().getFirstNode(node);
+    NodeName firstNode = groups.getProcessName(node);
     return directory.path().resolve("logs").resolve(firstNode + ".log");
   }
 
@@ -116,11 +123,38 @@ public final class LocalCluster {
     return findProcess(node).orElseGet(() -> launch(List.of(node)).toHandle());
   }
 
-  /** Runs {@code nodes} in one process on this one's standard streams, and returns its status. */
-  public int runInForeground(List<NodeName> nodes) throws IOException, InterruptedException {
+  /** Records the packed processes of this machine, so that moving a server regroups none. */
+  public void recordProcesses() {
+    if (directory.config().settings().isPacked()) {
+      groups.recordGroups(
+          directory.config().servers().stream()
+              .map(NodeConfig::name)
+              .filter(runFiles::hasPidFile)
+              .toList());
+    }
+  }
+
+  /** Returns the server whose service unit runs the process of {@code node}. */
+  public NodeName getProcessName(NodeName node) {
+    return groups.getProcessName(node);
+  }
+
+  /**
+   * Runs {@code node} on this process's standard streams, and returns its exit status.
+   *
+   * @param runsWholeProcess whether to include the servers that are packed with it and do not run
+   *     yet
+   */
+  public int runInForeground(NodeName node, boolean runsWholeProcess)
+      throws IOException, InterruptedException {
     Process process;
     try (var _ = ClusterLock.lockDirectory(directory.path())) {
-      process = startInForeground(nodes);
+      directory.reloadConfig();
+      List<NodeName> nodes = runsWholeProcess ? groups.getNodesOfNamedProcess(node) : List.of(node);
+      groups.recordGroups(nodes);
+      // 'cluster replace' starts a server that has moved here in a process of its own.
+      List<NodeName> unhosted = nodes.stream().filter(name -> !isHosted(name)).toList();
+      process = startInForeground(unhosted.isEmpty() ? nodes : unhosted);
     }
     return process.waitFor();
   }
@@ -259,8 +293,16 @@ public final class LocalCluster {
 
   private LaunchException createExitException(NodeName node) {
     String reason =
-        runFiles.findStopReason(node).map(text -> " stopped: " + text).orElse(" exited");
-    return new LaunchException(node + " has" + reason + "; see " + getLogFile(node));
+        runFiles
+            .findStopReason(node)
+            .map(text -> " stopped: " + text + "; see " + getLogFile(node))
+            .orElseGet(() -> " exited" + describeFailure(node));
+    return new LaunchException(node + " has" + reason);
+  }
+
+  private String describeFailure(NodeName node) {
+    NodeLog log = launchLogs.get(node);
+    return log == null ? "; see " + getLogFile(node) : log.describeFailure();
   }
 
   private boolean isPacked(NodeName node) {
@@ -278,12 +320,16 @@ public final class LocalCluster {
 
   /** Servers first, in shard order, so that shards serve early. */
   private List<List<NodeName>> groupIntoProcesses(List<NodeName> nodes) {
-    ProcessLayout layout = directory.reloadConfig().getProcesses();
-    Map<NodeName, List<NodeName>> groups = new TreeMap<>();
+    directory.reloadConfig();
+    groups.recordGroups(nodes);
+    Map<NodeName, List<NodeName>> layout = groups.getNodesByNode();
+    Map<NodeName, List<NodeName>> processes = new TreeMap<>();
     for (NodeName node : nodes) {
-      groups.computeIfAbsent(layout.getFirstNode(node), _ -> new ArrayList<>()).add(node);
+      processes
+          .computeIfAbsent(requireNonNull(layout.get(node)).getFirst(), _ -> new ArrayList<>())
+          .add(node);
     }
-    return groups.values().stream()
+    return processes.values().stream()
         .sorted(Comparator.comparing(group -> !group.getFirst().isServer()))
         .toList();
   }
@@ -299,7 +345,7 @@ public final class LocalCluster {
   /** A packed process also hosts the other servers of its layout, so that they can join later. */
   private Process launch(List<NodeName> started) {
     List<NodeName> hosted =
-        directory.config().getProcesses().getNodesOfProcess(started.getFirst()).stream()
+        groups.getNodesOfProcess(started.getFirst()).stream()
             .filter(node -> started.contains(node) || runFiles.findHostProcess(node).isEmpty())
             .toList();
     return launch(hosted, started, getAotOptions(started.getFirst()));
@@ -313,6 +359,13 @@ public final class LocalCluster {
       }
       Path log = getLogFile(nodes.getFirst());
       PrivateFiles.createDirectories(requireNonNull(log.getParent()));
+      Path data = directory.path().resolve("data");
+      if (Files.notExists(data, LinkOption.NOFOLLOW_LINKS)) {
+        // A node could otherwise use it before the one that creates it has set its owner.
+        PrivateFiles.createDirectories(data);
+      }
+      NodeLog launchLog = new NodeLog(log, Files.size(FileOwners.createFileIfAbsent(log)));
+      nodes.forEach(node -> launchLogs.put(node, launchLog));
       ProcessBuilder builder =
           NodeCommand.createBuilder(directory, nodes, classPath, aotOptions)
               .redirectInput(new File("/dev/null"))
@@ -362,8 +415,7 @@ public final class LocalCluster {
           node
               + " exited with status "
               + process.onExit().join().exitValue()
-              + "; see "
-              + getLogFile(node));
+              + describeFailure(node));
     }
     if (runFiles.findStopReason(node).isPresent()) {
       throw createExitException(node);

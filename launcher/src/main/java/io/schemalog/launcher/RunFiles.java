@@ -3,6 +3,7 @@ package io.schemalog.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.codec.file.FileOwners;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
@@ -55,7 +56,7 @@ final class RunFiles {
     Path marker = directory.getStopMarker(node);
     if (stopped) {
       PrivateFiles.createDirectories(requireNonNull(marker.getParent()));
-      Files.writeString(marker, "");
+      Files.writeString(FileOwners.createFileIfAbsent(marker), "");
     } else {
       Files.deleteIfExists(marker);
     }
@@ -63,7 +64,12 @@ final class RunFiles {
 
   void writePidFile(NodeName node, Process process) throws IOException {
     PrivateFiles.createDirectories(requireNonNull(getPidFile(node).getParent()));
-    Files.writeString(getPidFile(node), process.pid() + "\n");
+    Files.writeString(FileOwners.createFileIfAbsent(getPidFile(node)), process.pid() + "\n");
+  }
+
+  /** Returns whether {@code node} has been started from this directory. */
+  boolean hasPidFile(NodeName node) {
+    return Files.exists(getPidFile(node));
   }
 
   void deletePidFile(NodeName node) {

@@ -16,6 +16,7 @@ import java.time.Duration;
  * @param checkpointIntervalBytes a checkpoint is written after this many bytes of entries, or after
  *     the previous checkpoint's size if that is larger
  * @param scrubPeriodMillis the pause between two verifications of all stored data
+ * @param leaseRenewalMillis the age at which a member renews its lease for quorum reads
  */
 public record ReplicationSettings(
     int electionTimeoutMillis,
@@ -25,8 +26,10 @@ public record ReplicationSettings(
     int cacheBytes,
     int batchBytes,
     int checkpointIntervalBytes,
-    int scrubPeriodMillis) {
+    int scrubPeriodMillis,
+    int leaseRenewalMillis) {
   public static final int MIN_ELECTION_TIMEOUT_MILLIS = 100;
+  private static final int MIN_LEASE_RENEWAL_MILLIS = 10;
 
   public ReplicationSettings {
     if (electionTimeoutMillis < MIN_ELECTION_TIMEOUT_MILLIS) {
@@ -48,7 +51,8 @@ public record ReplicationSettings(
         1 << 20,
         128 << 10,
         16 << 20,
-        3_600_000);
+        3_600_000,
+        Math.toIntExact(electionTimeout.toMillis()));
   }
 
   public ReplicationSettings withCheckpointInterval(int byteCount) {
@@ -60,7 +64,22 @@ public record ReplicationSettings(
         cacheBytes,
         batchBytes,
         byteCount,
-        scrubPeriodMillis);
+        scrubPeriodMillis,
+        leaseRenewalMillis);
+  }
+
+  /** Returns settings with which a lease of {@code duration} is renewed well before it ends. */
+  public ReplicationSettings withLeaseDuration(Duration duration) {
+    return new ReplicationSettings(
+        electionTimeoutMillis,
+        hedgeDelayMillis,
+        segmentBytes,
+        indexIntervalBytes,
+        cacheBytes,
+        batchBytes,
+        checkpointIntervalBytes,
+        scrubPeriodMillis,
+        Math.clamp(duration.toMillis() / 3, MIN_LEASE_RENEWAL_MILLIS, electionTimeoutMillis));
   }
 
   /** Returns the interval of heartbeats, and of retries of unanswered requests. */
@@ -75,7 +94,7 @@ public record ReplicationSettings(
 
   /** Returns how long a leader may defer what no commit waits for. */
   public int flushDelayMillis() {
-    return Math.min(60, heartbeatMillis());
+    return Math.min(60, leaseRenewalMillis / 4);
   }
 
   /** Returns how far behind a starting member may be before it downloads a checkpoint. */

@@ -54,7 +54,8 @@ class ServerFixture {
                   MAX_STORED_BYTES, 16 << 20, 512 << 20, HeapLimits.MAX_STATEMENT_BYTES),
               Duration.ofHours(24),
               Long.MAX_VALUE,
-              Duration.ZERO));
+              Duration.ZERO,
+              /* isPacked= */ false));
   final ServerContext context =
       ServerContext.create(
           agent,

@@ -115,6 +115,16 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     }
   }
 
+  /**
+   * Treats the server as unreachable until a new connection brings a heartbeat that is admitted.
+   */
+  void disconnect() {
+    if (connection != null) {
+      connection.close();
+    }
+    markUnreachable();
+  }
+
   void close() {
     closed = true;
     if (connection != null) {

@@ -37,7 +37,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private static final long MAX_SOURCE_LAG_MILLIS = 1000;
   private static final int MAX_SMALL_DELTA_SIZE = 4;
 
-  /** A restore raises the term by at least this much, and an election by one. */
+  /** A restore raises the term by at least this much, and an election by at most 1,000. */
   private static final long MIN_RESTORE_TERM_GAP = 100_000;
 
   private final int shard;
@@ -57,7 +57,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   /** The lowest schema index that the next view may have. */
   private long minimumIndex = UNCONFIRMED;
 
-  /** The highest term of a server that had finished recovering, or 0. */
+  /** The highest admitted term, or 0 until a server has finished recovering. */
   private long highestTerm;
 
   private boolean acceptsDelta;
@@ -140,6 +140,16 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   @Override
   public boolean admitHeartbeat(Heartbeat heartbeat) {
     long termGap = highestTerm == 0 ? 0 : heartbeat.term() - highestTerm;
+    if (termGap >= MIN_RESTORE_TERM_GAP && minimumIndex == UNCONFIRMED) {
+      // Only an unrestored server has answered so far, and no view is based on it.
+      if (heartbeat.role() != ServerRole.RECOVERING) {
+        highestTerm = heartbeat.term();
+        links.stream()
+            .filter(link -> link.getStatus().isServing())
+            .forEach(HeartbeatLink::disconnect);
+      }
+      return true;
+    }
     if (termGap >= MIN_RESTORE_TERM_GAP) {
       if (heartbeat.role() == ServerRole.RECOVERING
           && links.stream().anyMatch(link -> link.getStatus().isServing())) {
@@ -154,6 +164,8 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       return false;
     }
     if (heartbeat.role() == ServerRole.RECOVERING) {
+      // Each restart of all servers skips terms, which must not add up to the gap of a restore.
+      highestTerm += Math.max(0, termGap);
       return true;
     }
     highestTerm = Math.max(highestTerm, heartbeat.term());

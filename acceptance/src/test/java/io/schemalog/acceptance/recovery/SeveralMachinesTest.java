@@ -205,13 +205,8 @@ final class SeveralMachinesTest {
     machines.execute("INSERT INTO item VALUES (2)");
     String host = HOSTS.getFirst();
     machines.getNodes(host).killAll();
-    // The command cannot reach the other machines at these addresses.
-    Path file = machines.getPath(host).resolve("cluster.yaml");
-    String original = Files.readString(file);
-    Files.writeString(file, original.replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
-    runRestore(host).requireSuccess();
-    runRestore(host).requireSuccess();
-    Files.writeString(file, original);
+    runRestoreWithUnreachablePeers(host);
+    runRestoreWithUnreachablePeers(host);
     waitUntil(
         "the other servers have a primary",
         () ->
@@ -226,6 +221,33 @@ final class SeveralMachinesTest {
         () ->
             machines.getNodes(HOSTS.get(1)).findProcess(NodeName.server(0, 1)).isEmpty()
                 || machines.getNodes(HOSTS.getLast()).findProcess(LAST_SERVER).isEmpty());
+  }
+
+  @Test
+  void peersThatRanThroughASecondRestoreExitAlthoughThePreviousDataIsLost() throws Exception {
+    restoreAndStartAll();
+    machines.execute("INSERT INTO item VALUES (2)");
+    String host = HOSTS.getFirst();
+    machines.getNodes(host).killAll();
+    FileTrees.delete(machines.getPath(host).resolve("data"));
+    runRestoreWithUnreachablePeers(host);
+    machines.runCommand(host, "cluster start shard0-a").requireSuccess();
+
+    for (NodeName peer : NodeName.serversOf(0).subList(1, 3)) {
+      LocalCluster nodes = machines.getNodes(HOSTS.get(peer.member()));
+      waitUntil(peer + " exits", () -> nodes.findProcess(peer).isEmpty());
+      FileTrees.delete(nodes.getDirectory().getDataDirectory(peer));
+    }
+    machines.startAndWait();
+    assertHasRowsOfBackup();
+  }
+
+  private void runRestoreWithUnreachablePeers(String host) throws IOException {
+    Path file = machines.getPath(host).resolve("cluster.yaml");
+    String original = Files.readString(file);
+    Files.writeString(file, original.replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
+    runRestore(host).requireSuccess();
+    Files.writeString(file, original);
   }
 
   private void restoreAndStartAll() {

@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -34,6 +35,32 @@ final class ShardCountTest {
       } finally {
         Files.writeString(file, complete);
       }
+    }
+  }
+
+  @Test
+  void firstStartAfterAnUpgradeDoesNotRecordTheCountOfAnIncompleteFile() throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1)) {
+      cluster.getNodes().killAll();
+      List<Path> markers =
+          NodeName.serversOf(0).stream()
+              .map(server -> cluster.getDirectory().getDataDirectory(server).resolve("shards-2"))
+              .toList();
+      for (Path marker : markers) {
+        Files.delete(marker);
+      }
+      Path file = ClusterDirectory.getClusterFile(cluster.getDirectory().path());
+      String complete = Files.readString(file);
+      Files.writeString(file, complete.replaceAll("(?m)^  shard1-.*\\n", ""));
+      try {
+        cluster.runCommand("cluster", "up").requireSuccess();
+      } finally {
+        Files.writeString(file, complete);
+      }
+      cluster.getNodes().killAll();
+
+      cluster.runCommand("cluster", "up").requireSuccess();
+      assertThat(markers).allMatch(Files::exists);
     }
   }
 }

@@ -20,11 +20,14 @@ public sealed interface BackupResponse {
           .add(
               4,
               KnownGenerations.class,
-              (response, writer) ->
-                  writer.writeList(
-                      response.generations(),
-                      (generation, output) -> output.writeVarInt(generation)),
-              reader -> new KnownGenerations(reader.readList(ByteReader::readVarInt)))
+              (response, writer) -> {
+                writer.writeList(
+                    response.generations(), (generation, output) -> output.writeVarInt(generation));
+                writer.writeBoolean(response.awaitsFirstStart());
+              },
+              reader ->
+                  new KnownGenerations(
+                      reader.readList(ByteReader::readVarInt), reader.readBoolean()))
           .build();
 
   /** This server cannot answer now; another server of the shard may. */
@@ -78,6 +81,11 @@ public sealed interface BackupResponse {
     }
   }
 
-  /** The highest generation that the server knows of each of its shard's members. */
-  record KnownGenerations(List<Integer> generations) implements BackupResponse {}
+  /**
+   * The highest generation that the server knows of each of its shard's members.
+   *
+   * @param awaitsFirstStart whether the server has no entry, and may start an empty log
+   */
+  record KnownGenerations(List<Integer> generations, boolean awaitsFirstStart)
+      implements BackupResponse {}
 }

@@ -9,13 +9,15 @@ public record AgentOptions(
     MemoryLimits memoryLimits,
     Duration logRetention,
     long logSizeLimit,
-    Duration streamBatchDelay) {
+    Duration streamBatchDelay,
+    boolean isPacked) {
 
   public static AgentOptions of(Settings settings) {
     return new AgentOptions(
         MemoryLimits.forHeap(settings.get(Settings.SERVER_HEAP)),
         settings.get(Settings.LOG_RETENTION),
         settings.get(Settings.LOG_SIZE_LIMIT),
-        settings.getStreamBatchDelay());
+        settings.getStreamBatchDelay(),
+        settings.isPacked());
   }
 }

@@ -36,7 +36,7 @@ record BackupService(Member member, Executor loop, Executor background)
         Generations known = member.createHello().generations();
         responder.accept(
             new BackupResponse.KnownGenerations(
-                List.of(known.first(), known.second(), known.third())));
+                List.of(known.first(), known.second(), known.third()), member.awaitsFirstStart()));
       }
       case BackupRequest.ReadCheckpoint(long minimumIndex, long checkpointIndex, long offset) ->
           member.readCheckpoint(

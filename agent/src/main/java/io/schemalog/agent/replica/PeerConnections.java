@@ -16,7 +16,9 @@ import io.schemalog.replication.message.PeerMessage.ClockReply;
 import io.schemalog.replication.message.PeerMessage.ClockRequest;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,11 @@ final class PeerConnections {
   private final MemberConfig config;
   private final Member member;
   private final List<Peer> peers = new ArrayList<>();
+
+  /** The peers whose handshake has compared the shard count, as it does from revision 2. */
+  private final Set<NodeName> agreeingPeers = new HashSet<>();
+
+  private Runnable agreementListener = () -> {};
   private boolean running;
 
   PeerConnections(
@@ -52,6 +59,10 @@ final class PeerConnections {
     this.config = config;
     this.member = member;
     NodeName.serversOf(name.shard()).forEach(server -> peers.add(new Peer(server)));
+  }
+
+  void setAgreementListener(Runnable listener) {
+    agreementListener = listener;
   }
 
   void start() {
@@ -175,6 +186,11 @@ final class PeerConnections {
         requestClockSample();
         backoff.reset();
         member.onPeerConnected(name.member());
+        if (connection.getPeerRevision() >= 2
+            && agreeingPeers.add(name)
+            && agreeingPeers.size() == peers.size() - 1) {
+          agreementListener.run();
+        }
       }
     }
 

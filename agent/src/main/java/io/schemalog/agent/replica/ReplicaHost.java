@@ -139,6 +139,11 @@ public final class ReplicaHost {
     return member;
   }
 
+  /** {@code listener} runs once, when handshakes have shown that both peers list as many shards. */
+  public void setAgreementListener(Runnable listener) {
+    connections.setAgreementListener(listener);
+  }
+
   /** Restores the checkpoint, connects to the peers and begins to recover. */
   public void start(StateMachine stateMachine) {
     member.start(stateMachine);
@@ -163,8 +168,10 @@ public final class ReplicaHost {
         generations, peer -> cluster.getNode(NodeName.server(name.shard(), peer)).generation());
     ReplicationSettings settings =
         ReplicationSettings.withTimeouts(
-            cluster.settings().get(Settings.ELECTION_TIMEOUT),
-            cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY));
+                cluster.settings().get(Settings.ELECTION_TIMEOUT),
+                cluster.settings().get(Settings.REPLICATION_HEDGE_DELAY))
+            .withLeaseDuration(
+                Settings.computeLeaseDuration(cluster.settings().get(Settings.QUERY_TIMEOUT)));
     return new MemberConfig(
         computeLogId(cluster, name.shard()),
         name.member(),

@@ -8,13 +8,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.protocol.change.RowBatch;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -97,7 +97,8 @@ final class RowSpool implements Closeable {
 
   private void writeBlock() throws IOException {
     if (file == null) {
-      Path path = Files.createDirectories(directory).resolve(UUID.randomUUID() + ".spool");
+      DurableDirectories.createDirectories(directory);
+      Path path = directory.resolve(UUID.randomUUID() + ".spool");
       file = FileChannel.open(path, CREATE_NEW, READ, WRITE, DELETE_ON_CLOSE);
     }
     ByteWriter writer = new ByteWriter((int) batchBytes);

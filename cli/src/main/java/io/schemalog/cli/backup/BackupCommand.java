@@ -6,6 +6,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
+import io.schemalog.codec.file.FileOwners;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.PrivateFiles;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -77,7 +78,7 @@ public final class BackupCommand implements Runnable {
       Files.setPosixFilePermissions(
           PrivateFiles.createDirectories(output), PosixFilePermissions.fromString("rwx------"));
       // Fails for all but one of several commands that have found the directory empty.
-      Files.createDirectory(Manifest.getShardDirectory(output, 0));
+      FileOwners.inheritOwner(Files.createDirectory(Manifest.getShardDirectory(output, 0)));
       copyConfiguration(loop.getDirectory(), output);
       List<LogPosition> positions = copy.copyShards(sources, output);
       Manifest.write(output, Instant.now().truncatedTo(ChronoUnit.SECONDS), positions);

@@ -1,69 +1,72 @@
 package io.schemalog.cli.backup;
 
+import static io.schemalog.launcher.ServerDirectories.STAGING_NAME;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.file.DurableDirectories;
+import io.schemalog.codec.file.FileOwners;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.PrivateFiles;
+import io.schemalog.launcher.ServerDirectories;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.RestoreMarker;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
-import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.Set;
 
 /** Replaces the servers' data in a stopped, locked cluster. An interrupted run can be repeated. */
-record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
+record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Instant startTime) {
   private static final int MAX_CONCURRENT_SERVERS = 8;
 
   private static final Instant TERM_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Returns whether a server has ever started in the target. */
   boolean hasExistingData() throws IOException {
-    for (Path server : listServerDirectories(getDataPath())) {
-      try (Stream<Path> paths = Files.walk(server, FileVisitOption.FOLLOW_LINKS)) {
-        if (paths.anyMatch(
-            path -> Files.isRegularFile(path) && !path.endsWith(MemberFile.CREATION_FLAG_NAME))) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return ServerDirectories.hasData(getDataPath());
   }
 
   /**
-   * Saves {@code config} and the data of {@code servers}, and returns the previous data's new path.
-   * After a failure the cluster file and the previous data are as they were.
+   * Saves {@code config} and the data of {@code servers}, and returns the previous data's new
+   * paths. After a failure the cluster file and the previous data are as they were.
    */
-  @Nullable Path restoreServers(ClusterConfig config, List<NodeName> servers) throws IOException {
+  List<Path> restoreServers(ClusterConfig config, List<NodeName> servers) throws IOException {
     // Only the entries of data are renamed, because data itself may be a mount point.
     Path data = PrivateFiles.createDirectories(getDataPath()).toRealPath();
-    Path staging = data.resolve("restoring");
+    Path staging = data.resolve(STAGING_NAME);
+    List<NodeName> linked =
+        servers.stream()
+            .filter(server -> ServerDirectories.isLinked(target.getDataDirectory(server)))
+            .toList();
     if (Files.exists(staging)) {
       FileTrees.delete(staging);
     }
     Futures.forEachConcurrently(
         servers,
         MAX_CONCURRENT_SERVERS,
-        server -> stageServer(config, server, staging.resolve(server.toString())));
+        server ->
+            stageServer(
+                config,
+                server,
+                linked.contains(server)
+                    ? target.getDataDirectory(server).resolve(STAGING_NAME)
+                    : staging.resolve(server.toString())));
     // Several machines keep their generations in a second restore, so routers would not notice it.
     for (NodeConfig router : config.routers()) {
       Files.deleteIfExists(target.getUsageFile(router.name()));
@@ -74,9 +77,9 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
     // From here on, servers refuse previous data of an earlier generation.
     ClusterInitializer.update(target, config);
     try {
-      moveServerDirectories(data, previous);
+      moveServerDirectories(data, previous, linked);
     } catch (IOException e) {
-      moveServerDirectories(previous, data);
+      moveServerDirectories(previous, data, linked);
       ClusterInitializer.update(target, target.config());
       FileTrees.delete(staging);
       Files.delete(previous);
@@ -85,12 +88,19 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
               + e.getMessage(),
           e);
     }
-    moveServerDirectories(staging, data);
+    moveServerDirectories(staging, data, linked);
     FileTrees.delete(staging);
-    if (!keepsPrevious) {
+    if (!keepsPrevious || FileTrees.isEmptyDirectory(previous)) {
       FileTrees.delete(previous);
     }
-    return keepsPrevious ? previous : null;
+    List<Path> previousPaths = new ArrayList<>(List.of(previous));
+    for (NodeName server : linked) {
+      PrivateFiles.write(target.getUnfinishedRestoreMarker(server), "");
+    }
+    for (NodeName server : linked) {
+      previousPaths.add(exchangeLinkedFiles(server));
+    }
+    return previousPaths.stream().filter(Files::exists).toList();
   }
 
   /** Creates it beside {@code data} if a rename can reach that path, and otherwise inside. */
@@ -106,32 +116,43 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
     }
   }
 
-  private static void moveServerDirectories(Path source, Path destination) throws IOException {
-    for (Path server : listServerDirectories(source)) {
-      Files.move(server, destination.resolve(server.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+  private static void moveServerDirectories(Path source, Path destination, List<NodeName> retained)
+      throws IOException {
+    for (Path server : ServerDirectories.listDirectories(source)) {
+      if (retained.stream().noneMatch(name -> server.endsWith(name.toString()))) {
+        Files.move(
+            server, destination.resolve(server.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+      }
     }
     DurableDirectories.syncDirectory(destination);
     DurableDirectories.syncDirectory(source);
   }
 
-  private static List<Path> listServerDirectories(Path directory) throws IOException {
-    if (Files.notExists(directory)) {
-      return List.of();
-    }
-    try (Stream<Path> entries = Files.list(directory)) {
-      return entries
-          .filter(entry -> entry.getFileName().toString().startsWith("shard"))
-          .sorted()
-          .toList();
-    }
+  /**
+   * A link's target may be a mount point, so its files are exchanged. Returns the previous ones'
+   * path.
+   */
+  private Path exchangeLinkedFiles(NodeName server) throws IOException {
+    Path directory = target.getDataDirectory(server);
+    Path previous = findUnusedPath(directory.resolve("before-restore"));
+    ServerDirectories.moveFiles(
+        directory, previous, Set.of(target.getUnfinishedRestoreMarker(server)));
+    ServerDirectories.moveFiles(directory.resolve(STAGING_NAME), directory, Set.of());
+    Files.delete(directory.resolve(STAGING_NAME));
+    Files.delete(target.getUnfinishedRestoreMarker(server));
+    DurableDirectories.syncDirectory(directory);
+    return previous;
   }
 
   private void stageServer(ClusterConfig config, NodeName server, Path directory) {
     try {
+      if (Files.exists(directory)) {
+        FileTrees.delete(directory);
+      }
       PrivateFiles.createDirectories(directory);
       for (String name : manifest.listShardFiles(server.shard())) {
-        try (FileOutputStream output =
-            new FileOutputStream(directory.resolve(Path.of(name).getFileName()).toFile())) {
+        Path file = FileOwners.createFileIfAbsent(directory.resolve(Path.of(name).getFileName()));
+        try (FileOutputStream output = new FileOutputStream(file.toFile())) {
           manifest.copyVerified(backup, name, output);
           output.getFD().sync();
         }
@@ -148,7 +169,8 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
             position.index(),
             position.term(),
             computeTerm(position),
-            ReplicaHost.readUsedTerm(target.getDataDirectory(server))));
+            ReplicaHost.readUsedTerm(target.getDataDirectory(server)),
+            startTime.toEpochMilli()));
   }
 
   /**

@@ -23,6 +23,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -72,20 +73,22 @@ public final class RestoreCommand implements Runnable {
         createDirectory(source);
       }
       try (var _ = cluster.lock()) {
-        restoreServers(manifest, source, isNew ? cluster.open() : openStoppedDirectory(source));
+        Instant startTime = Instant.now();
+        restoreServers(
+            manifest, source, isNew ? cluster.open() : openStoppedDirectory(source), startTime);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore " + backup + ": " + e, e);
     }
   }
 
-  private void restoreServers(Manifest manifest, ClusterDirectory source, ClusterDirectory target)
+  private void restoreServers(
+      Manifest manifest, ClusterDirectory source, ClusterDirectory target, Instant startTime)
       throws IOException {
-    DataRestore data = new DataRestore(source.path(), manifest, target);
+    DataRestore data = new DataRestore(source.path(), manifest, target, startTime);
     ClusterConfig config = createConfig(source.config(), target.config(), data.hasExistingData());
     List<NodeName> servers = selectServers(config);
-    Path previousData = data.restoreServers(config, servers);
-    if (previousData != null) {
+    for (Path previousData : data.restoreServers(config, servers)) {
       System.err.println("The previous data is kept in " + previousData + ".");
     }
     System.out.printf(

@@ -4,10 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.LocalCluster;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
-import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -39,12 +37,11 @@ public final class NodeCommands {
         throw new IllegalArgumentException(
             name + " is not a " + (runsServer ? "server" : "router"));
       }
-      ClusterDirectory directory = cluster.open();
-      return new LocalCluster(directory).runInForeground(selectNodes(directory, name));
+      return new LocalCluster(cluster.open()).runInForeground(name, runsWholeProcess());
     }
 
-    List<NodeName> selectNodes(ClusterDirectory directory, NodeName name) {
-      return List.of(name);
+    boolean runsWholeProcess() {
+      return false;
     }
   }
 
@@ -64,10 +61,8 @@ public final class NodeCommands {
     }
 
     @Override
-    List<NodeName> selectNodes(ClusterDirectory directory, NodeName name) {
-      return runsWholeProcess
-          ? directory.config().getProcesses().getNodesOfProcess(name)
-          : List.of(name);
+    boolean runsWholeProcess() {
+      return runsWholeProcess;
     }
   }
 

@@ -8,6 +8,7 @@ import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
+import io.schemalog.launcher.ServerDirectories;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +52,12 @@ final class ReplaceCommand implements Runnable {
       description = "The new server's address (default: unchanged).")
   private @Nullable Address address;
 
+  @Option(
+      names = "--new-shard",
+      description =
+          "Confirms that the shard has never served, and lets it start with an empty log.")
+  private boolean isNewShard;
+
   @Override
   public void run() {
     NodeName server = requireNonNull(node);
@@ -65,12 +73,19 @@ final class ReplaceCommand implements Runnable {
   private void replaceServer(NodeName server) {
     ClusterDirectory directory = cluster.open();
     NodeConfig previous = directory.config().getNode(server);
-    ClusterConfig config;
+    ReplacementConfig next;
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      config =
+      next =
           ReplacementConfig.create(
               loop, server, Objects.requireNonNullElse(address, previous.address()));
     }
+    if (next.arePeersNew() && !isNewShard) {
+      // Peers that were set up again after a loss of all data look the same.
+      throw new LaunchException(
+          "neither peer of %s has a log to copy, so nothing was changed. If shard %d has never served, repeat the command with --new-shard; otherwise run 'cluster down' on every machine, repeat it, and restore a backup"
+              .formatted(server, server.shard()));
+    }
+    ClusterConfig config = next.config();
     if (config.usesTls() != directory.usesTls()) {
       throw new IllegalArgumentException(
           "a cluster on loopback cannot move a server to " + address);
@@ -79,6 +94,12 @@ final class ReplaceCommand implements Runnable {
     NodeConfig replacement = config.getNode(server);
     boolean isLocal = NodePorts.isLocal(replacement.address().host());
     boolean moves = !replacement.address().equals(previous.address());
+    if (isNewShard && !(isLocal && next.arePeersNew())) {
+      throw new LaunchException(
+          "--new-shard must be used on the new server's machine, while both peers of "
+              + server
+              + " run and wait for their first start");
+    }
     LocalCluster local = new LocalCluster(directory);
     if (isLocal && (moves || !local.isHosted(server))) {
       NodePorts.requireFree(replacement);
@@ -87,11 +108,15 @@ final class ReplaceCommand implements Runnable {
 
     List<NodeName> stopped = abortServer(local, server);
     if (moves) {
+      local.recordProcesses();
       local.detachFromProcess(server);
     }
     // The move comes first, so that the data is still of the current generation if it fails.
     moveDataAside(directory.getDataDirectory(server), previous.generation());
     local = new LocalCluster(ClusterInitializer.update(directory, config));
+    if (isNewShard) {
+      ClusterInitializer.writeCreationMarker(directory.path(), server);
+    }
     local.startNodes(
         stopped.stream().filter(name -> isLocal || !name.equals(server)).toList(), _ -> {});
     System.out.printf(
@@ -100,6 +125,11 @@ final class ReplaceCommand implements Runnable {
             : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, move data/%1$s aside and run 'cluster start %1$s'.%n",
         server,
         replacement.address());
+    if (isLocal && moves && config.settings().isPacked()) {
+      System.out.printf(
+          "Under systemd, it belongs to the unit schemalog-server@%s.%n",
+          local.getProcessName(server));
+    }
   }
 
   /** Returns the servers that were stopped: more than one if a packed process had to be killed. */
@@ -135,9 +165,17 @@ final class ReplaceCommand implements Runnable {
 
   private static void moveDataAside(Path data, int generation) {
     if (Files.exists(data) && !FileTrees.isEmptyDirectory(data)) {
-      Path target = data.resolveSibling(data.getFileName() + ".replaced-" + generation);
+      boolean isLinked = ServerDirectories.isLinked(data);
+      Path target =
+          isLinked
+              ? data.resolve("replaced-" + generation)
+              : data.resolveSibling(data.getFileName() + ".replaced-" + generation);
       try {
-        Files.move(data, target);
+        if (isLinked) {
+          ServerDirectories.moveFiles(data, target, Set.of());
+        } else {
+          Files.move(data, target);
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(
             "cannot move %s to %s (%s). The server is stopped, not replaced; move its files elsewhere and repeat the command"

@@ -2,6 +2,7 @@ package io.schemalog.cli.cluster;
 
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.backup.BackupResponse;
+import io.schemalog.protocol.backup.BackupResponse.KnownGenerations;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -19,23 +20,27 @@ import java.util.List;
  * whereas both peers have stored the generation of every process that took part in their shard. The
  * clock separates it from replacements that no answering peer has heard of. If the clock is behind,
  * the lower generation is fenced.
+ *
+ * @param arePeersNew whether both peers wait for their shard's first start
  */
-final class ReplacementConfig {
+record ReplacementConfig(ClusterConfig config, boolean arePeersNew) {
+  private static final KnownGenerations UNKNOWN = new KnownGenerations(List.of(), false);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Instant GENERATION_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
 
-  private ReplacementConfig() {}
-
   /** Returns the configuration of {@code loop} with the next generation of {@code server}. */
-  static ClusterConfig create(NettyEventLoop loop, NodeName server, Address address) {
+  static ReplacementConfig create(NettyEventLoop loop, NodeName server, Address address) {
     ClusterConfig config = loop.getDirectory().config();
     var rpc = new RpcClient<>(loop, BackupRequest.PROTOCOL);
 
+    boolean arePeersNew = true;
     for (NodeName peer : NodeName.serversOf(server.shard())) {
       if (peer.equals(server)) {
         continue;
       }
-      List<Integer> generations = fetchGenerations(rpc, peer);
+      KnownGenerations known = fetchGenerations(rpc, peer);
+      arePeersNew &= known.awaitsFirstStart();
+      List<Integer> generations = known.generations();
       for (int member = 0; member < generations.size(); member++) {
         NodeConfig node = config.getNode(NodeName.server(server.shard(), member));
         int generation = Math.max(node.generation(), generations.get(member));
@@ -45,20 +50,21 @@ final class ReplacementConfig {
     int minimumGeneration =
         Math.toIntExact(Duration.between(GENERATION_EPOCH, Instant.now()).toSeconds());
     int generation = Math.max(config.getNode(server).generation() + 1, minimumGeneration);
-    return config.withNode(new NodeConfig(server, address, generation));
+    return new ReplacementConfig(
+        config.withNode(new NodeConfig(server, address, generation)), arePeersNew);
   }
 
-  /** Returns an empty list if {@code peer} does not answer or runs release 0.4.0. */
-  private static List<Integer> fetchGenerations(
+  /** Returns {@link #UNKNOWN} if {@code peer} does not answer or runs release 0.4.0. */
+  private static KnownGenerations fetchGenerations(
       RpcClient<BackupRequest, BackupResponse> rpc, NodeName peer) {
     try {
       return Futures.await(rpc.getPeerRevision(peer, TIMEOUT)) >= 2
               && Futures.await(rpc.call(peer, new BackupRequest.ReadGenerations(), TIMEOUT))
-                  instanceof BackupResponse.KnownGenerations(List<Integer> generations)
-          ? generations
-          : List.of();
+                  instanceof KnownGenerations known
+          ? known
+          : UNKNOWN;
     } catch (UncheckedIOException _) {
-      return List.of();
+      return UNKNOWN;
     }
   }
 }

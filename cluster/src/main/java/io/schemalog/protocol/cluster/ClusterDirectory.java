@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterDirectory {
   public static final String DATABASE = Catalog.DATABASE_NAME;
   public static final String APPLICATION_USER = "app";
+  public static final String CREATION_MARKER_NAME = "new-log";
 
   private final Path path;
   private final Map<Credential, String> secrets = new EnumMap<>(Credential.class);
@@ -173,15 +174,26 @@ public final class ClusterDirectory {
 
   /** Returns the directory that holds a server's log and checkpoints, and nothing else. */
   public Path getDataDirectory(NodeName node) {
-    return path.resolve("data").resolve(node.toString());
+    return getDataDirectory(path, node);
+  }
+
+  private static Path getDataDirectory(Path directory, NodeName node) {
+    return directory.resolve("data").resolve(node.toString());
+  }
+
+  /**
+   * Returns the file that exists while a restore exchanges the files of {@code server} one by one.
+   */
+  public Path getUnfinishedRestoreMarker(NodeName server) {
+    return getDataDirectory(server).resolve("restore-unfinished");
   }
 
   /**
    * Returns the file whose presence lets a server with an empty disk take part in starting a new
    * log. It is written when the cluster is created; the server deletes it once it has joined a log.
    */
-  public Path getCreationMarker(NodeName node) {
-    return getDataDirectory(node).resolve("new-log");
+  public static Path getCreationMarker(Path directory, NodeName node) {
+    return getDataDirectory(directory, node).resolve(CREATION_MARKER_NAME);
   }
 
   /** Returns the file that exists while the packed process of {@code server} has stopped it. */

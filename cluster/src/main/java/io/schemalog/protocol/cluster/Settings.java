@@ -215,4 +215,9 @@ public final class Settings {
     updated.put(key, text);
     return new Settings(Collections.unmodifiableMap(updated));
   }
+
+  /** Returns the duration of a replica's lease for quorum reads. */
+  public static Duration computeLeaseDuration(Duration queryTimeout) {
+    return Duration.ofMillis(queryTimeout.toMillis() / 2);
+  }
 }

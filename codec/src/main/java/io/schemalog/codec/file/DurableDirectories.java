@@ -18,6 +18,7 @@ public final class DurableDirectories {
       createDirectories(parent, attributes);
       // Unlike createDirectory, this succeeds if another process has just created it.
       Files.createDirectories(directory, attributes);
+      FileOwners.inheritOwner(directory);
       syncDirectory(parent);
     }
   }

@@ -12,6 +12,7 @@ import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
+import io.schemalog.replication.message.PeerMessage.Uptime;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftHost;
@@ -42,6 +43,14 @@ final class Consensus implements RaftHost, Peers {
   /** The peers that have sent {@link NotRestored}. */
   private final BitSet restoredPeers = new BitSet();
 
+  /** The incarnation of each peer that was already running when this member was restored, or 0. */
+  private final long[] unrestoredIncarnations = new long[MEMBER_COUNT];
+
+  private final long startMillis;
+
+  /** Whether a peer has started and recovered since this member was restored. */
+  private boolean hasPeerRecoveredSinceRestore;
+
   private RaftNode raft;
   private boolean replayLimited;
   private ReplicatedLog.Rebuild rebuild = new ReplicatedLog.Rebuild(() -> false, () -> {});
@@ -60,6 +69,7 @@ final class Consensus implements RaftHost, Peers {
     this.memberFile = memberFile;
     this.log = log;
     this.checkpointer = checkpointer;
+    startMillis = environment.monotonicMillis();
     RestoreMarker marker = memberFile.findRestoreMarker();
     if (marker != null && marker.isBehind(log.lastIndex(), log.lastTerm())) {
       // Release 0.4.0 has continued the restored log, and does not know the marker.
@@ -227,6 +237,7 @@ final class Consensus implements RaftHost, Peers {
   public boolean mayDiscardTerm(long term, long peerTerm) {
     RestoreMarker marker = memberFile.findRestoreMarker();
     return marker != null
+        && hasPeerRecoveredSinceRestore
         && term == marker.startTerm()
         && peerTerm >= marker.lastTerm() + RestoreMarker.TERM_GAP;
   }
@@ -247,11 +258,36 @@ final class Consensus implements RaftHost, Peers {
 
   void receive(int sender, long incarnation, RaftMessage message) {
     RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker != null && message instanceof Append append && marker.isDiscarded(append.term())) {
-      // A rejection would let this leader, which ran through the restore, win a later term.
+    if (marker != null
+        && (incarnation == unrestoredIncarnations[sender]
+            || (message instanceof Append append && marker.isDiscarded(append.term())))) {
+      // Any other reply would let this peer, which ran through the restore, win a later term.
       send(sender, new NotRestored(incarnation, /* isCertain= */ true));
     } else {
+      if (message instanceof PeerMessage.Probe
+          && !raft.isRecovering()
+          && raft.term() >= RestoreMarker.TERM_GAP) {
+        // Generations fence a log that has never been restored.
+        send(sender, new Uptime(monotonicMillis() - startMillis));
+      }
       raft.receive(sender, incarnation, message);
+    }
+  }
+
+  /** Compares two durations, so the members' wall clocks need not agree. */
+  void onUptime(int sender, long incarnation, Uptime uptime) {
+    RestoreMarker marker = memberFile.findRestoreMarker();
+    if (marker == null) {
+      return;
+    }
+    long restoreAgeMillis =
+        wallClockMillis() - environment.getClockCorrectionMillis() - marker.timeMillis();
+    // This member started after its restore, unless the wall clock has been set back since.
+    boolean isAgePlausible = restoreAgeMillis >= monotonicMillis() - startMillis;
+    if (isAgePlausible && uptime.millis() > restoreAgeMillis) {
+      unrestoredIncarnations[sender] = incarnation;
+    } else {
+      hasPeerRecoveredSinceRestore = true;
     }
   }
 

@@ -19,6 +19,7 @@ import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
+import io.schemalog.replication.message.PeerMessage.Uptime;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
@@ -126,6 +127,11 @@ public final class Member implements ReplicatedLog {
   public void readCheckpoint(
       CheckpointRequest request, Consumer<@Nullable CheckpointChunk> receiver) {
     runtime.handleInput(() -> transfer.serveRequest(request, receiver));
+  }
+
+  /** Returns whether this member has no entry, and may start an empty log. */
+  public boolean awaitsFirstStart() {
+    return lastIndex() == 0 && consensus.mayCreateLog();
   }
 
   public void onPeerConnected(int peer) {
@@ -336,6 +342,7 @@ public final class Member implements ReplicatedLog {
       case BackfillRequest request -> backfill.onRequest(sender, request);
       case BackfillReply reply -> backfill.onReply(sender, reply);
       case NotRestored notice -> consensus.onNotRestored(sender, notice);
+      case Uptime uptime -> consensus.onUptime(sender, envelope.incarnation(), uptime);
       case Hello _, ClockMessage _ -> {}
     }
     // Other handlers of this event loop iteration must not see a role that has just ended.

@@ -30,6 +30,7 @@ import io.schemalog.replication.message.PeerMessage.RebuildNotice;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
+import io.schemalog.replication.message.PeerMessage.Uptime;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import java.util.ArrayList;
@@ -178,6 +179,11 @@ final class EnvelopeCodec implements Codec<Envelope> {
                 writer.writeBoolean(notice.isCertain());
               },
               reader -> new NotRestored(reader.readLong(), reader.readBoolean()))
+          .add(
+              110,
+              Uptime.class,
+              (uptime, writer) -> writer.writeVarLong(uptime.millis()),
+              reader -> new Uptime(readNumber(reader)))
           .add(
               17,
               BackfillRequest.class,

@@ -18,6 +18,7 @@ public sealed interface PeerMessage {
   /** Returns the protocol revision that a recipient needs to decode this message. */
   default int getRequiredRevision() {
     return this instanceof NotRestored
+            || this instanceof Uptime
             || this instanceof BackfillRequest
             || this instanceof BackfillReply
             || this instanceof ApplyLagNotice
@@ -151,6 +152,9 @@ public sealed interface PeerMessage {
 
   /** Stops a candidate whose log has entries that the sender's restore has discarded. */
   record NotRestored(long recipientIncarnation, boolean isCertain) implements PeerMessage {}
+
+  /** Precedes the {@link ProbeReply} of a recovered member whose log has ever been restored. */
+  record Uptime(long millis) implements PeerMessage {}
 
   /**
    * Asks for the entries from {@code firstIndex} through {@code lastIndex}, which are of {@code

@@ -64,7 +64,15 @@ public final class ContactTracker {
     return ageMillis > 2L * context.settings.electionTimeoutMillis() ? ageMillis : 0;
   }
 
-  /** Sends the probes that are due: once per election timeout, or per heartbeat until answered. */
+  /** Returns when the next probe is due, unless heartbeats are frequent enough to trigger it. */
+  long getDeadlineMillis() {
+    int renewalMillis = context.settings.leaseRenewalMillis();
+    return renewalMillis < context.settings.electionTimeoutMillis()
+        ? Math.max(nextProbeMillis, confirmedMillis + renewalMillis)
+        : Long.MAX_VALUE;
+  }
+
+  /** Sends the probes that are due: once per lease renewal, or per heartbeat until answered. */
   void advance(int leaderMember) {
     acceptPendingReply();
     long nowMillis = context.nowMillis();
@@ -75,12 +83,14 @@ public final class ContactTracker {
         nowMillis >= nextProbeMillis
             && (revokesLease
                 || leaseStartMillis == NEVER
-                || nowMillis - confirmedMillis >= context.settings.electionTimeoutMillis());
+                || nowMillis - confirmedMillis >= context.settings.leaseRenewalMillis());
     if (leaderMember == NO_MEMBER || (!isDue && probedTerm == context.term)) {
       return;
     }
     probedTerm = context.term;
-    nextProbeMillis = nowMillis + context.settings.heartbeatMillis();
+    nextProbeMillis =
+        nowMillis
+            + Math.min(context.settings.heartbeatMillis(), context.settings.leaseRenewalMillis());
     for (int peer : context.peers) {
       if (isLeader || peer == leaderMember || !answeringPeers.get(peer)) {
         context.host.send(peer, new ContactProbe(nowMillis, revokesLease));

@@ -25,7 +25,7 @@ public interface RaftHost {
 
   /**
    * Returns whether {@code term} is the unused one that a restore gave this member, and {@code
-   * peerTerm} is from after a restore too. Routers would take a second jump for another restore.
+   * peerTerm} is from after that restore. Routers would take a second jump for another restore.
    */
   boolean mayDiscardTerm(long term, long peerTerm);
 

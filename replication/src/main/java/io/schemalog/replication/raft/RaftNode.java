@@ -294,10 +294,13 @@ public final class RaftNode {
     if (probing) {
       return probe.getDeadlineMillis();
     }
+    long probeMillis = leaderMember() == NO_MEMBER ? Long.MAX_VALUE : contacts.getDeadlineMillis();
     if (leader != null) {
-      return leader.nextDeadlineMillis();
+      return Math.min(probeMillis, leader.nextDeadlineMillis());
     }
-    return election.hasLiveLeader() ? detector.getDeadlineMillis() : election.getDeadlineMillis();
+    return Math.min(
+        probeMillis,
+        election.hasLiveLeader() ? detector.getDeadlineMillis() : election.getDeadlineMillis());
   }
 
   private void pingLeaderIfDue() {

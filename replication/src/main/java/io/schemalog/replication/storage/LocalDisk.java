@@ -1,6 +1,7 @@
 package io.schemalog.replication.storage;
 
 import io.schemalog.codec.file.DurableDirectories;
+import io.schemalog.codec.file.FileOwners;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -30,8 +31,7 @@ public final class LocalDisk implements Disk {
       DurableDirectories.createDirectories(directory);
       lockChannel =
           FileChannel.open(
-              directory.resolve(LOCK_FILE_NAME),
-              StandardOpenOption.CREATE,
+              FileOwners.createFileIfAbsent(directory.resolve(LOCK_FILE_NAME)),
               StandardOpenOption.WRITE);
       if (lockChannel.tryLock() == null) {
         lockChannel.close();
@@ -58,7 +58,10 @@ public final class LocalDisk implements Disk {
       return new LocalFile(
           path,
           FileChannel.open(
-              path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+              FileOwners.createFileIfAbsent(path),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.READ,
+              StandardOpenOption.WRITE));
     } catch (IOException e) {
       throw wrapFailure("open", path, e);
     }

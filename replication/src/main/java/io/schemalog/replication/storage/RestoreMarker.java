@@ -12,13 +12,15 @@ import org.jspecify.annotations.Nullable;
  * @param lastTerm the term of that entry
  * @param startTerm the term that the restore gave this member
  * @param discardedTerm the last term of the data that the restore replaced, or 0
+ * @param timeMillis this machine's wall clock when the restore began
  */
-public record RestoreMarker(long lastIndex, long lastTerm, long startTerm, long discardedTerm) {
+public record RestoreMarker(
+    long lastIndex, long lastTerm, long startTerm, long discardedTerm, long timeMillis) {
   /** More elections than the original cluster can have had after the backup. */
   public static final long TERM_GAP = 1_000_000;
 
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("restored-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile("restored-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
 
   /** Returns the marker of {@code disk}, or null. */
   static @Nullable RestoreMarker find(Disk disk) {
@@ -31,7 +33,8 @@ public record RestoreMarker(long lastIndex, long lastTerm, long startTerm, long 
                 Long.parseLong(name.group(1)),
                 Long.parseLong(name.group(2)),
                 Long.parseLong(name.group(3)),
-                Long.parseLong(name.group(4))))
+                Long.parseLong(name.group(4)),
+                Long.parseLong(name.group(5))))
         .orElse(null);
   }
 
@@ -51,6 +54,7 @@ public record RestoreMarker(long lastIndex, long lastTerm, long startTerm, long 
   }
 
   String getFileName() {
-    return "restored-" + lastIndex + "-" + lastTerm + "-" + startTerm + "-" + discardedTerm;
+    return "restored-%s-%s-%s-%s-%s"
+        .formatted(lastIndex, lastTerm, startTerm, discardedTerm, timeMillis);
   }
 }

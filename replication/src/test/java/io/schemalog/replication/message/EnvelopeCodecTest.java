@@ -45,6 +45,7 @@ final class EnvelopeCodecTest {
           new RepairRequest(1, 2),
           new RepairReply(4, 2, ENTRIES),
           new PeerMessage.NotRestored(1, true),
+          new PeerMessage.Uptime(1),
           new PeerMessage.BackfillRequest(1, 2, 3),
           new PeerMessage.BackfillReply(1, ENTRIES));
 

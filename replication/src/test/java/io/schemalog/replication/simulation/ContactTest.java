@@ -6,6 +6,7 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +64,33 @@ final class ContactTest extends ScriptedScenario {
       simulation.runUntil(
           "the end of the rebuild", () -> !primary.member().expediteFollowerRebuilds());
       assertThat(isRunning).isFalse();
+    });
+  }
+
+  @Test
+  void leaseShorterThanAHeartbeatIntervalNeverLapses() {
+    runScenario(() -> {
+      Duration lease = Duration.ofMillis(TIMEOUT / 5);
+      List<SimulatedProcess> stopped = List.copyOf(simulation.processes());
+      stopped.forEach(simulation::removeProcess);
+      List<Member> members =
+          stopped.stream()
+              .map(process -> simulation.faults().getMachine(process.memberIndex()))
+              .map(machine ->
+                  simulation
+                      .startProcess(machine, simulation.settings().withLeaseDuration(lease))
+                      .member())
+              .toList();
+      simulation.runUntil(
+          "the recovery",
+          () -> members.stream().allMatch(member -> member.role() != Role.RECOVERING));
+      runFor(TIMEOUT);
+
+      for (int sample = 0; sample < 50; sample++) {
+        runFor(TIMEOUT / 20);
+        members.forEach(
+            member -> assertThat(member.getLeaseAgeMillis()).isLessThan(lease.toMillis()));
+      }
     });
   }
 }

@@ -29,7 +29,7 @@ public final class Simulation {
   private static final long CONVERGENCE_MILLIS = 100L * ELECTION_TIMEOUT_MILLIS;
   private static final long MAX_EVENT_COUNT = 2_000_000;
   private static final int TRACE_LINE_COUNT = 40;
-  private static final long LOG_ID = 42;
+  static final long LOG_ID = 42;
 
   private final long seed;
   private final RandomGenerator random;
@@ -62,7 +62,8 @@ public final class Simulation {
             Conditions.drawOne(random, 100, 5000),
             Conditions.drawOne(random, 100, 1000),
             Conditions.drawOne(random, 1000, 20_000),
-            10 * ELECTION_TIMEOUT_MILLIS);
+            10 * ELECTION_TIMEOUT_MILLIS,
+            ELECTION_TIMEOUT_MILLIS);
     faults = new SimulatedFaults(this);
     invariants.addAll(
         List.of(
@@ -191,10 +192,14 @@ public final class Simulation {
   }
 
   SimulatedProcess startProcess(Machine machine) {
+    return startProcess(machine, settings);
+  }
+
+  SimulatedProcess startProcess(Machine machine, ReplicationSettings memberSettings) {
     SimulatedProcess process =
         new SimulatedProcess(
             this,
-            new MemberConfig(LOG_ID, machine.memberIndex, machine.generations, settings),
+            new MemberConfig(LOG_ID, machine.memberIndex, machine.generations, memberSettings),
             machine.disk);
     processes = Stream.concat(processes.stream(), Stream.of(process)).toList();
     process

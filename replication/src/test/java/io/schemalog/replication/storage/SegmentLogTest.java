@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class SegmentLogTest {
   private static final ReplicationSettings SETTINGS =
-      new ReplicationSettings(1000, 0, 400, 100, 200, 300, 1000, 1000);
+      new ReplicationSettings(1000, 0, 400, 100, 200, 300, 1000, 1000, 1000);
   private static final int ENTRY_COUNT = 60;
 
   private final List<Long> reportedDamage = new ArrayList<>();

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.file.DurableDirectories;
+import io.schemalog.codec.file.FileOwners;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop, int generatio
     Path temporary = directory.resolve(file.getFileName() + ".new");
     DurableDirectories.createDirectories(directory);
     Files.write(
-        temporary,
+        FileOwners.createFileIfAbsent(temporary),
         writer.toByteArray(),
         StandardOpenOption.CREATE,
         StandardOpenOption.TRUNCATE_EXISTING,

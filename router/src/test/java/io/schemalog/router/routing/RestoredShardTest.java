@@ -4,6 +4,8 @@ import static io.schemalog.router.routing.RoutingFixture.REPLICA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.tracker.ClusterView;
@@ -51,5 +53,39 @@ class RestoredShardTest {
     fixture.loop.runFor(Duration.ofSeconds(15));
 
     assertThat(view.isConnected(0)).isTrue();
+  }
+
+  @Test
+  void followsAShardThroughManyRestartsInWhichNoServerRecovers() {
+    for (int restart = 0; restart < 110; restart++) {
+      for (ScriptedQueryServer server : servers) {
+        server.role = ServerRole.RECOVERING;
+        server.term += 1000;
+      }
+      fixture.loop.runFor(Duration.ofSeconds(3));
+    }
+    servers.getFirst().role = ServerRole.PRIMARY;
+    fixture.loop.runFor(Duration.ofSeconds(15));
+
+    assertThat(view.getRestoreNotice()).isNotDone();
+    assertThat(view.isConnected(0)).isTrue();
+  }
+
+  @Test
+  void routerWithoutAViewIgnoresTheUnrestoredServerThatAnsweredFirst() {
+    RoutingFixture started =
+        new RoutingFixture(Settings.DEFAULTS, primary -> primary.role = ServerRole.RECOVERING);
+    ScriptedQueryServer restored = started.getServer(1, 0);
+    SchemaHistory backup = restored.history;
+    started.apply(1, "ALTER TABLE item ADD b INT");
+    restored.history = backup;
+    restored.promote(RESTORED_TERM);
+    started.loop.runFor(Duration.ofSeconds(15));
+
+    ClusterView startedView = started.router.getContext().view();
+    assertThat(startedView.getRestoreNotice()).isNotDone();
+    assertThat(startedView.isConnected(1)).isTrue();
+    assertThat(startedView.getShardView(1).schemaIndex())
+        .isEqualTo(backup.schemaPosition().index());
   }
 }

@@ -43,10 +43,6 @@ public final class AppliedRows {
   private static final long DISCARD_TIMEOUT_SECONDS = 60;
   private static final int ROW_BLOCK_BYTES = 32 << 10;
 
-  /** With more rows, the process is about to run out of memory. */
-  private static final long MAX_LOADABLE_BYTES =
-      Runtime.getRuntime().maxMemory() - Math.max(20 << 20, Runtime.getRuntime().maxMemory() / 8);
-
   private final AgentContext context;
   private final ShardState state;
   private final SliceScheduler slices;
@@ -177,7 +173,7 @@ public final class AppliedRows {
   }
 
   private void reportOvercommitment(RowStore store) {
-    if (store.getSizeBytes() > MAX_LOADABLE_BYTES) {
+    if (HeapGuard.isExhausted(store.getSizeBytes(), context.options().isPacked())) {
       // Not thrown: a checkpoint that fails to load counts as corrupt.
       LOG.error(
           "shard {}: the rows take over {} MB, which do not fit in the heap; no row is lost. Raise server_heap; see docs/operations.md",
@@ -186,6 +182,7 @@ public final class AppliedRows {
       Runtime.getRuntime().halt(1);
     }
     if (store.getBudget().isOvercommitted() && !reportedOvercommitment.getAndSet(true)) {
+      HeapGuard.recordOvercommitment();
       LOG.warn(
           "shard {}: the tables need more than the {} bytes that server_heap gives them. Raise it if the server runs out of memory, or delete data; see docs/operations.md",
           state.getShard(),

@@ -20,6 +20,6 @@ public record ServerOptions(
 
   /** Returns for how long after a confirmed contact a replica takes part in quorum reads. */
   public Duration getLeaseDuration() {
-    return Duration.ofMillis(queryTimeout.toMillis() / 2);
+    return Settings.computeLeaseDuration(queryTimeout);
   }
 }

@@ -1,2 +1,0 @@
-issue: 'Packed servers end with `OutOfMemoryError` if `server_heap` is lowered below their data.'
-failure: "OutOfMemoryError in \\['shard"
