@@ -2,8 +2,10 @@
 
 ## Clients that cache a result's column names
 
-PDO's emulated statements and Connector/J's `cacheResultSetMetadata` label each result of `SELECT *` with its first names. MySQL has the same problem.
-A router sees the same bytes from a client that reuses such a cache and from one that does not: the same handshake, and the same commands. After a reorder, any reply is therefore wrong for one of them.
+Connector/J's `cacheResultSetMetadata` labels each result of `SELECT *` with its first names. MySQL has the same problem.
+A proxy recorded Connector/J 26.10.0 reading a row before and after a reorder, with the option on and off. Apart from the password's scramble, its packets were identical: 18 with server-side statements, and 17 without.
+Any reply is therefore wrong for one of the two clients. [PHP connections](emulated-pdo-column-names.md) get the last reply below, because PDO caches by default.
+Connector/J does not, and is promised the new columns without an error through every kind of change.
 
 | Reply | A client with the cache | One without |
 |---|---|---|

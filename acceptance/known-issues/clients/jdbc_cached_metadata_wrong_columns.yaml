@@ -1,2 +1,2 @@
-issue: 'After a reorder, PDO''s emulated statements and Connector/J''s `cacheResultSetMetadata` return values under the wrong names.'
+issue: 'After a reorder, Connector/J''s `cacheResultSetMetadata` returns values under the wrong names.'
 failure: 'actual: +sender=bob receiver=ann'

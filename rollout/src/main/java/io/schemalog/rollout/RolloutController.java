@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -38,6 +39,8 @@ final class RolloutController {
   private final RolloutStore store;
   private final ScriptBudget scriptBudget;
   private final String routerName;
+  private final Duration queryTimeout;
+  private final DuplicateStatementGate duplicateGate;
   private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
 
   /** For the statements of this router's sessions, whether the client has disconnected. */
@@ -46,7 +49,14 @@ final class RolloutController {
   private final RolloutMetrics metrics = new RolloutMetrics();
   private final AtomicLong createdCount = new AtomicLong();
 
-  RolloutController(RolloutContext context, RolloutStore store, NodeName router, long heapBytes) {
+  RolloutController(
+      RolloutContext context,
+      RolloutStore store,
+      NodeName router,
+      long heapBytes,
+      Duration queryTimeout) {
+    this.queryTimeout = queryTimeout;
+    this.duplicateGate = new DuplicateStatementGate(context.scheduler());
     this.scriptBudget = new ScriptBudget(store, context.scheduler(), heapBytes);
     this.context = context;
     this.scheduler = context.scheduler();
@@ -97,13 +107,32 @@ final class RolloutController {
    * wait and its client disconnects, it never starts.
    */
   Rollout run(RolloutPlan plan, String description, BooleanSupplier isDisconnected) {
-    RolloutStore.Stored created;
+    return duplicateGate.callInTurn(
+        description,
+        isDisconnected,
+        () -> runStored(storeStatement(plan, description), plan, isDisconnected));
+  }
+
+  /** Throws error 9002 after {@code queryTimeout}. A takeover rejects a rollout stored later. */
+  private RolloutStore.Stored storeStatement(RolloutPlan plan, String description) {
+    CompletableFuture<RolloutStore.Stored> creation =
+        CompletableFuture.supplyAsync(
+            () -> createRollout(plan, description, null, /* mayQueue= */ true).stored(),
+            task -> scheduler.startThread("rollout-creation", task));
+    if (!scheduler.awaitCompletion(creation, queryTimeout)) {
+      throw new SqlException(
+          SqlError.NO_PRIMARY,
+          "Shard 0 did not store the schema change within query_timeout, so it will not run");
+    }
     try {
-      created = createRollout(plan, description, null, /* mayQueue= */ true).stored();
+      return scheduler.await(creation);
     } catch (UncheckedIOException e) {
-      // If it was stored after all, it has no driver, and a takeover rejects it.
       throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
     }
+  }
+
+  private Rollout runStored(
+      RolloutStore.Stored created, RolloutPlan plan, BooleanSupplier isDisconnected) {
     String id = created.rollout().id();
     disconnections.put(id, isDisconnected);
     try {

@@ -11,6 +11,7 @@ import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -25,6 +26,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -69,12 +71,21 @@ public final class RolloutService implements SchemaChangeService {
             controlLoop.getDirectory().config().shardCount(),
             mysql == null ? null : mysql.database());
     store = new RolloutStore(context);
-    controller = new RolloutController(context, store, router, Runtime.getRuntime().maxMemory());
+    controller =
+        new RolloutController(
+            context,
+            store,
+            router,
+            Runtime.getRuntime().maxMemory(),
+            controlLoop.getDirectory().config().settings().get(Settings.QUERY_TIMEOUT));
     commands = new RolloutCommands(context, store, controller);
   }
 
   /** Offers the {@link RouterRequest}s; {@code healthProblem} is called on the control loop. */
-  public void register(ServiceRegistry services, Supplier<Optional<String>> healthProblem) {
+  public void register(
+      ServiceRegistry services,
+      Supplier<Optional<String>> healthProblem,
+      LongFunction<CompletableFuture<RouterResponse.Interruption>> queryInterrupter) {
     RouterRequest.PROTOCOL.register(
         services,
         new RpcProtocol.Handler<>() {
@@ -84,6 +95,8 @@ public final class RolloutService implements SchemaChangeService {
               responder.accept(
                   new RouterResponse.Status(
                       ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
+            } else if (request instanceof RouterRequest.InterruptQuery(long connectionId)) {
+              queryInterrupter.apply(connectionId).thenAcceptAsync(responder, loop);
             } else {
               CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
                   .thenAcceptAsync(responder, loop);
@@ -210,8 +223,8 @@ public final class RolloutService implements SchemaChangeService {
       case RouterRequest.UsageChecked checked ->
           dispatchCommand(checked.command(), handler.withUsageRequirement(checked.requirement()));
       case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());
-      case RouterRequest.GetStatus _ ->
-          throw new IllegalArgumentException("GetStatus is not a command");
+      case RouterRequest.GetStatus _, RouterRequest.InterruptQuery _ ->
+          throw new IllegalArgumentException(request + " is not a command");
     };
   }
 

@@ -86,7 +86,12 @@ final class SimulatedCluster {
             this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT, null);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
-        new RolloutController(context, store, NodeName.router(routerCount++), ROUTER_HEAP_BYTES);
+        new RolloutController(
+            context,
+            store,
+            NodeName.router(routerCount++),
+            ROUTER_HEAP_BYTES,
+            Duration.ofSeconds(10));
     controller.startWatchingLeases();
     return new Router(process, store, new RolloutCommands(context, store, controller));
   }

@@ -10,6 +10,7 @@ import io.schemalog.protocol.control.ControlRequest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.Collections;
 import org.junit.jupiter.api.Test;
 
 /** DDL of a session while shard 0, which stores the rollouts, does not answer. */
@@ -52,6 +53,44 @@ final class UnreachableStoreTest {
           .isInstanceOfSatisfying(
               SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.NO_PRIMARY));
     });
+  }
+
+  @Test
+  void changeThatIsStoredAfterTheQueryTimeoutIsRefusedAndNeverRuns() {
+    cluster.run(() -> {
+      delayFirstWrite(Duration.ofSeconds(25));
+      assertThatThrownBy(() -> cluster.startRouter().commands().runStatement(DDL, () -> false))
+          .isInstanceOfSatisfying(
+              SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.NO_PRIMARY));
+      assertThat(cluster.client.nanoTime()).isLessThan(outageEndNanos);
+      cluster.client.sleep(Duration.ofSeconds(60));
+      assertThat(cluster.getRollout("r1").status()).isEqualTo(RolloutStatus.REJECTED);
+    });
+  }
+
+  @Test
+  void identicalStatementsDoNotWaitInTheStoredQueue() {
+    cluster.run(() -> {
+      RolloutCommands commands = cluster.startRouter().commands();
+      RolloutStore store = cluster.startRouter().store();
+      cluster.client.forEachConcurrently(
+          Collections.nCopies(20, "DROP TABLE IF EXISTS absent"),
+          20,
+          sql -> {
+            commands.runStatement(sql, () -> false);
+            assertThat(store.listQueue()).hasSizeLessThan(2);
+          });
+    });
+  }
+
+  private void delayFirstWrite(Duration delay) {
+    cluster.requestHook =
+        request -> {
+          if (outageEndNanos < 0 && request instanceof ControlRequest.WriteRecords) {
+            outageEndNanos = cluster.client.nanoTime() + delay.toNanos();
+            cluster.client.sleep(delay);
+          }
+        };
   }
 
   private static boolean isShardRequest(ControlRequest request) {

@@ -6,6 +6,7 @@ import io.schemalog.monitoring.MonitoringServer;
 import io.schemalog.monitoring.ProcessMetrics;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
+import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -103,7 +104,7 @@ final class Router {
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
     UnknownWrites unknownWrites = new UnknownWrites();
-    SessionRegistry sessionRegistry = new SessionRegistry();
+    SessionRegistry sessionRegistry = createSessionRegistry(controlLoop, config, name);
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
         Executors.newSingleThreadExecutor(
@@ -202,7 +203,7 @@ final class Router {
     monitoring.listen(controlLoop, name);
 
     ServiceRegistry services = new ServiceRegistry();
-    rollouts.register(services, findProblem);
+    rollouts.register(services, findProblem, sessionRegistry::interruptLocalQuery);
     controlLoop.listen(name, services);
     rollouts.start();
     LOG.info("{} accepts MySQL connections at {}", name, address);
@@ -236,6 +237,17 @@ final class Router {
       }
     });
     return timestamps;
+  }
+
+  private static SessionRegistry createSessionRegistry(
+      NettyEventLoop controlLoop, ClusterConfig config, NodeName name) {
+    RolloutClient client = new RolloutClient(controlLoop, config);
+    return new SessionRegistry(connectionId ->
+        config.routers().stream()
+            .map(NodeConfig::name)
+            .filter(router -> !router.equals(name))
+            .map(router -> client.interruptQuery(router, connectionId))
+            .toList());
   }
 
   private static NettyEventLoop createLoop(ClusterDirectory directory, NodeName name, String job) {

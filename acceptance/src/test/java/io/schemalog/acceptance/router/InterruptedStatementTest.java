@@ -1,13 +1,17 @@
 package io.schemalog.acceptance.router;
 
+import static io.schemalog.acceptance.router.RouterFixtures.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemalog.acceptance.TestCluster;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -20,7 +24,7 @@ class InterruptedStatementTest {
 
   @BeforeAll
   static void startCluster() {
-    cluster = TestCluster.start(1, 1);
+    cluster = TestCluster.start(1, 2);
   }
 
   @AfterAll
@@ -79,6 +83,35 @@ class InterruptedStatementTest {
 
       assertThatThrownBy(() -> cluster.execute("orders", "KILL QUERY " + id))
           .hasMessageContaining("may take effect");
+    }
+  }
+
+  @Test
+  void killQueryReachesAConnectionOfAnotherRouter() throws Exception {
+    String table = createCounters("forwarded");
+    try (Connection holder = cluster.connect("orders");
+        Connection writer =
+            DriverManager.getConnection(
+                cluster.getJdbcUrl(0, "orders"), "app", cluster.getPassword());
+        Connection killer =
+            DriverManager.getConnection(
+                cluster.getJdbcUrl(1, "orders"), "app", cluster.getPassword())) {
+      holder.setAutoCommit(false);
+      TestCluster.queryRows(holder, "SELECT id FROM " + table + " WHERE id = 2 FOR UPDATE");
+      String id = TestCluster.queryRows(writer, "SELECT CONNECTION_ID()").getFirst();
+      CompletableFuture<Throwable> failure =
+          CompletableFuture.supplyAsync(
+              () -> catchThrowable(() -> execute(writer, createIncrement(table, 2))),
+              Thread::startVirtualThread);
+      Throwable refusal;
+      do {
+        refusal = catchThrowable(() -> execute(killer, "KILL QUERY " + id));
+      } while (refusal != null && !failure.isDone());
+
+      assertThat(failure.join())
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1317));
+      assertThat(refusal).isNull();
     }
   }
 

@@ -145,11 +145,7 @@ class StatementReplyTest {
           await connection.end();
         })();
         """;
-    String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
-    assertThat(
-            CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))
-                .requireSuccess())
-        .contains("matched=2 changed=1", "20000000.00");
+    assertThat(runNodeScript(source)).contains("matched=2 changed=1", "20000000.00");
   }
 
   @Test
@@ -161,6 +157,83 @@ class StatementReplyTest {
     assertThatThrownBy(
             () -> cluster.execute("orders", "ALTER TABLE padded MODIFY country VARCHAR(2)"))
         .hasMessageContaining("Data truncated");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.PHP)
+  void emulatedPdoStatementNeverMislabelsAColumn() {
+    String source =
+        """
+        $options = parse_ini_file($argv[1], false, INI_SCANNER_RAW);
+        $connect = fn($database) => new PDO(
+            "mysql:host={$options['host']};port={$options['port']};dbname=$database", $options['user'], $options['password']);
+        function printRows($select) {
+            try {
+                $lines = [];
+                foreach (range(1, 8) as $id) {
+                    $select->execute([$id]);
+                    $row = $select->fetch(PDO::FETCH_ASSOC);
+                    $lines[] = "{$row['sender']} {$row['receiver']}";
+                }
+                echo implode(',', array_unique($lines)), PHP_EOL;
+            } catch (PDOException $error) {
+                echo $error->getCode(), PHP_EOL;
+            }
+        }
+        $admin = $connect('orders');
+        $admin->exec('CREATE TABLE parcel (id INT PRIMARY KEY, sender TEXT, receiver TEXT)');
+        foreach (range(1, 8) as $id) $admin->exec("INSERT INTO parcel VALUES ($id, 'ann', 'bob')");
+        $sql = 'SELECT * FROM parcel WHERE id = ?';
+        printRows($select = $connect('orders')->prepare($sql));
+        foreach ([0, 1] as $shard) {
+            $connect("orders:$shard")->exec('ALTER TABLE parcel MODIFY sender TEXT AFTER receiver');
+            printRows($select);
+        }
+        printRows($select);
+        printRows($select = $connect('orders')->prepare($sql));
+        foreach (['ADD note TEXT', 'RENAME COLUMN note TO remark', 'DROP receiver, ADD weight INT'] as $clause) {
+            $admin->exec("ALTER TABLE parcel $clause");
+            printRows($select);
+        }
+        """;
+    assertThat(
+            CommandResult.run(
+                    List.of("php", "-r", source, "--", RouterFixtures.getOptionFile(cluster)))
+                .requireSuccess()
+                .lines())
+        .containsExactly(
+            "ann bob", "ann bob", "40001", "HY000", "ann bob", "ann bob", "ann bob", "40001");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.NODE_MYSQL2)
+  void queuedMysql2WritesDoNotRunOutsideTheirTransaction() throws SQLException {
+    createLines("queued");
+    String source =
+        """
+        (async () => {
+          const connect = () => require("mysql2/promise").createConnection(
+            {uri: process.argv[1], user: "app", password: process.argv[2]});
+          const [writer, admin] = [await connect(), await connect()];
+          const increment = () => writer.query("UPDATE queued SET amount = amount + 1 WHERE id = 1");
+          await writer.beginTransaction();
+          await increment();
+          await admin.query("ALTER TABLE queued ADD UNIQUE (id, line, amount)");
+          await Promise.allSettled([increment(), increment(), increment()]);
+          await writer.rollback();
+          await increment();
+          await Promise.all([writer.end(), admin.end()]);
+        })();
+        """;
+    runNodeScript(source);
+    assertThat(cluster.queryRows("orders", "SELECT amount FROM queued ORDER BY line"))
+        .containsExactly("6", "7");
+  }
+
+  private static String runNodeScript(String source) {
+    String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
+    return CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))
+        .requireSuccess();
   }
 
   private static void createLines(String table) throws SQLException {

@@ -64,6 +64,22 @@ public final class RolloutClient {
   }
 
   /**
+   * Forwards a KILL QUERY without blocking. A silent or earlier router counts as lacking the
+   * connection.
+   */
+  public CompletableFuture<RouterResponse.Interruption> interruptQuery(
+      NodeName router, long connectionId) {
+    RouterResponse.Interruption absent = new RouterResponse.Interruption(false, false);
+    return rpc.getPeerRevision(router, STATUS_TIMEOUT)
+        .thenCompose(revision ->
+            revision < 2
+                ? CompletableFuture.completedFuture(absent)
+                : rpc.call(router, new RouterRequest.InterruptQuery(connectionId), STATUS_TIMEOUT)
+                    .thenApply(RouterResponse.Interruption.class::cast))
+        .exceptionally(_ -> absent);
+  }
+
+  /**
    * Sends a command. A start continues through another router if its first one fails. Any other
    * command is sent once, since a late duplicate could undo the next command.
    *

@@ -43,6 +43,11 @@ public sealed interface RouterRequest {
               (request, writer) -> writer.writeList(request.subjects(), UsageSubject::encode),
               reader -> new GetUsage(reader.readList(UsageSubject::decode)))
           .add(75, UsageChecked.class, UsageChecked::encode, UsageChecked::decode)
+          .add(
+              100,
+              InterruptQuery.class,
+              (request, writer) -> writer.writeLong(request.connectionId()),
+              reader -> new InterruptQuery(reader.readLong()))
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -162,6 +167,11 @@ public sealed interface RouterRequest {
   record ListRollouts() implements RouterRequest {}
 
   record GetRollout(String id) implements RouterRequest {}
+
+  /**
+   * From revision 2. A KILL QUERY that another router got; see {@link RouterResponse.Interruption}.
+   */
+  record InterruptQuery(long connectionId) implements RouterRequest {}
 
   /** Answered once no further shard can save the change. */
   record PauseRollout(String id) implements RouterRequest {}

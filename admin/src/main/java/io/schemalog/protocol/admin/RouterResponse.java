@@ -17,6 +17,7 @@ public sealed interface RouterResponse {
           .add(2, Rollouts.class, Rollouts::encode, Rollouts::decode)
           .add(3, Failed.class, Failed::encode, Failed::decode)
           .add(4, Usage.class, Usage::encode, Usage::decode)
+          .add(100, Interruption.class, Interruption::encode, Interruption::decode)
           .build();
 
   /** A router's own state; {@code problem} is null if it can serve every shard. */
@@ -98,6 +99,18 @@ public sealed interface RouterResponse {
 
     private static Failed decode(ByteReader reader) {
       return new Failed(reader.readString(), reader.readList(UsageSubject::decode));
+    }
+  }
+
+  /** Whether a router has the connection, and has ended its query without effect. */
+  record Interruption(boolean hasConnection, boolean isCancelled) implements RouterResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeBoolean(hasConnection);
+      writer.writeBoolean(isCancelled);
+    }
+
+    private static Interruption decode(ByteReader reader) {
+      return new Interruption(reader.readBoolean(), reader.readBoolean());
     }
   }
 }

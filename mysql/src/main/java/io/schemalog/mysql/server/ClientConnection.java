@@ -344,6 +344,24 @@ public final class ClientConnection {
     return handshake.cachesColumnNames();
   }
 
+  /** Returns whether the driver sends statements that its user issued before the previous reply. */
+  public boolean queuesStatements() {
+    return handshake.queuesStatements();
+  }
+
+  /**
+   * Returns whether the client may label the current text result with the names of an earlier one.
+   */
+  public boolean cachesTextColumnNames() {
+    return !binaryRows && handshake.cachesTextColumnNames();
+  }
+
+  /** Sends {@code error} as the connection's last reply. */
+  public void closeWithError(SqlException error) {
+    sendError(error);
+    commands.closeChannel();
+  }
+
   public boolean isConnectorJ() {
     return handshake.isConnectorJ();
   }

@@ -156,7 +156,7 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
     return reservedBytes > 0 && !connection.isReplyPending();
   }
 
-  private void closeChannel() {
+  void closeChannel() {
     closing = true;
     channel.close();
   }

@@ -78,6 +78,17 @@ record HandshakeResponse(
     return clientName.equals(MYSQL2);
   }
 
+  boolean queuesStatements() {
+    return clientName.equals(MYSQL2);
+  }
+
+  /**
+   * Returns whether the client may be PHP's PDO, whose emulated statements keep their first names.
+   */
+  boolean cachesTextColumnNames() {
+    return clientName.equals("mysqlnd");
+  }
+
   boolean isMariadbConnectorJ() {
     return clientName.equals(MARIADB_CONNECTOR_J);
   }

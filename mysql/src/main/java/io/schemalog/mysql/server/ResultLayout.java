@@ -1,13 +1,20 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.identity.Lineages;
+import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.PacketWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +54,65 @@ public final class ResultLayout {
 
   public List<ColumnType> getTypes() {
     return types;
+  }
+
+  /**
+   * Returns whether each column has the name that {@code other}, of equal size, has at its index,
+   * or is that column under an unused name.
+   */
+  public boolean hasSameColumns(ResultLayout other) {
+    return names.equals(other.names)
+        || IntStream.range(0, names.size())
+            .allMatch(index ->
+                names.get(index).equals(other.names.get(index)) || isRenamed(index, other));
+  }
+
+  private boolean isRenamed(int index, ResultLayout other) {
+    Column column = fields.get(index).source();
+    Column otherColumn = other.fields.get(index).source();
+    return column != null
+        && otherColumn != null
+        && !names.contains(other.names.get(index))
+        && (column.sharesNameWith(otherColumn)
+            || !Collections.disjoint(Lineages.listNames(column), Lineages.listNames(otherColumn)));
+  }
+
+  public boolean isPermutationOf(ResultLayout other) {
+    return names.stream().sorted().toList().equals(other.names.stream().sorted().toList());
+  }
+
+  /** Returns these columns in the order of {@code permutation}. */
+  public ResultLayout reorderLike(ResultLayout permutation) {
+    return new ResultLayout(
+        Arrays.stream(findOrdinals(permutation)).mapToObj(fields::get).toList());
+  }
+
+  /** Converts {@code rows}, as {@link ClientConnection#sendRows} takes them, to that order. */
+  public byte[] reorderRows(ResultLayout permutation, byte[] rows) {
+    int[] ordinals = findOrdinals(permutation);
+    ByteReader reader = new ByteReader(rows);
+    ByteWriter writer = new ByteWriter(rows.length);
+    RowCursor row = new RowCursor();
+    while (reader.remaining() > 0) {
+      int length = reader.readLength();
+      row.reset(rows, reader.skip(length), length);
+      writer.writeVarInt(length);
+      for (int ordinal : ordinals) {
+        row.seek(ordinal).copyField(writer);
+      }
+    }
+    return writer.finish();
+  }
+
+  /** Columns with equal names keep their relative order. */
+  private int[] findOrdinals(ResultLayout permutation) {
+    List<@Nullable String> unusedNames = new ArrayList<>(names);
+    int[] ordinals = new int[names.size()];
+    for (int index = 0; index < ordinals.length; index++) {
+      ordinals[index] = unusedNames.indexOf(permutation.names.get(index));
+      unusedNames.set(ordinals[index], null);
+    }
+    return ordinals;
   }
 
   Fingerprint getNamesDigest() {

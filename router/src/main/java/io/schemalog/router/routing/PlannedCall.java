@@ -122,7 +122,7 @@ abstract class PlannedCall extends ShardCall {
         : null;
   }
 
-  @Override
+  /** Returns whether the plan costs too much to run on several servers at once. */
   final boolean isExpensive() {
     return PlanCost.isExpensive(PlanCodec.decode(getPlan().encoded(), getPlan().definition()));
   }

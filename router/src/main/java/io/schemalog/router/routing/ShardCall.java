@@ -41,11 +41,6 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   private long attemptTerm;
   private int tickCount;
 
-  /**
-   * Set for a lost write that is not sent again, and that can run until its deadline or term ends.
-   */
-  private boolean abandoned;
-
   ShardCall(ShardClient shard, long deadlineNanos, Consumer<CallOutcome> listener) {
     this.shard = shard;
     this.deadlineNanos = deadlineNanos;
@@ -57,11 +52,6 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   /** Handles the response to the latest attempt. The call is held again by then. */
   abstract void handleResponse(ServerLink source, QueryResponse response);
-
-  /** Returns whether the request could be the reason why its server has stopped answering. */
-  boolean isExpensive() {
-    return false;
-  }
 
   /** Returns {@link QueryOptions#shortCommandBytes} of the statement that waits for this call. */
   long getShortCommandBytes() {
@@ -129,11 +119,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   /** Sends a held call, or moves one whose server is superseded. */
   void resume() {
-    if (abandoned) {
-      if (shard.getTerm() > attemptTerm) {
-        fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
-      }
-    } else if (state == State.HELD) {
+    if (state == State.HELD) {
       runGuarded(this::attempt);
     } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
       link.removeReceiver(correlationId);
@@ -194,15 +180,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
       state = State.HELD;
       onAttemptEnded(false);
       onAttemptLost();
-      if (!isExpensive()) {
-        retry(RoutingMetrics.Retry.ATTEMPT_LOST);
-      } else if (isOutcomeUnknown()) {
-        abandoned = true;
-        resume();
-      } else {
-        failAsOverloaded(
-            "a server was lost during this expensive statement, which is not sent to another");
-      }
+      retry(RoutingMetrics.Retry.ATTEMPT_LOST);
     }
   }
 

@@ -48,6 +48,7 @@ final class Session implements SessionHandler {
   private final ClientLabel client;
   private SessionState state;
   private final QueryTracker queries;
+  private final FirstLayouts firstLayouts = new FirstLayouts();
   private final BackgroundParser backgroundParser;
 
   /** Also read by the thread that runs this session's schema change. */
@@ -143,6 +144,7 @@ final class Session implements SessionHandler {
 
   @Override
   public void reset() {
+    queries.onTransactionBoundary();
     queries.onOtherStatement();
     state.rollBack();
     Target target = state.getTarget();
@@ -152,6 +154,9 @@ final class Session implements SessionHandler {
 
   @Override
   public void rollBackTransaction() {
+    if (state.isInTransaction() && connection.queuesStatements()) {
+      queries.expectQueuedStatements();
+    }
     state.rollBack();
   }
 
@@ -193,9 +198,14 @@ final class Session implements SessionHandler {
     return new OtherStatement(
         parser.getParameterCount(),
         statement.labels(),
-        arguments ->
-            new SessionStatementExecutor(context, state, defaultTarget, arguments)
-                .execute(statement));
+        arguments -> {
+          if (statement instanceof SessionStatement.Begin
+              || statement instanceof SessionStatement.Commit
+              || statement instanceof SessionStatement.Rollback) {
+            queries.onTransactionBoundary();
+          }
+          new SessionStatementExecutor(context, state, defaultTarget, arguments).execute(statement);
+        });
   }
 
   private void executeQuery(Query parsed, Target defaultTarget) {
@@ -227,6 +237,12 @@ final class Session implements SessionHandler {
                 options,
                 outcome -> {
                   queries.onQueryFinished(outcome, mayBeInBatch);
+                  if (transaction != null
+                      && connection.queuesStatements()
+                      && outcome instanceof Outcome.Failed(SqlException failure)
+                      && failure.error().isRetryable()) {
+                    queries.expectQueuedStatements();
+                  }
                   connection.runGuarded(() -> sendOutcome(query, outcome));
                 }));
     context
@@ -275,6 +291,36 @@ final class Session implements SessionHandler {
   }
 
   private void sendRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {
+    ResultLayout known = layout;
+    if (connection.cachesTextColumnNames() && query.getColumnReferences().includesAll()) {
+      known = firstLayouts.recordLayout(query, layout);
+    }
+    if (layout.hasSameColumns(known)) {
+      writeRows(layout, query, rowCount, rows);
+    } else if (layout.isPermutationOf(known) && isOrderCurrent(query, known)) {
+      writeRows(layout.reorderLike(known), query, rowCount, layout.reorderRows(known, rows));
+    } else {
+      // No reply makes the client forget the names, so a retry on this connection would be
+      // mislabelled.
+      connection.closeWithError(
+          new SqlException(
+              SqlError.SCHEMA_MISMATCH,
+              "The columns of '%s' changed to %s, but PDO may keep their former names; connect again"
+                  .formatted(query.getTableName(), layout.getNames())));
+    }
+  }
+
+  /**
+   * Returns whether some shard of the session's target gives {@code query} the columns of {@code
+   * layout}.
+   */
+  private boolean isOrderCurrent(Query query, ResultLayout layout) {
+    Target target = state.resolveTarget(state.getTarget(), query.getDatabaseName());
+    return context.getRouter().listPlans(query, target).stream()
+        .anyMatch(plan -> SessionContext.getLayout(plan).getNames().equals(layout.getNames()));
+  }
+
+  private void writeRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {
     connection.sendRows(
         layout,
         new ResultTable(

@@ -66,7 +66,7 @@ public final class SessionContext {
         schemaChanges,
         metadata,
         new UsageRecorder(0, 0),
-        new SessionRegistry(),
+        new SessionRegistry(_ -> List.of()),
         followsMysql);
   }
 

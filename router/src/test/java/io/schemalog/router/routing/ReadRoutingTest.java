@@ -3,11 +3,9 @@ package io.schemalog.router.routing;
 import static io.schemalog.router.routing.RoutingFixture.PRIMARY;
 import static io.schemalog.router.routing.RoutingFixture.REPLICA;
 import static io.schemalog.router.routing.RoutingFixture.assertColumns;
-import static io.schemalog.router.routing.RoutingFixture.assertFailed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.Fingerprint;
-import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -36,7 +34,7 @@ class ReadRoutingTest {
   }
 
   @Test
-  void anExpensiveReadDoesNotFollowAFailover() {
+  void anExpensiveReadFollowsAFailover() {
     String expensiveSql = "SELECT " + "MAX(a), ".repeat(99) + "MAX(a) FROM item";
     var expensive = fixture.execute(PRIMARY, expensiveSql);
     var ordinary = fixture.execute(PRIMARY, SELECT);
@@ -44,7 +42,8 @@ class ReadRoutingTest {
     firstReplica.promote(2);
 
     fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
-    assertFailed(expensive, SqlError.OVERLOADED);
+    assertThat(expensive).isNotDone();
+    firstReplica.takeExecute();
     assertThat(ordinary).isNotDone();
     firstReplica.takeExecute();
     assertThat(firstReplica.requests).isEmpty();

@@ -60,17 +60,15 @@ class WriteRoutingTest {
   }
 
   @Test
-  void aLostExpensiveWriteIsReportedOnlyOnceItCannotRun() {
+  void aLostExpensiveWriteFollowsAFailover() {
     var outcome = fixture.execute(PRIMARY, UPDATE + " AND 'a' LIKE 'a'".repeat(40));
     primary.takeExecute();
     primary.closeQueryConnection();
-    fixture.loop.runFor(Duration.ofSeconds(2));
-    assertThat(outcome).isNotDone();
-
     successor.promote(2);
-    assertFailed(outcome, SqlError.OUTCOME_UNKNOWN);
-    assertThat(primary.requests).isEmpty();
-    assertThat(successor.requests).isEmpty();
+    fixture.loop.runFor(QueryRouter.TICK);
+
+    successor.respond(new QueryResponse.Written(successor.takeExecute().correlationId(), 1, 0));
+    assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Written.class);
   }
 
   private void assertExpiresBeforeTimeout(RequestId id) {

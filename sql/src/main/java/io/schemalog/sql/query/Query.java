@@ -112,6 +112,11 @@ public final class Query {
     return shape.getStatement().kind();
   }
 
+  /** Returns a hash that is equal for queries with equal select lists. This must be a SELECT. */
+  public int hashSelectList() {
+    return ((Statement.Select) shape.getStatement()).items().hashCode();
+  }
+
   public ColumnReferences getColumnReferences() {
     return shape.getColumnReferences();
   }

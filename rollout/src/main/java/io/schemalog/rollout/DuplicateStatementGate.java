@@ -1,0 +1,43 @@
+package io.schemalog.rollout;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Runs a router's identical DDL statements one at a time, as when every instance of an application
+ * sends CREATE TABLE IF NOT EXISTS. In the stored queue, each would poll shard 0. Thread-safe.
+ */
+final class DuplicateStatementGate {
+  private static final Duration DISCONNECTION_POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final Scheduler scheduler;
+  private final Map<String, CompletableFuture<Void>> completionsBySql = new ConcurrentHashMap<>();
+
+  DuplicateStatementGate(Scheduler scheduler) {
+    this.scheduler = scheduler;
+  }
+
+  <T> T callInTurn(String sql, BooleanSupplier isDisconnected, Supplier<T> statement) {
+    CompletableFuture<Void> completion = new CompletableFuture<>();
+    CompletableFuture<Void> running;
+    while ((running = completionsBySql.putIfAbsent(sql, completion)) != null) {
+      scheduler.awaitCompletion(running, DISCONNECTION_POLL_INTERVAL);
+      if (isDisconnected.getAsBoolean()) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED, "the client disconnected while an identical statement ran");
+      }
+    }
+    try {
+      return statement.get();
+    } finally {
+      var _ = completionsBySql.remove(sql);
+      completion.complete(null);
+    }
+  }
+}
