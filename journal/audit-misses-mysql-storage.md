@@ -8,7 +8,7 @@
 | By DDL that no replica had executed | The audit read only the history | It waits 1.5 s for the history, and otherwise compares the rollout's parts with the primary. |
 | A type, before a second statement on the column | The audit expected the column as the last statement had left it | `TableEffect` keeps each attribute, and the column order, that an earlier statement set. |
 
-A snapshot after each statement was rejected: a takeover can lose it. Not compared: bounds that are expressions other than `TO_DAYS` or `UNIX_TIMESTAMP` of a date, and an unsaved swap of two equal tables.
+A snapshot after each statement was rejected: a takeover can lose it.
 
 A second tester (a model) broke the first version, which ignored bounds, operators and some options, compared `0x10` with 16 as text, and missed DDL that was saved between its two comparisons.
 `TableInspectorTest` and `ShardAuditTest` have those cases.

@@ -5,6 +5,6 @@
 **Cause.** A revert follows table ids, which `TRUNCATE` renews, and the archive kept only the changes of rollouts.
 
 **Fix.** `RolloutArchive` keeps the later truncations of an archived table, merged into one change. Accepting any table with an equal definition was rejected:
-it may be another table that took the name. A truncation that 0.4.0 has already pruned is still a conflict.
+it may be another table that took the name.
 
 **Test.** `PrunedTruncationTest`. **Cost.** At most one more archived change for each table of an archived change; the format is the same.

@@ -71,20 +71,42 @@ record MysqlAudit(
     Map<String, TableStorage> expected = tracker.getTables();
     expected.keySet().retainAll(tables.keySet());
     expected.values().removeIf(storage -> storage.isEmpty(initialCounts.getOrDefault(storage, 0)));
+    Map<String, String> partsByCondition = new HashMap<>();
     for (Map.Entry<String, InspectedTable> table :
         inspection.inspectTables(expected.keySet()).entrySet()) {
       TableStorage storage = requireNonNull(expected.get(table.getKey()));
       if (!hasDurableCounter(tables.get(table.getKey()))) {
         storage.resetAutoIncrement();
       }
-      for (String part :
-          storage.listMissing(
-              TableStorage.parse(table.getValue().options()),
-              initialCounts.getOrDefault(storage, 0))) {
-        return Optional.of(part + " of table " + table.getKey());
+      TableStorage actual = TableStorage.parse(table.getValue().options());
+      String suffix = " of table " + table.getKey();
+      for (String part : storage.listMissing(actual, initialCounts.getOrDefault(storage, 0))) {
+        return Optional.of(part + suffix);
+      }
+      storage
+          .mapConditions(actual)
+          .forEach((condition, part) -> partsByCondition.putIfAbsent(condition, part + suffix));
+    }
+    return inspection.findFalseCondition(partsByCondition.keySet()).map(partsByCondition::get);
+  }
+
+  /** Finds unsaved DDL that passes names among the script's renamed tables, which may be equal. */
+  private Optional<String> findUnsavedSwap() {
+    Set<String> names = new TreeSet<>();
+    for (ParsedScript.Step step : script.steps()) {
+      if (step.resolver() instanceof DdlResolver ddl && ddl.renamesTable()) {
+        names.addAll(ddl.listTableNames());
       }
     }
-    return Optional.empty();
+    return names.isEmpty()
+        ? Optional.empty()
+        : inspection
+            .fetchUnsavedNames(names.stream().filter(tables::containsKey).toList())
+            .values()
+            .stream()
+            .filter(names::contains)
+            .findFirst()
+            .map(name -> "table " + name);
   }
 
   /** Names a part of {@code effects}, by table, that DDL which is not yet saved has changed. */
@@ -102,7 +124,7 @@ record MysqlAudit(
         }
       }
     }
-    return Optional.empty();
+    return findUnsavedSwap();
   }
 
   private static boolean hasDurableCounter(@Nullable TableVersion table) {

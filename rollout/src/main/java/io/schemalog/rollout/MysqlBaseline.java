@@ -9,6 +9,8 @@ import io.schemalog.sql.ddl.TableStorage;
 import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +27,12 @@ import java.util.function.Predicate;
  * @param partitionCounts by shard and table, where the rollout adds, removes or copies unnamed
  *     partitions
  */
-record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partitionCounts) {
-  static final MysqlBaseline UNKNOWN = new MysqlBaseline(HistoryErrors.UNKNOWN, Map.of());
+record MysqlBaseline(
+    HistoryErrors historyErrors,
+    Map<String, Integer> partitionCounts,
+    List<ShardClauses> omittedClauses) {
+  static final MysqlBaseline UNKNOWN =
+      new MysqlBaseline(HistoryErrors.UNKNOWN, Map.of(), List.of());
 
   static MysqlBaseline fetch(RolloutContext context, RolloutPlan plan) {
     if (!context.followsMysql()) {
@@ -49,6 +55,7 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
     tables.addAll(countedTables);
     Set<HistoryErrors.Difference> errors = ConcurrentHashMap.newKeySet();
     Map<String, Integer> counts = new ConcurrentSkipListMap<>();
+    Map<Map.Entry<HistoryErrors.Difference, String>, BitSet> clauseShards = new HashMap<>();
     AtomicBoolean isComplete = new AtomicBoolean(true);
     context
         .scheduler()
@@ -65,6 +72,19 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
                     .differingParts()
                     .forEach(
                         (part, hash) -> errors.add(new HistoryErrors.Difference(name, part, hash)));
+                synchronized (clauseShards) {
+                  table
+                      .omittedClauses()
+                      .forEach((part, clause) ->
+                          clauseShards
+                              .computeIfAbsent(
+                                  Map.entry(
+                                      new HistoryErrors.Difference(
+                                          name, part, clause.recordedHash()),
+                                      clause.sql()),
+                                  _ -> new BitSet())
+                              .set(shard));
+                }
                 if (countedTables.contains(name)) {
                   counts.put(
                       formatKey(shard, name),
@@ -72,7 +92,19 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
                 }
               });
             });
-    return new MysqlBaseline(new HistoryErrors(List.copyOf(errors), isComplete.get()), counts);
+    return new MysqlBaseline(
+        new HistoryErrors(List.copyOf(errors), isComplete.get(), Map.of()),
+        counts,
+        ShardClauses.groupClauses(clauseShards));
+  }
+
+  /** Returns {@link #historyErrors} with the omitted clauses of {@code shard}. */
+  HistoryErrors getHistoryErrors(int shard) {
+    Map<HistoryErrors.Difference, String> clauses = new HashMap<>();
+    omittedClauses.stream()
+        .filter(group -> group.shards().contains(shard))
+        .forEach(group -> group.parts().forEach(part -> clauses.put(part, group.sql())));
+    return new HistoryErrors(historyErrors.differences(), historyErrors.isComplete(), clauses);
   }
 
   /** Returns 0 if the count is unknown. */
@@ -81,25 +113,17 @@ record MysqlBaseline(HistoryErrors historyErrors, Map<String, Integer> partition
   }
 
   void encode(ByteWriter writer) {
-    writer.writeList(
-        historyErrors.differences(),
-        (difference, _) -> {
-          writer.writeString(difference.table());
-          writer.writeString(difference.part());
-          writer.writeInt(difference.recordedHash());
-        });
+    ShardClauses.encodeParts(historyErrors.differences(), writer);
     writer.writeBoolean(historyErrors.isComplete());
     writer.writeMap(partitionCounts, (count, _) -> writer.writeVarInt(count));
+    writer.writeList(omittedClauses, ShardClauses::encode);
   }
 
   static MysqlBaseline decode(ByteReader reader) {
     return new MysqlBaseline(
-        new HistoryErrors(
-            reader.readList(_ ->
-                new HistoryErrors.Difference(
-                    reader.readString(), reader.readString(), reader.readInt())),
-            reader.readBoolean()),
-        reader.readMap(ByteReader::readVarInt));
+        new HistoryErrors(ShardClauses.decodeParts(reader), reader.readBoolean(), Map.of()),
+        reader.readMap(ByteReader::readVarInt),
+        reader.remaining() == 0 ? List.of() : reader.readList(ShardClauses::decode));
   }
 
   private static String formatKey(int shard, String table) {

@@ -2,7 +2,7 @@ package io.schemalog.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlRequest.InspectTables;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.InspectedTable;
 import java.io.IOException;
@@ -24,7 +24,7 @@ record MysqlInspection(RolloutContext context, int shard) {
 
   /** Waits briefly for the history. Returns false if MySQL has transactions that it lacks. */
   boolean waitForHistory() {
-    return sendRequest(List.of(), true)
+    return sendRequest(new InspectTables(List.of(), true, List.of(), List.of()))
         .map(ControlResponse.Inspection::isHistoryCurrent)
         .orElse(true);
   }
@@ -35,20 +35,31 @@ record MysqlInspection(RolloutContext context, int shard) {
     tables.stream()
         .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
         .forEach(page ->
-            sendRequest(page, false).ifPresent(response -> inspected.putAll(response.tables())));
+            sendRequest(new InspectTables(page, false, List.of(), List.of()))
+                .ifPresent(response -> inspected.putAll(response.tables())));
     return inspected;
   }
 
-  private Optional<ControlResponse.Inspection> sendRequest(
-      List<String> tables, boolean waitsForHistory) {
+  /** Returns one of the constant SQL {@code conditions} that is false. */
+  Optional<String> findFalseCondition(Collection<String> conditions) {
+    return conditions.stream()
+        .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
+        .flatMap(page -> sendRequest(new InspectTables(List.of(), false, page, List.of())).stream())
+        .flatMap(response -> response.falseConditions().stream())
+        .findFirst();
+  }
+
+  /** Returns the new name of each of {@code tables} that unsaved DDL has renamed. */
+  Map<String, String> fetchUnsavedNames(List<String> tables) {
+    return sendRequest(new InspectTables(List.of(), false, List.of(), tables))
+        .map(ControlResponse.Inspection::unsavedNames)
+        .orElse(Map.of());
+  }
+
+  private Optional<ControlResponse.Inspection> sendRequest(InspectTables request) {
     try {
       return Optional.of(
-          context
-              .control()
-              .callPrimary(
-                  shard,
-                  new ControlRequest.InspectTables(tables, waitsForHistory),
-                  ControlResponse.Inspection.class));
+          context.control().callPrimary(shard, request, ControlResponse.Inspection.class));
     } catch (SqlException e) {
       if (e.error() == SqlError.NOT_SUPPORTED) {
         return Optional.empty();

@@ -13,7 +13,6 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
 import io.schemalog.sql.revert.RevertNotes;
 import java.util.ArrayList;
@@ -50,7 +49,7 @@ final class RevertCheck {
       Rollout rollout,
       RolloutPlan plan,
       boolean predatesArchive,
-      HistoryErrors historyErrors,
+      MysqlBaseline baseline,
       boolean allowBreaking,
       Set<Integer> revertedShards) {
     RevertCheck check = new RevertCheck();
@@ -79,7 +78,11 @@ final class RevertCheck {
               } else {
                 Revert revert =
                     ShardRevert.planRevert(
-                        context, rollout.id(), history, historyErrors, ColumnAlignment.NONE);
+                        context,
+                        rollout.id(),
+                        history,
+                        baseline.getHistoryErrors(shard),
+                        ColumnAlignment.NONE);
                 if (context.followsMysql()) {
                   check.addStorageNotes(rollout.id(), plan.getScript(shard), history.changes());
                 }

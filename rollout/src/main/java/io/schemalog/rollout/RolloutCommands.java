@@ -14,7 +14,6 @@ import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Duration;
@@ -381,9 +380,7 @@ final class RolloutCommands {
         rollout,
         plan,
         store.predatesArchive(rollout.id()),
-        context.followsMysql()
-            ? store.getMysqlBaseline(rollout.id()).historyErrors()
-            : HistoryErrors.NONE,
+        context.followsMysql() ? store.getMysqlBaseline(rollout.id()) : MysqlBaseline.UNKNOWN,
         allowBreaking,
         revertedShards);
   }

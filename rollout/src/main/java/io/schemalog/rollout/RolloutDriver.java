@@ -372,7 +372,7 @@ final class RolloutDriver {
             waiting,
             shard,
             revertedId,
-            getBaseline(revertedId).historyErrors(),
+            getBaseline(revertedId).getHistoryErrors(shard),
             id,
             epoch,
             plan.spec().allowBreaking())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -20,7 +21,8 @@ class ShardAuditTest {
           } else if (!inspection.waitsForHistory()) {
             shard.execute("ALTER TABLE blue DROP c");
           }
-          return new ControlResponse.Inspection(Map.of(), /* isHistoryCurrent= */ false);
+          return new ControlResponse.Inspection(
+              Map.of(), /* isHistoryCurrent= */ false, List.of(), Map.of());
         };
     cluster.run(() -> {
       SimulatedCluster.Router router = cluster.startRouter();

@@ -7,6 +7,7 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,7 @@ final class MysqlInspectionTest {
           s2 | PARTITION BY KEY () | ADD PARTITION PARTITIONS 2          | COALESCE PARTITION 2 | the partition count
           s3 | COMMENT ''          | AUTO_INCREMENT = 1000               | AUTO_INCREMENT = 1   | the AUTO_INCREMENT value
           s4 | COMMENT ''          | ROW_FORMAT = compact                | ROW_FORMAT = DEFAULT | the option ROW_FORMAT
+          s5 | COMMENT ''          | PARTITION BY LIST (id) (PARTITION p VALUES IN (2 * 5)) | PARTITION BY LIST (id) (PARTITION p VALUES IN (2)) | partition p
           """)
   void auditFindsUndoneStorage(
       String table, String options, String clause, String undo, String part) throws Exception {
@@ -103,6 +105,41 @@ final class MysqlInspectionTest {
             "rollout", "revert", runRollout(alter + clause).requireSuccess().strip(), "--wait");
     assertThat(revert.errors())
         .contains("cannot revert", "MySQL's definition of " + part + " differed");
+  }
+
+  @Test
+  void auditFindsAnUnsavedSwapOfEqualTables() throws Exception {
+    createTable("blue (id INT AUTO_INCREMENT PRIMARY KEY)");
+    createTable("green LIKE blue");
+    createTable("gate LIKE blue");
+    String swap = "RENAME TABLE blue TO spare, green TO blue, spare TO green";
+    String id = runUntilFailure(swap + "; ALTER TABLE gate AUTO_INCREMENT = 9");
+    shard.execute("ALTER TABLE gate AUTO_INCREMENT = 1");
+    assertThat(shard.run("rollout", "resume", id, "--wait").exitStatus()).isOne();
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    try {
+      shard.execute("ALTER TABLE gate AUTO_INCREMENT = 9", swap, "INSERT blue VALUES (1)");
+      assertThat(shard.run("rollout", "resume", id, "--wait").errors())
+          .containsPattern("other DDL has changed table (blue|green)");
+
+      shard.execute(swap);
+      shard.run("rollout", "resume", id, "--wait").requireSuccess();
+    } finally {
+      shard.executeOnReplicas("START REPLICA SQL_THREAD");
+    }
+  }
+
+  @Test
+  void revertRestoresClausesThatTheHistoryOmits() throws Exception {
+    createTable("ledger (id INT COLUMN_FORMAT FIXED, KEY (id) USING BTREE) " + RANGES);
+    createTable(
+        "tree (id INT KEY, up INT, FOREIGN KEY (up) REFERENCES tree (id) ON DELETE RESTRICT) TABLESPACE innodb_system");
+    Map<String, String> expected = FollowedShard.readDefinitions(shard.mysql.getPrimary());
+
+    String id = runRollout("DROP TABLE ledger, tree").requireSuccess().strip();
+    shard.run("rollout", "revert", id, "--wait").requireSuccess();
+
+    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary())).isEqualTo(expected);
   }
 
   @Test

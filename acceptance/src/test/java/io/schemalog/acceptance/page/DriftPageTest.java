@@ -211,6 +211,22 @@ final class DriftPageTest extends PageFixture {
     }
   }
 
+  @Test
+  void typeThatDriftedOnTheOnlyReachedShardIsShown() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE fees (id INT PRIMARY KEY, fee INT, label TEXT)");
+    String id = runRollout("ALTER TABLE fees ADD note TEXT, ADD KEY (fee)", "--pause-after", "1");
+    cluster.execute("orders:0", "ALTER TABLE fees MODIFY fee BIGINT");
+    try {
+      openPage(0, "#table=fees");
+      browser.waitForText(DRIFT, "fees on shard 0");
+      cluster.execute("orders:0", "ALTER TABLE fees MODIFY fee INT");
+      browser.waitForCount(DRIFT, 0);
+    } finally {
+      cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+      cluster.execute("orders", "DROP TABLE fees");
+    }
+  }
+
   private static String repeatForShards(String format) {
     return IntStream.range(0, MANY_SHARDS)
         .mapToObj(format::formatted)

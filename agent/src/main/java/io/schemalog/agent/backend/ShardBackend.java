@@ -142,7 +142,9 @@ public interface ShardBackend {
   /** Compares tables with an external database. Called only during a term. */
   default void inspectTables(
       ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
-    responder.accept(new ControlResponse.Inspection(Map.of(), /* isHistoryCurrent= */ true));
+    responder.accept(
+        new ControlResponse.Inspection(
+            Map.of(), /* isHistoryCurrent= */ true, List.of(), Map.of()));
   }
 
   /** Returns why the log cannot follow an external database, or null if it can. */

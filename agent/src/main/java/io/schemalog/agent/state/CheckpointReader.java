@@ -45,14 +45,16 @@ public final class CheckpointReader {
       boolean isFirstFormat = version == FIRST_FORMAT_VERSION;
       RolloutArchive archive = isFirstFormat ? RolloutArchive.EMPTY : RolloutArchive.decode(reader);
       SchemaHistory history = SchemaHistory.decode(reader);
+      Timeline timeline =
+          isFirstFormat ? Timeline.createWithoutTimes(history) : Timeline.decode(reader);
       return new Metadata(
           pruneFloor,
           requestResults,
           fences,
           systemRecords,
-          archive,
+          timeline.restoreTruncations(archive, history),
           history,
-          isFirstFormat ? Timeline.createWithoutTimes(history) : Timeline.decode(reader));
+          timeline);
     }
   }
 

@@ -13,7 +13,7 @@ import org.pcollections.TreePMap;
  * The pruned changes of a {@link Timeline}, with their estimated heap.
  *
  * @param byTable the effects on each name, by log index. It is not part of {@code sizeBytes}, which
- *     decides evictions and so must be equal on all of a shard's servers.
+ *     decides evictions and so must be equal on all of a shard's servers that run one release.
  * @param referenceCounts how many replaced versions have each definition, which is stored once
  */
 record PrunedChanges(

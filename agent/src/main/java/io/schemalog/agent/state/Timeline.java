@@ -1,10 +1,14 @@
 package io.schemalog.agent.state;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -131,6 +135,50 @@ public final class Timeline {
         newest.stream().map(TimedChange.Table::before).filter(Objects::nonNull).toList(),
         (int) newest.stream().filter(effect -> effect.after() == null).count(),
         lastEvicted != null || newest.size() < effects.size());
+  }
+
+  /** Returns {@code archive} with the pruned truncations, which releases before 0.4.1 omitted. */
+  RolloutArchive restoreTruncations(RolloutArchive archive, SchemaHistory history) {
+    long lastArchivedIndex =
+        archive.getChanges().stream()
+            .filter(change -> change.rolloutId() == null)
+            .mapToLong(SavedChange::index)
+            .max()
+            .orElse(0);
+    RolloutArchive restored = archive;
+    for (TimedChange change : pruned.byIndex().tailMap(lastArchivedIndex, false).values()) {
+      if (change.origin().rolloutId() == null && change.tables().size() == 1) {
+        TimedChange.Table table = change.tables().getFirst();
+        TableVersion after = findVersionAfter(history, table.name(), change.position().index());
+        if (table.before() != null
+            && after != null
+            && table.before().tableId() != after.tableId()) {
+          restored =
+              restored.addIfTruncation(
+                  new SavedChange(
+                      change.position(),
+                      "truncation-" + after.index(),
+                      change.ddl(),
+                      null,
+                      List.of(
+                          new TableTransition(
+                              table.name(), table.before(), after, null, List.of()))));
+        }
+      }
+    }
+    return restored;
+  }
+
+  private @Nullable TableVersion findVersionAfter(
+      SchemaHistory history, String table, long prunedIndex) {
+    var next = requireNonNull(pruned.byTable().get(table)).higherEntry(prunedIndex);
+    if (next != null) {
+      return next.getValue().before();
+    }
+    return history.findVersion(table, floorIndex)
+            instanceof VersionLookup.Found(TableVersion version)
+        ? version
+        : null;
   }
 
   /** Returns the pruned or retained change at {@code index}. */

@@ -90,6 +90,7 @@ public final class FailureCheck {
   /** By the name after the revert. */
   private final Map<String, RestoredRows> alteredTables = new HashMap<>();
 
+  private final Map<String, String> namesAfter = new HashMap<>();
   private final Set<String> createdTables = new HashSet<>();
 
   /** The tables that have each constraint's name after the revert. */
@@ -111,7 +112,6 @@ public final class FailureCheck {
     this.allowsTimeout = allowsTimeout;
     before = history.getVersionsAt(history.knownIndex());
     InMemorySchema after = new InMemorySchema(before);
-    Map<String, String> namesAfter = new HashMap<>();
     before.keySet().forEach(name -> namesAfter.put(name, name));
     for (SchemaChange change : changes) {
       after.applyChanges(change.tables());
@@ -175,10 +175,13 @@ public final class FailureCheck {
     PartitionScheme scheme =
         TableStorage.parse(inspector.inspectTable(rows.table(), null).options()).getScheme();
     checkPartitioning(rows, scheme);
-    checkColumns(
-        rows,
+    boolean copiesTable =
         AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm()
-            == AlterAlgorithm.COPY);
+            == AlterAlgorithm.COPY;
+    if (copiesTable) {
+      requireNoRenamedKeyColumn(rows);
+    }
+    checkColumns(rows, copiesTable);
     for (IndexDefinition index : rows.target().indexes()) {
       checkKeyExpressions(rows, index);
       checkUniqueness(rows, index);
@@ -201,6 +204,41 @@ public final class FailureCheck {
           },
           "A row violates the restored " + DefinitionParts.formatName(constraint));
     }
+  }
+
+  /** MySQL renames a column of a foreign key, or of its parent, only in place. */
+  private void requireNoRenamedKeyColumn(RestoredRows rows) {
+    for (Column column : rows.source().columns()) {
+      Column restored = rows.target().findColumnById(column.id());
+      if (restored != null
+          && !restored.name().equalsIgnoreCase(column.name())
+          && listRetainedKeyColumns(rows.table()).stream()
+              .anyMatch(column.name()::equalsIgnoreCase)) {
+        throw createError(
+            "MySQL cannot rename column %s.%s of a foreign key in a statement that copies the table; rename it yourself first"
+                .formatted(rows.table(), column.name()));
+      }
+    }
+  }
+
+  /** Returns the columns of {@code table} in the foreign keys that the revert does not drop. */
+  private List<String> listRetainedKeyColumns(String table) {
+    List<String> columns = new ArrayList<>();
+    namesAfter.forEach((child, nameAfter) -> {
+      RestoredRows rows = alteredTables.get(nameAfter);
+      for (Constraint constraint : requireNonNull(before.get(child)).definition().constraints()) {
+        if (constraint.kind() == Constraint.Kind.FOREIGN_KEY
+            && (rows == null
+                || !Revert.listAddedConstraints(rows.target(), rows.source())
+                    .contains(constraint))) {
+          ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
+          columns.addAll(child.equals(table) ? key.columns() : List.of());
+          columns.addAll(
+              key.parent().equals(new TableName(null, table)) ? key.parentColumns() : List.of());
+        }
+      }
+    });
+    return columns;
   }
 
   private void checkColumns(RestoredRows rows, boolean copiesTable) throws SQLException {

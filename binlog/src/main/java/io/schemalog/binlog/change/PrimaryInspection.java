@@ -1,6 +1,8 @@
 package io.schemalog.binlog.change;
 
+import io.schemalog.binlog.follow.UnsavedRenames;
 import io.schemalog.binlog.schema.TableInspector;
+import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SqlError;
@@ -9,6 +11,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.InspectedTable;
+import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,8 +36,17 @@ record PrimaryInspection(MysqlShard shard, TopologyMonitor monitor, AttemptLog l
       for (String table : request.tables()) {
         tables.put(table, inspector.inspectTable(table, history.catalog().find(table)));
       }
-      return new ControlResponse.Inspection(tables, isHistoryCurrent);
-    } catch (SQLException | InterruptedException | RuntimeException failure) {
+      return new ControlResponse.Inspection(
+          tables,
+          isHistoryCurrent,
+          inspector.listFalseConditions(request.conditions()),
+          new UnsavedRenames(primary.getConnector(), shard.getDatabase())
+              .readNames(request.tracedTables(), log.applied().get().getSavedSet()));
+    } catch (SQLException
+        | IOException
+        | UnfollowableException
+        | InterruptedException
+        | RuntimeException failure) {
       return new ControlResponse.Failed(
           new SqlException(
               SqlError.NO_PRIMARY,

@@ -4,6 +4,7 @@ import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
@@ -111,9 +112,12 @@ final class PrimarySession implements AutoCloseable {
         .setNetworkTimeout(Runnable::run, (int) SERVER_TIMEOUT.plus(duration).toMillis());
   }
 
+  MysqlConnector getConnector() {
+    return shard.getConnector(server, SERVER_TIMEOUT);
+  }
+
   TableInspector createInspector() throws SQLException {
-    return new TableInspector(
-        session, shard.getConnector(server, SERVER_TIMEOUT), shard.getDatabase());
+    return new TableInspector(session, getConnector(), shard.getDatabase());
   }
 
   /**
@@ -197,8 +201,7 @@ final class PrimarySession implements AutoCloseable {
   AttemptWatchdog watchAttempt(StatementAttempt attempt, AttemptWatchdog.Limits limits)
       throws SQLException {
     session.getConnection().setNetworkTimeout(Runnable::run, 0);
-    return new AttemptWatchdog(
-        shard.getConnector(server, SERVER_TIMEOUT), session, attempt, limits, this::isReplaced);
+    return new AttemptWatchdog(getConnector(), session, attempt, limits, this::isReplaced);
   }
 
   /** Thread-safe. */

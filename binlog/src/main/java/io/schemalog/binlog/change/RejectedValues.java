@@ -28,6 +28,11 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
   private static final String NUMBER_PATTERN =
       "^ *[+-]?([0-9]+[.]?[0-9]*|[.][0-9]+)(e[+-]?[0-9]+)? *$";
 
+  /** {@code [D ]H:M[:S[.F]]}, {@code [[H]MM]SS[.F]} and the largest time. */
+  private static final String TIME_PATTERN =
+      "^ *-?((%1$s|([0-2]?[0-9]|3[0-3]) ([01]?[0-9]|2[0-3]))(:[0-5]?[0-9]){1,2}%2$s|(%1$s[0-5][0-9][0-5]|([0-5]?[0-9])?[0-5])?[0-9]%2$s|838(:[0-5][0-9]){1,2}([.]0+)?) *$"
+          .formatted("([0-7]?[0-9]?[0-9]|8[0-2][0-9]|83[0-7])", "([.][0-9]+)?");
+
   /**
    * Returns conditions on a row with {@code from}, each of which prevents its change to {@code to}.
    */
@@ -107,7 +112,7 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
       case TIME ->
           source == null || hasFamily(Family.DATE, Family.DATETIME, Family.TIME)
               ? List.of()
-              : List.of(formatMismatch("^-?[0-7]?[0-9]?[0-9](:[0-5][0-9]){2}([.][0-9]+)?$"));
+              : List.of(formatMismatch(TIME_PATTERN));
       case ENUM, SET -> List.of(formatUnknownLabel());
       case JSON ->
           source == null || hasFamily(Family.STRING)

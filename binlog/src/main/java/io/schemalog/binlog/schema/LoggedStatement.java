@@ -134,6 +134,11 @@ public final class LoggedStatement {
     return isDdl() && (verb.equals("RENAME") || verb.equals("ALTER"));
   }
 
+  /** Returns the name of {@code table} after {@code statements}, or null if none is known. */
+  public static @Nullable String findNameAfter(String table, List<LoggedStatement> statements) {
+    return TableTrace.create(table, statements).name();
+  }
+
   public String abbreviate() {
     return sql.length() <= MAX_QUOTED_LENGTH ? sql : sql.substring(0, MAX_QUOTED_LENGTH) + "...";
   }

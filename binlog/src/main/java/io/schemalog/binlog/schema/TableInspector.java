@@ -12,13 +12,17 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.TokenCursor;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -28,6 +32,9 @@ import org.jspecify.annotations.Nullable;
 /** Compares recorded definitions with those of a MySQL server. Confined to one thread. */
 public final class TableInspector {
   private static final int NO_SUCH_TABLE_ERROR = 1146;
+
+  /** Two strings have no common collation or character set. */
+  private static final Set<Integer> CHARSET_ERRORS = Set.of(1267, 1300, 3854);
 
   /** The server shows each of these characters, or each of its bytes, as "?". */
   private static final Pattern SUPPLEMENTARY_CHARACTER = Pattern.compile("[^\\x{0}-\\x{FFFF}]");
@@ -50,16 +57,40 @@ public final class TableInspector {
     if (sql == null) {
       return new InspectedTable(
           "",
-          hashParts(recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE), recorded));
+          hashParts(recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE), recorded),
+          Map.of());
     }
     TableDefinition shown = findDefinition(sql);
+    Map<String, InspectedTable.Clause> clauses = new HashMap<>();
+    UnrecordedClauses.readClauses(sql)
+        .forEach((part, clause) ->
+            clauses.put(
+                part, new InspectedTable.Clause(clause, DefinitionParts.hashPart(recorded, part))));
     return new InspectedTable(
         readOptions(sql),
         hashParts(
             recorded == null || shown == null
                 ? List.of(DefinitionParts.WHOLE_TABLE)
                 : listDifferences(quotedTable, recorded, shown),
-            recorded));
+            recorded),
+        clauses);
+  }
+
+  /** Returns those of the constant {@code conditions} that the server evaluates to false. */
+  public List<String> listFalseConditions(Collection<String> conditions) throws SQLException {
+    List<String> falseConditions = new ArrayList<>();
+    for (String condition : conditions) {
+      try {
+        if (session.queryRows("SELECT 1 WHERE " + condition).isEmpty()) {
+          falseConditions.add(condition);
+        }
+      } catch (SQLException failure) {
+        if (!CHARSET_ERRORS.contains(failure.getErrorCode())) {
+          throw failure;
+        }
+      }
+    }
+    return falseConditions;
   }
 
   private static Map<String, Integer> hashParts(

@@ -2,8 +2,10 @@ package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemalog.binlog.change.ValueCheck;
+import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
@@ -13,7 +15,9 @@ import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -41,6 +45,16 @@ final class RevertFormsTest {
           c TEXT, FULLTEXT f (c), FULLTEXT g (c) WITH PARSER ngram | ALTER TABLE t DROP INDEX f, DROP INDEX g
           c INT PRIMARY KEY, n INT, FOREIGN KEY (n) REFERENCES t (c) | ALTER TABLE t DROP FOREIGN KEY t_ibfk_1
           c TEXT, g TEXT AS (CONVERT(c USING 'latin1'))     | ALTER TABLE t DROP g
+          c INT, KEY k (c) USING BTREE COMMENT 'USING x' INVISIBLE | ALTER TABLE t DROP KEY k
+          c INT, UNIQUE k (c) USING BTREE                   | ALTER TABLE t RENAME KEY k TO m, RENAME TO u
+          c INT, PRIMARY KEY (c) USING BTREE                | ALTER TABLE t DROP PRIMARY KEY
+          c INT COLUMN_FORMAT FIXED STORAGE DISK, n INT     | ALTER TABLE t DROP c
+          n INT, c INT NOT SECONDARY SECONDARY_ENGINE_ATTRIBUTE '{}', m INT | ALTER TABLE t CHANGE c d BIGINT FIRST
+          c INT KEY, n INT, FOREIGN KEY (n) REFERENCES t (c) ON DELETE RESTRICT ON UPDATE CASCADE | DROP TABLE t
+          c INT KEY, n INT, FOREIGN KEY (n) REFERENCES t (c) ON DELETE CASCADE ON UPDATE RESTRICT | ALTER TABLE t DROP FOREIGN KEY t_ibfk_1
+          c INT, KEY (c) USING BTREE) ROW_FORMAT = COMPACT COMMENT 'x' PARTITION BY RANGE (c) (PARTITION p VALUES LESS THAN (9) COMMENT 'y' | DROP TABLE t
+          c INT) STATS_PERSISTENT = 1 PARTITION BY KEY ALGORITHM = 1 (c | DROP TABLE t
+          c CHAR(1)) PARTITION BY LIST COLUMNS (c) (PARTITION p VALUES IN ('2', 'é', '👍') | DROP TABLE t
           """)
   void restoresMysqlsOwnDefinition(String elements, String rollout, FollowedDatabase database)
       throws Exception {
@@ -76,6 +90,88 @@ final class RevertFormsTest {
         .singleElement()
         .asString()
         .contains("MySQL does not show");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CONCAT(n, 'x') | MODIFY n TEXT CHARSET latin1
+          CONCAT(n, m)   | MODIFY n TEXT CHARSET utf16
+          CONCAT(n, m)   | CHARSET swe7
+          """)
+  void refusesToLeaveAnOperandThatMysqlHasConverted(
+      String expression, String clause, FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (n INT, m INT, g TEXT AS (" + expression + "))");
+
+    assertThat(planRevert("ALTER TABLE t " + clause, database).conflicts())
+        .singleElement()
+        .asString()
+        .contains("cannot be restored exactly");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id, true", "up, true", "m, false"})
+  void copyCannotRenameAColumnOfAForeignKey(
+      String column, boolean isRefused, FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT KEY, up INT, n INT, m INT, FOREIGN KEY (up) REFERENCES t (id), CONSTRAINT k FOREIGN KEY (n) REFERENCES t (id))");
+
+    Revert revert =
+        planRevert(
+            "ALTER TABLE t DROP FOREIGN KEY k, RENAME COLUMN " + column + " TO other", database);
+
+    assertThat(runRevert(revert, false, database) != null).isEqualTo(isRefused);
+  }
+
+  @Test
+  void refusesToCreateAMergeTableWithoutItsMembers(FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE m (c INT) ENGINE MyISAM", "CREATE TABLE t (c INT) ENGINE MERGE UNION (m)");
+    database.follow(Integer.MAX_VALUE);
+
+    assertThat(planRevert("DROP TABLE t", database).conflicts())
+        .singleElement()
+        .asString()
+        .contains("UNION=(`m`)");
+  }
+
+  @Test
+  void textReturnsToTimeExactlyIfMysqlAcceptsIt(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (c TIME)");
+    for (String text :
+        List.of(
+            "12:30",
+            "-1:2:3.5",
+            " 7:05 ",
+            "12:30.5",
+            "3 04:05",
+            "33 23:59:59.9",
+            "837:59:59.9",
+            "838:59:59",
+            "123000",
+            "5",
+            "159.5",
+            "12:60",
+            "839:00",
+            "838:59:59.9",
+            "35 00:00",
+            "61",
+            "6000",
+            "8390000",
+            "12:30 pm",
+            "noon")) {
+      boolean isAccepted =
+          catchThrowable(() -> database.execute("INSERT t VALUES ('" + text + "')")) == null;
+      Revert revert =
+          planRevert(
+              "ALTER TABLE t MODIFY c VARCHAR(20)", database, "INSERT t VALUES ('" + text + "')");
+
+      assertThat(runRevert(revert, true, database) == null).as(text).isEqualTo(isAccepted);
+      database.execute("DROP TABLE t", "CREATE TABLE t (c TIME)");
+      database.follow(Integer.MAX_VALUE);
+    }
   }
 
   @Test
@@ -298,6 +394,13 @@ final class RevertFormsTest {
   private static Revert planRevert(
       String rollout, FollowedDatabase database, String... laterStatements) throws Exception {
     long startIndex = database.history.knownIndex();
+    Map<HistoryErrors.Difference, String> clauses = new HashMap<>();
+    new TableInspector(database.session, database.mysql, "orders")
+        .inspectTable("t", database.history.catalog().find("t"))
+        .omittedClauses()
+        .forEach((part, clause) ->
+            clauses.put(
+                new HistoryErrors.Difference("t", part, clause.recordedHash()), clause.sql()));
     database.execute(rollout);
     database.execute(laterStatements);
     database.follow(Integer.MAX_VALUE);
@@ -309,6 +412,7 @@ final class RevertFormsTest {
         changes,
         database.history.getVersionsAt(database.history.knownIndex()),
         DdlRules.OFFLINE,
+        new HistoryErrors(List.of(), true, clauses),
         Instant.EPOCH);
   }
 

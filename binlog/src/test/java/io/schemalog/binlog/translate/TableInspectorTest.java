@@ -7,6 +7,9 @@ import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.TableStorage;
 import io.schemalog.sql.ddl.syntax.DdlParser;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -31,6 +34,13 @@ final class TableInspectorTest {
           PARTITION BY RANGE COLUMNS (d) (PARTITION p VALUES LESS THAN (%s))           | '2027-2-01'      | '2027-01-01'
           PARTITION BY LIST (n) (PARTITION p VALUES IN (%s))                           | 2, NULL, 1       | 1, 2
           PARTITION BY LIST (n) (PARTITION %s VALUES IN (1 + 1, 0x10 + 0))             | p                | q
+          PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN (%s))                   | 10 * 100         | 10
+          PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN (%s))                   | 0x10 + 0         | maxvalue
+          PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN (TO_SECONDS(%s)))       | '2027-02-01 01:00' | '2027-02-01'
+          PARTITION BY RANGE COLUMNS (d) (PARTITION p VALUES LESS THAN (%s))           | _latin1 '2027-02-01' | '2027-01-01'
+          PARTITION BY RANGE COLUMNS (n, d) (PARTITION p VALUES LESS THAN (%s, maxvalue)) | ABS(-2)       | 1
+          PARTITION BY LIST (n) (PARTITION p VALUES IN (%s))                           | 2 * (4 + 1), null, 1 + 1, 7, +3, - 1 | 10, NULL, 4, 7, 3, -1
+          PARTITION BY LIST COLUMNS (n, d) (PARTITION p VALUES IN ((3, NULL), (%s)))   | 1 + 1, "2027-01-01" | 2, '2027-01-02'
           TABLESPACE %s                                                                | innodb_file_per_table | innodb_system
           AUTOEXTEND_SIZE = %s                                                         | 4M               | 0
           STATS_SAMPLE_PAGES = %s                                                      | 0x10             | 10
@@ -49,11 +59,9 @@ final class TableInspectorTest {
     TableStorage expected = tracker.getTables().get("t");
 
     database.execute("CREATE TABLE t (n INT, d DATE)", sql);
-    assertThat(expected.listMissing(TableStorage.parse(inspectTable(database).options()), 0))
-        .isEmpty();
+    assertThat(listMissing(expected, database)).isEmpty();
     database.execute("ALTER TABLE t " + clause.replace("%s", otherValue));
-    assertThat(expected.listMissing(TableStorage.parse(inspectTable(database).options()), 0))
-        .hasSize(1);
+    assertThat(listMissing(expected, database)).hasSize(1);
   }
 
   @ParameterizedTest
@@ -78,6 +86,17 @@ final class TableInspectorTest {
     database.execute(
         "SET sql_log_bin = 0", "ALTER TABLE t MODIFY c " + column.replace("%s", otherText));
     assertThat(inspectTable(database).differingParts()).containsOnlyKeys("column c");
+  }
+
+  private static List<String> listMissing(TableStorage expected, FollowedDatabase database)
+      throws Exception {
+    TableStorage actual = TableStorage.parse(inspectTable(database).options());
+    Map<String, String> conditions = expected.mapConditions(actual);
+    return Stream.concat(
+            expected.listMissing(actual, 0).stream(),
+            new TableInspector(database.session, database.mysql, "orders")
+                .listFalseConditions(conditions.keySet()).stream().map(conditions::get).distinct())
+        .toList();
   }
 
   private static InspectedTable inspectTable(FollowedDatabase database) throws Exception {

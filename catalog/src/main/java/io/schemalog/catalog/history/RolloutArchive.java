@@ -75,7 +75,8 @@ public final class RolloutArchive {
     return archive;
   }
 
-  private RolloutArchive addIfTruncation(SavedChange change) {
+  /** Adds the pruned {@code change} of no rollout if it truncates a table of an archived change. */
+  public RolloutArchive addIfTruncation(SavedChange change) {
     TableTransition table = change.tables().getFirst();
     boolean isTruncation =
         change.tables().size() == 1

@@ -320,14 +320,22 @@ public sealed interface ControlRequest {
    *
    * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
    */
-  record InspectTables(List<String> tables, boolean waitsForHistory) implements ControlRequest {
+  record InspectTables(
+      List<String> tables,
+      boolean waitsForHistory,
+      List<String> conditions,
+      List<String> tracedTables)
+      implements ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeStrings(tables);
       writer.writeBoolean(waitsForHistory);
+      writer.writeStrings(conditions);
+      writer.writeStrings(tracedTables);
     }
 
     private static InspectTables decode(ByteReader reader) {
-      return new InspectTables(reader.readStrings(), reader.readBoolean());
+      return new InspectTables(
+          reader.readStrings(), reader.readBoolean(), reader.readStrings(), reader.readStrings());
     }
   }
 

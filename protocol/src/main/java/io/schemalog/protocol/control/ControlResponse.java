@@ -226,16 +226,33 @@ public sealed interface ControlResponse {
     }
   }
 
-  /** {@code isHistoryCurrent} is whether the request has waited for the history, with success. */
-  record Inspection(Map<String, InspectedTable> tables, boolean isHistoryCurrent)
+  /**
+   * What the MySQL primary says.
+   *
+   * @param isHistoryCurrent whether the request has waited for the history, with success
+   * @param falseConditions those of the request's constant SQL {@code conditions} that are false
+   * @param unsavedNames the new name of each of its {@code tracedTables} that unsaved DDL has
+   *     renamed
+   */
+  record Inspection(
+      Map<String, InspectedTable> tables,
+      boolean isHistoryCurrent,
+      List<String> falseConditions,
+      Map<String, String> unsavedNames)
       implements ControlResponse {
     private void encode(ByteWriter writer) {
       writer.writeMap(tables, InspectedTable::encode);
       writer.writeBoolean(isHistoryCurrent);
+      writer.writeStrings(falseConditions);
+      writer.writeMap(unsavedNames, (name, _) -> writer.writeString(name));
     }
 
     private static Inspection decode(ByteReader reader) {
-      return new Inspection(reader.readMap(InspectedTable::decode), reader.readBoolean());
+      return new Inspection(
+          reader.readMap(InspectedTable::decode),
+          reader.readBoolean(),
+          reader.readStrings(),
+          reader.readMap(ByteReader::readString));
     }
   }
 

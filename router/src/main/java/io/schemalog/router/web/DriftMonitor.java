@@ -148,7 +148,19 @@ public final class DriftMonitor {
         stageDifferences
             .findUnexplainedTables(rollout, changed, catalogs)
             .forEach(table -> drifted.put(table, catalogs));
-        for (NavigableMap<Integer, Catalog> stage : groupByStage(catalogs, rollout)) {
+        Map<String, NavigableMap<Integer, Catalog>> stages = groupByStage(catalogs, rollout);
+        NavigableMap<Integer, Catalog> unreached = stages.get("unreached");
+        NavigableMap<Integer, Catalog> saved = stages.get("saved");
+        if (unreached != null && saved != null) {
+          stageDifferences
+              .findAlteredTables(
+                  rollout,
+                  changed,
+                  unreached.sequencedValues().getFirst(),
+                  saved.sequencedValues().getFirst())
+              .forEach(table -> drifted.put(table, catalogs));
+        }
+        for (NavigableMap<Integer, Catalog> stage : stages.values()) {
           findDifferingTables(stage.values()).stream()
               .filter(changing::contains)
               .forEach(table -> drifted.put(table, stage));
@@ -159,7 +171,7 @@ public final class DriftMonitor {
   }
 
   /** Groups the shards that are known to have run the same statements of {@code rollout}. */
-  private static Collection<NavigableMap<Integer, Catalog>> groupByStage(
+  private static Map<String, NavigableMap<Integer, Catalog>> groupByStage(
       NavigableMap<Integer, Catalog> catalogs, Rollout rollout) {
     NavigableMap<Integer, Catalog> excluded = new TreeMap<>(catalogs);
     Map<String, NavigableMap<Integer, Catalog>> stages =
@@ -177,7 +189,7 @@ public final class DriftMonitor {
             .put(progress.shard(), catalog);
       }
     }
-    return stages.values();
+    return stages;
   }
 
   /** Visits only the tables whose fingerprints differ, which the catalogs' hash trees give. */

@@ -3,15 +3,29 @@ package io.schemalog.router.web;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.rollout.RolloutContent;
+import io.schemalog.sql.ddl.DdlResolver;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.drift.TableDrift;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -19,7 +33,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds drift between shards that a paused rollout has and has not reached: the columns and indexes
- * that only some shards have, although the rollout does not name them.
+ * that only some shards have, although the rollout does not name them, and the attributes that its
+ * statements do not give.
  */
 final class StageDifferences {
   private static final Logger LOG = LoggerFactory.getLogger(StageDifferences.class);
@@ -29,33 +44,74 @@ final class StageDifferences {
   /** These statements can give a table columns that they do not name. */
   private static final Pattern TABLE_REPLACEMENT =
       Pattern.compile(
-          "\\b(?:(?:create|drop)\\s+tables?\\b|rename\\s++(?!column\\b|index\\b|key\\b))");
+          "(?i)\\b(?:(?:create|drop)\\s+tables?\\b|rename\\s++(?!column\\b|index\\b|key\\b))");
 
-  /** Each rollout's statements, in lower case. */
-  private final LoadingCache<String, String> scripts;
+  /** Each rollout's statements. */
+  private final LoadingCache<String, List<String>> scripts;
 
   StageDifferences(Function<String, RolloutContent> contentLoader) {
     scripts =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_SCRIPTS)
             .softValues()
-            .build(id ->
-                String.join(";", contentLoader.apply(id).statements()).toLowerCase(Locale.ROOT));
+            .build(id -> contentLoader.apply(id).statements());
+  }
+
+  /** Compares {@code saved} with the result of the rollout's statements on {@code unreached}. */
+  List<String> findAlteredTables(
+      Rollout rollout, Set<String> tables, Catalog unreached, Catalog saved) {
+    Map<String, List<DdlStatement>> statements = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    try {
+      for (String sql : listComparableStatements(rollout, tables)) {
+        DdlStatement statement = DdlParser.parseStatement(sql);
+        statement
+            .listTableNames()
+            .forEach(
+                table -> statements.computeIfAbsent(table, _ -> new ArrayList<>()).add(statement));
+      }
+    } catch (SqlException _) {
+      return List.of();
+    }
+    return tables.stream()
+        .filter(table ->
+            statements.containsKey(table)
+                && hasOtherAttribute(table, statements.get(table), unreached, saved))
+        .toList();
+  }
+
+  private static boolean hasOtherAttribute(
+      String table, List<DdlStatement> statements, Catalog unreached, Catalog saved) {
+    TableDefinition original = unreached.find(table);
+    TableDefinition actual = saved.find(table);
+    if (original == null || actual == null) {
+      return false;
+    }
+    InMemorySchema schema = new InMemorySchema(Map.of());
+    schema.applyChanges(List.of(new TableChange.Create(table, TableChange.ABSENT, original)));
+    try {
+      for (DdlStatement statement : statements) {
+        schema.applyChanges(
+            new DdlResolver(statement, DdlRules.OFFLINE)
+                .resolve(schema.getTables(), Instant.EPOCH));
+      }
+    } catch (SqlException _) {
+      return false;
+    }
+    TableVersion expected = schema.getTables().get(table);
+    return expected != null
+        && !TableEquivalence.areEquivalent(expected.definition(), actual)
+        && DefinitionDiff.describeByName(expected.definition(), actual).stream()
+            .anyMatch(line -> line.startsWith("~ "))
+        // The statements do not show --keep-old-names.
+        && actual.columns().stream()
+            .allMatch(column -> column.alias() == null || original.columns().contains(column));
   }
 
   List<String> findUnexplainedTables(
       Rollout rollout, Set<String> tables, NavigableMap<Integer, Catalog> catalogs) {
-    if (rollout.status().needsDriver() || tables.isEmpty()) {
-      return List.of();
-    }
-    String script;
-    try {
-      script = scripts.get(rollout.id());
-    } catch (RuntimeException e) {
-      LOG.warn("cannot read rollout {} to find drift: {}", rollout.id(), e.toString());
-      return List.of();
-    }
-    return script.isEmpty() || TABLE_REPLACEMENT.matcher(script).find()
+    String script =
+        String.join(";", listComparableStatements(rollout, tables)).toLowerCase(Locale.ROOT);
+    return script.isEmpty()
         ? List.of()
         : tables.stream()
             .filter(table -> {
@@ -65,6 +121,19 @@ final class StageDifferences {
                       variant -> hasUnnamedElement(drift.describeDifferences(variant), script));
             })
             .toList();
+  }
+
+  private List<String> listComparableStatements(Rollout rollout, Set<String> tables) {
+    if (rollout.status().needsDriver() || tables.isEmpty()) {
+      return List.of();
+    }
+    try {
+      List<String> statements = scripts.get(rollout.id());
+      return statements.stream().anyMatch(TABLE_REPLACEMENT.asPredicate()) ? List.of() : statements;
+    } catch (RuntimeException e) {
+      LOG.warn("cannot read rollout {} to find drift: {}", rollout.id(), e.toString());
+      return List.of();
+    }
   }
 
   /** An index that loses a column has two lines, of which only one names that column. */

@@ -3,6 +3,7 @@ package io.schemalog.sql.ddl;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.PartitionScheme;
+import io.schemalog.sql.ddl.syntax.PartitionValues;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -36,7 +37,7 @@ public final class TableStorage {
   private final Map<String, String> options = new TreeMap<>();
 
   /** The values of each partition that a statement has named; null if it has removed it. */
-  private final Map<String, @Nullable String> partitions =
+  private final Map<String, @Nullable PartitionValues> partitions =
       new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
 
   private boolean isInnodb = true;
@@ -111,7 +112,7 @@ public final class TableStorage {
     }
     partitions.entrySet().stream()
         .filter(partition ->
-            !mayBeEqual(partition.getValue(), actual.partitions.get(partition.getKey())))
+            listConditions(partition.getValue(), actual.partitions.get(partition.getKey())) == null)
         .forEach(partition -> parts.add("partition " + partition.getKey()));
     options.entrySet().stream()
         .filter(option -> actual.isInnodb || !option.getKey().equals("AUTOEXTEND_SIZE"))
@@ -175,10 +176,25 @@ public final class TableStorage {
     options.put(name, OMITTED_OPTION.matcher(name + " " + shown).matches() ? "" : shown);
   }
 
-  /** Compares the values of two partitions. */
-  private static boolean mayBeEqual(@Nullable String first, @Nullable String second) {
-    return Objects.equals(first, second)
-        || (first != null && second != null && (first.isEmpty() || second.isEmpty()));
+  /**
+   * Returns what {@link #listMissing} cannot decide: SQL conditions, each with the part that is
+   * missing if MySQL finds it false.
+   */
+  public Map<String, String> mapConditions(TableStorage actual) {
+    Map<String, String> parts = new TreeMap<>();
+    partitions.forEach((name, values) ->
+        Objects.requireNonNullElse(
+                listConditions(values, actual.partitions.get(name)), List.<String>of())
+            .forEach(condition -> parts.put(condition, "partition " + name)));
+    return parts;
+  }
+
+  private static @Nullable List<String> listConditions(
+      @Nullable PartitionValues expected, @Nullable PartitionValues actual) {
+    if (expected == null || actual == null) {
+      return Objects.equals(expected, actual) ? List.of() : null;
+    }
+    return expected.listEqualityConditions(actual);
   }
 
   private void changePartitions(TableClause.ChangePartitions change) {

@@ -196,4 +196,26 @@ public final class TokenCursor {
   public SqlException createError(String reason) {
     return SyntaxErrors.create(sql, peekToken(0).start(), reason);
   }
+
+  /** Returns {@code selected} as they were written, with one space for any text between two. */
+  public String formatTokens(List<Token> selected) {
+    StringBuilder text = new StringBuilder();
+    int previousEnd = Integer.MAX_VALUE;
+    for (Token token : selected) {
+      text.append(token.start() > previousEnd ? " " : "").append(sql, token.start(), token.end());
+      previousEnd = token.end();
+    }
+    return text.toString();
+  }
+
+  /** Consumes a token or balanced parentheses, and returns what it has consumed. */
+  public List<Token> readTerm() {
+    int start = index;
+    int depth = 0;
+    do {
+      Token token = readToken();
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+    } while (depth > 0);
+    return tokens.subList(start, index);
+  }
 }

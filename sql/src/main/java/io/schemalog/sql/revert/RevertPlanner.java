@@ -15,6 +15,7 @@ import io.schemalog.sql.ddl.TableNamespace;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.HistoryErrors;
+import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -81,9 +82,10 @@ final class RevertPlanner {
     if (conflicts.isEmpty()) {
       InMemorySchema schema = new InMemorySchema(tables);
       HistoryErrors remainingErrors = errors.retainRecorded(originals);
+      Map<String, Map<String, String>> omittedClauses = remainingErrors.groupOmittedClauses();
       groups.sort(Comparator.comparingInt(Group::getPhase));
       for (Group group : MysqlUndo.orderByForeignKeys(groups, Group::undos)) {
-        Revert.Change change = resolveGroup(group, schema.getTables(), now);
+        Revert.Change change = resolveGroup(group, schema.getTables(), omittedClauses, now);
         schema.applyChanges(change.tables());
         String inexactText =
             rules.isOffline() ? MysqlUndo.findInexactText(group.undos(), remainingErrors) : null;
@@ -189,7 +191,11 @@ final class RevertPlanner {
     return null;
   }
 
-  private Revert.Change resolveGroup(Group group, Map<String, TableVersion> tables, Instant now) {
+  private Revert.Change resolveGroup(
+      Group group,
+      Map<String, TableVersion> tables,
+      Map<String, Map<String, String>> omittedClauses,
+      Instant now) {
     List<String> names =
         group.undos().stream()
             .flatMap(undo ->
@@ -205,6 +211,7 @@ final class RevertPlanner {
     for (TableUndo undo : group.undos()) {
       State source = undo.source();
       TableDefinition target = undo.targetDefinition();
+      Map<String, String> clauses = omittedClauses.getOrDefault(undo.targetName(), Map.of());
       if (target == null) {
         String name = requireNonNull(source).name();
         namespace.dropTable(name);
@@ -212,13 +219,15 @@ final class RevertPlanner {
       } else if (source == null) {
         String name = requireNonNull(undo.targetName());
         namespace.replaceTable(name, target, 0);
-        statements.add(CreateTableText.format(name, AlterClauses.withExactDefaults(target)));
+        statements.add(
+            UnrecordedClauses.addClauses(
+                CreateTableText.format(name, AlterClauses.withExactDefaults(target)), clauses));
         statements.addAll(AlterClauses.listDropDefaults(name, target.columns()));
       } else {
         namespace.alterTable(source.name(), target, 0);
         String newName = isMysqlTable ? requireNonNull(undo.targetName()) : source.name();
-        statements.addAll(
-            MysqlUndo.listAlterStatements(source.name(), newName, source.definition(), target));
+        MysqlUndo.listAlterStatements(source.name(), newName, source.definition(), target)
+            .forEach(sql -> statements.add(UnrecordedClauses.addClauses(sql, clauses)));
         if (!source.name().equals(undo.targetName())) {
           targetsByName.put(source.name(), requireNonNull(undo.targetName()));
         }

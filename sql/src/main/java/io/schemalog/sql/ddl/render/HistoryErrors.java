@@ -8,6 +8,7 @@ import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -19,10 +20,12 @@ import org.jspecify.annotations.Nullable;
  * misread some DDL, and DDL under {@code sql_log_bin=0} is not recorded at all.
  *
  * @param isComplete false if a shard was not compared, as before release 0.4.1
+ * @param omittedClauses the {@link UnrecordedClauses} of one shard's parts
  */
-public record HistoryErrors(List<Difference> differences, boolean isComplete) {
-  public static final HistoryErrors NONE = new HistoryErrors(List.of(), true);
-  public static final HistoryErrors UNKNOWN = new HistoryErrors(List.of(), false);
+public record HistoryErrors(
+    List<Difference> differences, boolean isComplete, Map<Difference, String> omittedClauses) {
+  public static final HistoryErrors NONE = new HistoryErrors(List.of(), true, Map.of());
+  public static final HistoryErrors UNKNOWN = new HistoryErrors(List.of(), false, Map.of());
 
   /**
    * A {@code part}, as {@link DefinitionParts} names and hashes it, of the history's {@code table}.
@@ -34,14 +37,21 @@ public record HistoryErrors(List<Difference> differences, boolean isComplete) {
    * differed because of DDL that was not yet saved, or have been replaced.
    */
   public HistoryErrors retainRecorded(Map<String, TableDefinition> originals) {
-    return new HistoryErrors(
-        differences.stream()
-            .filter(difference ->
-                difference.recordedHash()
-                    == DefinitionParts.hashPart(
-                        originals.get(difference.table()), difference.part()))
-            .toList(),
-        isComplete);
+    Predicate<Difference> isRecorded =
+        difference ->
+            difference.recordedHash()
+                == DefinitionParts.hashPart(originals.get(difference.table()), difference.part());
+    Map<Difference, String> clauses = new HashMap<>(omittedClauses);
+    clauses.keySet().removeIf(isRecorded.negate());
+    return new HistoryErrors(differences.stream().filter(isRecorded).toList(), isComplete, clauses);
+  }
+
+  /** Returns {@link #omittedClauses} by table and part. */
+  public Map<String, Map<String, String>> groupOmittedClauses() {
+    Map<String, Map<String, String>> clauses = new HashMap<>();
+    omittedClauses.forEach((key, sql) ->
+        clauses.computeIfAbsent(key.table(), _ -> new HashMap<>()).put(key.part(), sql));
+    return clauses;
   }
 
   /**
@@ -51,6 +61,17 @@ public record HistoryErrors(List<Difference> differences, boolean isComplete) {
    */
   public @Nullable String findProblem(
       String table, @Nullable TableDefinition from, TableDefinition to) {
+    String options =
+        from != null
+            ? null
+            : omittedClauses.get(
+                new Difference(
+                    table,
+                    DefinitionParts.WHOLE_TABLE,
+                    DefinitionParts.hashPart(to, DefinitionParts.WHOLE_TABLE)));
+    if (options != null && UnrecordedClauses.needsPrivilege(options)) {
+      return "its UNION or DIRECTORY option needs more privileges than a revert does";
+    }
     Predicate<String> isWritten = part -> from == null || DefinitionParts.isWritten(part, from, to);
     return Stream.concat(
             differences.stream()

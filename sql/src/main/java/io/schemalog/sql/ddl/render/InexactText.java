@@ -1,12 +1,15 @@
 package io.schemalog.sql.ddl.render;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.ShownLabels;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +32,7 @@ public final class InexactText {
    */
   public static @Nullable String findProblem(@Nullable TableDefinition from, TableDefinition to) {
     if (from != null && StoredExpression.isRewrittenByCharset(from, to)) {
-      return "MySQL rewrites expressions for a default character set of ucs2, utf16 or utf32";
+      return "MySQL rewrites expressions for a default character set of ucs2, utf16, utf32 or swe7";
     }
     List<String> expressions = new ArrayList<>(StoredExpression.listSql(to));
     expressions.removeAll(from == null ? List.of() : StoredExpression.listSql(from));
@@ -79,26 +82,39 @@ public final class InexactText {
 
   /**
    * An expression that stays keeps {@code n <> 1977} for {@code n <> 77} once {@code n} is no
-   * longer a YEAR.
+   * longer a YEAR, and {@code CONCAT(n, _latin1'x')} once it is no longer text.
    */
   private static boolean convertsConstants(
       TableDefinition from, TableDefinition to, Column column) {
     Column old = from.findColumnById(column.id());
-    return old != null
-        && old.type().family() != column.type().family()
-        && switch (old.type().family()) {
-          case YEAR, DATE, TIME, DATETIME -> true;
-          default -> false;
-        }
-        && StoredExpression.listSql(to).stream()
-            .filter(StoredExpression.listSql(from)::contains)
-            .map(StoredExpression::parse)
-            .anyMatch(expression ->
-                expression.listColumns(to).contains(column)
-                    && expression.tokens().stream()
-                        .anyMatch(token ->
-                            token.kind() == Token.Kind.NUMBER
-                                || token.kind() == Token.Kind.STRING));
+    if (old == null) {
+      return false;
+    }
+    Set<Token.Kind> kinds = listConvertedKinds(old.type(), column.type());
+    return StoredExpression.listSql(to).stream()
+        .filter(StoredExpression.listSql(from)::contains)
+        .map(StoredExpression::parse)
+        .anyMatch(expression ->
+            expression.listColumns(to).contains(column)
+                && expression.tokens().stream().map(Token::kind).anyMatch(kinds::contains));
+  }
+
+  /** Returns the operands that a column of type {@code from} has permanently converted. */
+  private static Set<Token.Kind> listConvertedKinds(ColumnType from, ColumnType to) {
+    Collation collation = from.collation();
+    Collation target = to.collation();
+    if (collation == null) {
+      return switch (from.family()) {
+        case YEAR, DATE, TIME, DATETIME ->
+            from.family() == to.family() ? Set.of() : Set.of(Token.Kind.NUMBER, Token.Kind.STRING);
+        default -> Set.of();
+      };
+    } else if (collation.charset().equals(target == null ? "utf8mb4" : target.charset())) {
+      return Set.of();
+    }
+    return StoredExpression.forcesConversion(collation)
+        ? Set.of(Token.Kind.values())
+        : target == null ? Set.of(Token.Kind.STRING) : Set.of();
   }
 
   /** MySQL shows "?" for each byte of a literal that is not part of a utf8mb3 character. */

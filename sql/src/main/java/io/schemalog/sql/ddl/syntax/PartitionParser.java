@@ -1,20 +1,14 @@
 package io.schemalog.sql.ddl.syntax;
 
-import static java.util.stream.Collectors.joining;
-
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.math.BigInteger;
-import java.time.DateTimeException;
-import java.time.Duration;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,12 +18,6 @@ final class PartitionParser {
   private static final Pattern STABLE_OPERATION =
       Pattern.compile(
           "[-+*%]|0|[1-9][0-9]*|DIV|ABS|CEILING|FLOOR|YEAR|QUARTER|MONTH|DAYOF(WEEK|MONTH|YEAR)|WEEKDAY|HOUR|MINUTE|SECOND|TO_(DAYS|SECONDS)|UNIX_TIMESTAMP");
-
-  private static final Pattern DATE_FUNCTION =
-      Pattern.compile("(TO_DAYS|UNIX_TIMESTAMP)'([1-9]\\d{3}-\\d\\d-\\d\\d)(?: 00:00:00)?'");
-  private static final Pattern CONSTANT =
-      Pattern.compile("0|-?[1-9][0-9]{0,17}|MAXVALUE|NULL|'[-\\w :]*[-\\w]'");
-  private static final long TO_DAYS_OF_EPOCH = 719_528;
 
   private PartitionParser() {}
 
@@ -45,7 +33,7 @@ final class PartitionParser {
         cursor.readToken();
       }
     }
-    Map<String, String> values = readDefinitions(cursor);
+    Map<String, PartitionValues> values = readDefinitions(cursor);
     return new TableClause.ChangePartitions(
         scheme, List.of(), values, values.isEmpty() ? count : 0);
   }
@@ -68,7 +56,7 @@ final class PartitionParser {
       removedNames = cursor.readList(cursor::readIdentifier);
       cursor.accept("INTO");
     }
-    Map<String, String> values = readDefinitions(cursor);
+    Map<String, PartitionValues> values = readDefinitions(cursor);
     cursor.rewindTo(startIndex);
     return new TableClause.ChangePartitions(null, removedNames, values, count);
   }
@@ -115,8 +103,8 @@ final class PartitionParser {
         : cursor.readSmallInteger();
   }
 
-  private static Map<String, String> readDefinitions(TokenCursor cursor) {
-    Map<String, String> values = new LinkedHashMap<>();
+  private static Map<String, PartitionValues> readDefinitions(TokenCursor cursor) {
+    Map<String, PartitionValues> values = new LinkedHashMap<>();
     if (!cursor.isAt("(", "PARTITION")) {
       return values;
     }
@@ -127,50 +115,36 @@ final class PartitionParser {
     while (cursor.getIndex() < endIndex) {
       if (cursor.readToken().matches("PARTITION")) {
         String name = cursor.readIdentifier();
-        boolean hasValues =
-            cursor.accept("VALUES", "LESS", "THAN") || cursor.accept("VALUES", "IN");
         values.put(
             name,
-            hasValues
-                ? formatValues(
-                    cursor.isAt("(")
-                        ? cursor.readParenthesizedTokens()
-                        : List.of(cursor.readToken()))
-                : "");
+            new PartitionValues(
+                cursor.accept("VALUES", "LESS", "THAN")
+                    ? List.of(readTuple(cursor))
+                    : cursor.accept("VALUES", "IN")
+                        ? cursor.readParenthesizedList(() -> readListElement(cursor))
+                        : List.of()));
       }
     }
     return values;
   }
 
-  /** MySQL shows the results of expressions. Returns the empty string unless all are known here. */
-  private static String formatValues(List<Token> tokens) {
-    String text =
-        tokens.stream()
-            .filter(token -> !token.matches("(") && !token.matches(")"))
-            .map(token ->
-                token.kind() == Token.Kind.STRING
-                    ? "'" + token.value() + "'"
-                    : token.value().toUpperCase(Locale.ROOT) + formatRadix(token))
-            .collect(joining());
-    List<String> values =
-        Stream.of(text.split(",", -1)).map(PartitionParser::evaluateDateFunction).sorted().toList();
-    return values.stream().allMatch(CONSTANT.asMatchPredicate()) ? String.join(",", values) : "";
+  private static List<String> readListElement(TokenCursor cursor) {
+    return cursor.isAt("(") ? readTuple(cursor) : List.of(readValue(cursor));
   }
 
-  private static String evaluateDateFunction(String value) {
-    Matcher call = DATE_FUNCTION.matcher(value);
-    if (!call.matches()) {
-      return value;
+  private static List<String> readTuple(TokenCursor cursor) {
+    return cursor.accept("MAXVALUE")
+        ? List.of("MAXVALUE")
+        : cursor.readParenthesizedList(() -> readValue(cursor));
+  }
+
+  private static String readValue(TokenCursor cursor) {
+    List<Token> tokens = new ArrayList<>();
+    while (!cursor.isAtAny(",", ")")) {
+      tokens.addAll(cursor.readTerm());
     }
-    try {
-      long day = LocalDate.parse(call.group(2)).toEpochDay();
-      return Long.toString(
-          call.group(1).equals("TO_DAYS")
-              ? TO_DAYS_OF_EPOCH + day
-              : Duration.ofDays(day).toSeconds());
-    } catch (DateTimeException _) {
-      return value;
-    }
+    String sql = cursor.formatTokens(tokens);
+    return sql.matches("(?i)MAXVALUE|NULL") ? sql.toUpperCase(Locale.ROOT) : sql;
   }
 
   /** Keeps the digits of another radix from being taken for a decimal number. */

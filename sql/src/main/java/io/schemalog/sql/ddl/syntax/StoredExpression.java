@@ -1,5 +1,6 @@
 package io.schemalog.sql.ddl.syntax;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
@@ -54,9 +55,13 @@ public record StoredExpression(List<Token> tokens) {
    */
   public static boolean isRewrittenByCharset(TableDefinition from, TableDefinition to) {
     return !from.collation().charset().equals(to.collation().charset())
-        && Stream.of(from, to)
-            .anyMatch(table -> table.collation().charset().matches("ucs2|utf16.*|utf32"))
+        && Stream.of(from, to).anyMatch(table -> forcesConversion(table.collation()))
         && !Collections.disjoint(listSql(from), listSql(to));
+  }
+
+  /** MySQL wraps other operands in CONVERT for a character set that is no superset of ASCII. */
+  public static boolean forcesConversion(Collation collation) {
+    return collation.charset().matches("ucs2|utf16.*|utf32|swe7");
   }
 
   /** Returns the columns that the expression may read. Release 0.4.0 left some names unquoted. */

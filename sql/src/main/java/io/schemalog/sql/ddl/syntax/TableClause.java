@@ -117,13 +117,13 @@ public sealed interface TableClause {
    * The details of a {@link StorageOption} that changes the partitions.
    *
    * @param scheme null unless it replaces all partitions
-   * @param addedValues by name, the bound or list of each added partition; empty if that is unknown
+   * @param addedValues by name, the bound or list of each added partition
    * @param unnamedCount the added partitions that have no names; negative for {@code COALESCE}
    */
   record ChangePartitions(
       @Nullable PartitionScheme scheme,
       List<String> removedNames,
-      Map<String, String> addedValues,
+      Map<String, PartitionValues> addedValues,
       int unnamedCount)
       implements TableClause {}
 
