@@ -24,7 +24,8 @@ final class RestoredTermTest extends ScriptedScenario {
               primary.wallClockMillis());
       List.copyOf(simulation.processes()).forEach(simulation::removeProcess);
       replicas.forEach(replica -> startInTerm(replica, FIRST_RESTORE_TERM));
-      runFor(TIMEOUT);
+      // Between two probes of the peers, so that the restored member gets their terms first.
+      runFor(TIMEOUT / 8);
       marker.create(simulation.faults().getMachine(primary.memberIndex()).disk);
       SimulatedProcess restored = startInTerm(primary, SECOND_RESTORE_TERM);
       runFor(TIMEOUT);
