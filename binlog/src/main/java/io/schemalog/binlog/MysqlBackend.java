@@ -175,15 +175,17 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public TimeCoverage findTimeCoverage() {
     SourceStatus status = tailer == null ? null : tailer.getStatus();
-    boolean isCurrent =
+    Long coveredMillis =
         status != null
-            && status.state() == SourceStatus.State.FOLLOWING
-            && requireNonNull(tailer).hasSavedAll()
-            && status.pendingDdl() == null;
+                && status.state() == SourceStatus.State.FOLLOWING
+                && status.pendingDdl() == null
+            ? requireNonNull(tailer).findCoveredMillis()
+            : null;
+    long savedMillis = applied.getSavedThroughMillis();
     return new TimeCoverage(
         applied.attachedIndex(),
         applied.gaps(),
-        isCurrent ? Long.MAX_VALUE : applied.getSavedThroughMillis(),
+        coveredMillis == null ? savedMillis : Math.max(savedMillis, coveredMillis),
         applied.savingTimeIndex());
   }
 

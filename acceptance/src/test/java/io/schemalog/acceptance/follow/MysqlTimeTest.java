@@ -6,17 +6,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
@@ -94,6 +98,37 @@ final class MysqlTimeTest extends FollowedShardFixture {
     assertThat(shard.runForJson("stream", "--from", time.toString(), "--until", "now"))
         .map(event -> event.path("after").toString())
         .contains("{\"id\":1}");
+  }
+
+  @Test
+  void timeAfterThePrimarysLastAnswerIsRefused() throws Exception {
+    shard.startCluster();
+    assertThat(showTable(Instant.now().toString()).requireSuccess()).contains("`name`");
+    MysqlFaultTest.sendSignal("STOP", shard.mysql.getPrimary());
+    try {
+      assertThat(showTable(Instant.now().plusMillis(1).toString()).exitStatus()).isEqualTo(3);
+    } finally {
+      MysqlFaultTest.sendSignal("CONT", shard.mysql.getPrimary());
+    }
+  }
+
+  @Test
+  void pendingTimeIsTheReplicasLagUnderSteadyWrites() throws Exception {
+    shard.startCluster();
+    for (LocalMysql replica : shard.mysql.getReplicas()) {
+      ReplicaSet.setDelay(replica, 6);
+    }
+    String initialGtids = shard.getStatus().savedGtids();
+    AtomicInteger id = new AtomicInteger();
+    FollowedShard.waitUntil(() -> {
+      shard.execute("INSERT item VALUES (" + id.incrementAndGet() + ", '')");
+      SourceStatus status = shard.getStatus();
+      return !status.savedGtids().equals(initialGtids) && status.pendingMillis() >= 4_000;
+    });
+
+    ReplicaSet.setDelay(shard.mysql.getReplicas().getFirst(), 0);
+    shard.waitUntilSaved();
+    assertThat(shard.getStatus().pendingMillis()).isZero();
   }
 
   @Test

@@ -62,6 +62,10 @@ final class SourceGuard {
         throw new IOException("the shard is to be resynchronized");
       }
       checkSecondPrimary(topology);
+      context
+          .progress()
+          .getPendingAge()
+          .addSample(requireNonNull(observation.state()), context.applied().get().getSavedSet());
       checkedTopology = topology;
     }
     return topology;

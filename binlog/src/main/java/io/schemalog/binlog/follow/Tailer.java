@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,10 +115,10 @@ public final class Tailer implements AutoCloseable {
     context.progress().setHistoryFull(isFull);
   }
 
-  /** Returns whether the log has all that MySQL is known to have committed. */
-  public boolean hasSavedAll() {
+  /** See {@link Topology#findCoveredMillis}. */
+  public @Nullable Long findCoveredMillis() {
     GtidSet saved = context.applied().get().getSavedSet();
-    return context.monitor().getTopology().isCoveredBy(saved, context.monitor().getSource());
+    return context.monitor().getTopology().findCoveredMillis(saved, context.monitor().getSource());
   }
 
   public SourceStatus getStatus() {
@@ -135,6 +136,12 @@ public final class Tailer implements AutoCloseable {
                 : needsDefinitions(applied)
                     ? SourceStatus.State.ATTACHING
                     : SourceStatus.State.FOLLOWING;
+    long pendingNanos = pending == null ? 0 : System.nanoTime() - pending.startNanos();
+    if (state == SourceStatus.State.FOLLOWING) {
+      PendingAge age = context.progress().getPendingAge();
+      pendingNanos =
+          Math.max(pendingNanos, age.computeNanos(topology, source, applied.getSavedSet()));
+    }
     return new SourceStatus(
         state,
         applied.stopReason() != null ? applied.stopReason() : waitReason,
@@ -142,9 +149,7 @@ public final class Tailer implements AutoCloseable {
         applied.state() == null ? "" : applied.state().context().databaseCollation().name(),
         applied.getSavedSet().toString(),
         primary == null ? "" : primary.executed().subtract(applied.getSavedSet()).toString(),
-        pending == null
-            ? 0
-            : TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - pending.startNanos()),
+        TimeUnit.NANOSECONDS.toMillis(pendingNanos),
         pending == null ? null : pending.ddl(),
         topology.describeServers(source, applied.getSavedSet()));
   }

@@ -17,6 +17,7 @@ final class TailerProgress {
   record VerifiedSource(int server, String uuid, long connectionNumber) {}
 
   private final Map<Integer, Long> auditedConnections = new ConcurrentHashMap<>();
+  private final PendingAge pendingAge = new PendingAge();
   private volatile @Nullable VerifiedSource verifiedSource;
   private volatile @Nullable VerifiedSource formerSource;
   private volatile @Nullable Pending pending;
@@ -61,6 +62,10 @@ final class TailerProgress {
 
   void setHistoryFull(boolean isFull) {
     isHistoryFull = isFull;
+  }
+
+  PendingAge getPendingAge() {
+    return pendingAge;
   }
 
   @Nullable Pending getPending() {

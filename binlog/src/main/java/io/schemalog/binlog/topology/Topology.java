@@ -26,6 +26,7 @@ public record Topology(List<Observation> servers) {
    * One server.
    *
    * @param state null if the server does not answer
+   * @param polledMillis the wall-clock time before {@code state} was requested
    * @param connectionNumber changes whenever the server may have been replaced or restarted
    * @param tookWrites whether it has committed transactions of its own while another server was
    *     followed, for longer than a switchover takes
@@ -35,6 +36,7 @@ public record Topology(List<Observation> servers) {
   public record Observation(
       Address address,
       @Nullable ServerState state,
+      long polledMillis,
       long connectionNumber,
       boolean tookWrites,
       ServerRecord record,
@@ -102,19 +104,26 @@ public record Topology(List<Observation> servers) {
   }
 
   /**
-   * Returns whether {@code saved} has all that MySQL is known to have committed. A read-only {@code
-   * source} may have a successor, so then every server must answer.
+   * Returns the time up to which {@code saved} has all that MySQL has committed, or null if it
+   * lacks an observed transaction. A read-only {@code source} may have a successor, so then every
+   * server must answer.
    */
-  public boolean isCoveredBy(GtidSet saved, int source) {
+  public @Nullable Long findCoveredMillis(GtidSet saved, int source) {
     ServerState primary = findState(source);
-    if (primary != null && primary.isWritable() && hasReplicas(source)) {
-      return saved.containsAll(primary.executed());
+    if (primary == null) {
+      return null;
     }
-    return primary != null
-        && servers.stream()
-            .map(Observation::state)
-            .allMatch(state ->
-                state == null ? primary.isWritable() : saved.containsAll(state.executed()));
+    long coveredMillis = Long.MAX_VALUE;
+    for (Observation server :
+        primary.isWritable() && hasReplicas(source) ? List.of(servers.get(source)) : servers) {
+      ServerState state = server.state();
+      if (state == null ? !primary.isWritable() : !saved.containsAll(state.executed())) {
+        return null;
+      } else if (state != null) {
+        coveredMillis = Math.min(coveredMillis, server.polledMillis());
+      }
+    }
+    return coveredMillis;
   }
 
   /** Returns whether {@code stopReason} is a result of {@link #findSecondPrimary}. */

@@ -56,7 +56,7 @@ public final class TopologyMonitor implements AutoCloseable {
     List<Observation> unknown = new ArrayList<>();
     for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
       unknown.add(
-          new Observation(shard.getAddress(server), null, 0, false, ServerRecord.EMPTY, null));
+          new Observation(shard.getAddress(server), null, 0, 0, false, ServerRecord.EMPTY, null));
       pollers.add(new Poller(server));
     }
     topology = new Topology(unknown);
@@ -175,6 +175,7 @@ public final class TopologyMonitor implements AutoCloseable {
                 new Observation(
                     address,
                     null,
+                    0,
                     connectionNumber,
                     false,
                     ServerRecord.EMPTY,
@@ -210,6 +211,7 @@ public final class TopologyMonitor implements AutoCloseable {
         }
         while (true) {
           ServerState previous = state;
+          long polledMillis = System.currentTimeMillis();
           state = ServerState.query(session);
           // After a restore, or a pause that may hide one, the server gets a new connection number.
           if (previous != null
@@ -227,6 +229,7 @@ public final class TopologyMonitor implements AutoCloseable {
               new Observation(
                   address,
                   state,
+                  polledMillis,
                   connectionNumber,
                   tookWrites,
                   records.getRecord(state.uuid()),
