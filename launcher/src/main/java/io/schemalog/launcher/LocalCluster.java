@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.Stream;
 
 /**
  * The node processes of a cluster on this machine. Each process is found through {@code
@@ -41,6 +42,7 @@ public final class LocalCluster {
 
   private final ClusterDirectory directory;
   private final String classPath;
+  private final List<String> jvmOptions;
   private final AotCache aotCache;
   private final RunFiles runFiles;
   private final ProcessGroups groups;
@@ -54,11 +56,21 @@ public final class LocalCluster {
   }
 
   public LocalCluster(ClusterDirectory directory, String classPath) {
+    this(directory, classPath, List.of());
+  }
+
+  private LocalCluster(ClusterDirectory directory, String classPath, List<String> jvmOptions) {
+    this.jvmOptions = jvmOptions;
     this.directory = directory;
     this.classPath = classPath;
     this.aotCache = new AotCache(directory, classPath);
     this.runFiles = new RunFiles(directory);
     this.groups = new ProcessGroups(directory);
+  }
+
+  /** Returns a copy that adds {@code options} to each node that it starts in the background. */
+  public LocalCluster withJvmOptions(List<String> options) {
+    return new LocalCluster(directory, classPath, options);
   }
 
   public AotCache getAotCache() {
@@ -367,7 +379,11 @@ public final class LocalCluster {
       NodeLog launchLog = new NodeLog(log, Files.size(FileOwners.createFileIfAbsent(log)));
       nodes.forEach(node -> launchLogs.put(node, launchLog));
       ProcessBuilder builder =
-          NodeCommand.createBuilder(directory, nodes, classPath, aotOptions)
+          NodeCommand.createBuilder(
+                  directory,
+                  nodes,
+                  classPath,
+                  Stream.concat(aotOptions.stream(), jvmOptions.stream()).toList())
               .redirectInput(new File("/dev/null"))
               .redirectErrorStream(true)
               .redirectOutput(Redirect.appendTo(log.toFile()));

@@ -140,13 +140,13 @@ final class NodeCommand {
 
   /** Returns the command for {@code nodes}: one router, or the servers that share a process. */
   static ProcessBuilder createBuilder(
-      ClusterDirectory directory, List<NodeName> nodes, String classPath, List<String> aotOptions) {
+      ClusterDirectory directory, List<NodeName> nodes, String classPath, List<String> jvmOptions) {
     boolean isServer = nodes.getFirst().isServer();
     Settings settings = directory.config().settings();
     List<String> command = new ArrayList<>();
     command.add(JavaCommand.EXECUTABLE);
     command.addAll(COMMON_OPTIONS);
-    command.addAll(aotOptions);
+    command.addAll(jvmOptions);
     String extraOptions =
         System.getenv()
             .getOrDefault(isServer ? "SCHEMALOG_SERVER_OPTIONS" : "SCHEMALOG_ROUTER_OPTIONS", "");

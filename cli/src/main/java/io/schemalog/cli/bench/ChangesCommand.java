@@ -6,6 +6,7 @@ import io.schemalog.workload.history.FaultKind;
 import io.schemalog.workload.load.Workload;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -63,6 +64,7 @@ final class ChangesCommand implements Callable<Integer> {
         SHARD_COUNT,
         Settings.DEFAULTS,
         /* partitionable= */ false,
+        /* jvmOptions= */ List.of(),
         progress,
         cluster ->
             ReportCommand.printReport(

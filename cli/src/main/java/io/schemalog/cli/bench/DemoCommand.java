@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -32,6 +33,12 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
   private static final int ROUTER_COUNT = 2;
   private static final int MAX_VIOLATIONS_SHOWN = 20;
+
+  /**
+   * The nodes end before profiling and inlining would pay off; see journal/demo-on-two-cores.md.
+   */
+  private static final List<String> NODE_JVM_OPTIONS =
+      List.of("-XX:TieredStopAtLevel=1", "-XX:C1MaxInlineSize=6");
 
   @Option(
       names = "--duration",
@@ -63,6 +70,7 @@ public final class DemoCommand implements Callable<Integer> {
         Demo.SHARD_COUNT,
         Settings.DEFAULTS,
         /* partitionable= */ false,
+        NODE_JVM_OPTIONS,
         progress,
         cluster ->
             ReportCommand.printReport(
@@ -98,13 +106,14 @@ public final class DemoCommand implements Callable<Integer> {
       int shardCount,
       Settings settings,
       boolean partitionable,
+      List<String> jvmOptions,
       Consumer<String> progress,
       Scenario scenario)
       throws IOException, InterruptedException {
     progress.accept(
         "starting " + shardCount + " shards of 3 servers, and " + ROUTER_COUNT + " routers");
     try (TemporaryCluster cluster =
-        TemporaryCluster.start(shardCount, ROUTER_COUNT, settings, partitionable)) {
+        TemporaryCluster.start(shardCount, ROUTER_COUNT, settings, partitionable, jvmOptions)) {
       int status = ExitStatus.FAILURE;
       try {
         status = scenario.run(cluster);

@@ -88,6 +88,7 @@ final class FaultsCommand implements Callable<Integer> {
         shardCount,
         settings,
         faultKinds.stream().anyMatch(FaultKind::isPartition),
+        /* jvmOptions= */ List.of(),
         progress,
         cluster ->
             ReportCommand.printReport(

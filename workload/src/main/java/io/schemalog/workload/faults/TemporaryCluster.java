@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster on free loopback ports, whose processes end with this object or with the JVM. */
@@ -28,14 +29,18 @@ public final class TemporaryCluster implements AutoCloseable {
 
   /** Creates the cluster in a new temporary directory, and returns once it serves. */
   public static TemporaryCluster start(
-      int shardCount, int routerCount, Settings settings, boolean partitionable)
+      int shardCount,
+      int routerCount,
+      Settings settings,
+      boolean partitionable,
+      List<String> jvmOptions)
       throws IOException {
     Path path = Files.createTempDirectory("schemalog-");
     ClusterDirectory directory =
         ClusterInitializer.create(path, FreePorts.createLayout(shardCount, routerCount, settings));
     TemporaryCluster cluster =
         new TemporaryCluster(
-            new LocalCluster(directory),
+            new LocalCluster(directory).withJvmOptions(jvmOptions),
             partitionable ? new PartitionableNetwork(directory) : null);
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     cluster.keepDirectory = true; // A failed start names a log file.
