@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlRequest.DescribeTables;
 import io.schemalog.protocol.control.ControlRequest.GetDefinition;
 import io.schemalog.protocol.control.ControlRequest.GetHistory;
@@ -67,6 +68,22 @@ class ControlServiceTest {
     assertThat(((Records) server.call(new ReadRecords("rollout/"))).records())
         .extracting(SystemRecord::key)
         .containsExactly("rollout/guard", "rollout/new");
+  }
+
+  @Test
+  void timeLookupWaitsForALoggedChange() {
+    var change = server.submitDdl("ALTER TABLE item ADD a INT");
+    server.runWithoutCommitting();
+    assertThat(server.log.lastIndex()).isGreaterThan(server.state.getAppliedIndex());
+
+    ControlRequest request = new ControlRequest.GetDefinitionAtTime("item", Long.MAX_VALUE / 2);
+    var lookup = server.send(request);
+    server.log.completeConfirmations();
+    server.runWithoutCommitting();
+    assertThat(lookup).isNotDone();
+
+    server.await(change);
+    assertThat(server.await(lookup)).isEqualTo(server.call(request));
   }
 
   @Test

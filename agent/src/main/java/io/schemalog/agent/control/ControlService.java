@@ -216,6 +216,20 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     });
   }
 
+  /** Also waits for the uncommitted entries, whose times are already in the past. */
+  private void readLogged(Consumer<ControlResponse> responder, Runnable action) {
+    read(
+        responder,
+        primary ->
+            primary.awaitLogged(applied -> {
+              if (applied) {
+                action.run();
+              } else {
+                responder.accept(createNotPrimary());
+              }
+            }));
+  }
+
   /** Runs {@code action} on a primary that accepts proposals. */
   private void write(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
     if (primaryTerm == null || !primaryTerm.isActive()) {
@@ -322,9 +336,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       ControlRequest.GetDefinitionAtTime lookup,
       int waitCount,
       Consumer<ControlResponse> responder) {
-    read(
+    readLogged(
         responder,
-        _ -> {
+        () -> {
           TimeCoverage coverage = backend.findTimeCoverage();
           if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
             queryInBackground(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,7 @@ public final class TableIdentities {
   private record VersionKey(String name, long index) {}
 
   /** {@code formerNames} is newest first. */
-  private record Origin(int hash, List<String> formerNames) {}
+  private record Origin(int hash, int nameHash, List<String> formerNames) {}
 
   private final ShardState state;
   private final Map<VersionKey, Optional<Origin>> origins = new HashMap<>();
@@ -43,7 +44,7 @@ public final class TableIdentities {
       return null;
     }
     if (origin.formerNames.isEmpty()) {
-      return new TableIdentity(origin.hash, List.of());
+      return new TableIdentity(origin.hash, origin.nameHash, List.of());
     }
     if (identitiesIndex != state.getSchemaIndex() || identities.size() > MAX_CACHED_COUNT) {
       identities.clear();
@@ -56,10 +57,12 @@ public final class TableIdentities {
     // Names that lead back to this table form a cycle. Those of a cut-over do not.
     return new TableIdentity(
         origin.hash,
+        origin.nameHash,
         listSuccessors(table).stream()
             .filter(name -> listSuccessors(name).contains(table))
-            .map(name -> requireNonNull(findOrigin(name)).hash)
-            .filter(hash -> hash != origin.hash)
+            .map(name -> requireNonNull(findOrigin(name)))
+            .flatMap(exchanged -> Stream.of(exchanged.hash, exchanged.nameHash))
+            .filter(hash -> hash != origin.hash && hash != origin.nameHash)
             .toList());
   }
 
@@ -109,16 +112,23 @@ public final class TableIdentities {
         previous = new VersionKey(key.name, truncated.index());
       }
       if (previous == null) {
-        CRC32C hash = new CRC32C();
-        hash.update(
-            (change.origin().rolloutId() + "/" + key.name).getBytes(StandardCharsets.UTF_8));
         formerNames.remove(current.name);
-        return Optional.of(new Origin((int) hash.getValue(), List.copyOf(formerNames)));
+        return Optional.of(
+            new Origin(
+                computeHash(change.origin().rolloutId() + "/" + key.name),
+                computeHash(key.name),
+                List.copyOf(formerNames)));
       }
       formerNames.add(previous.name);
       key = previous;
     }
     return Optional.empty();
+  }
+
+  private static int computeHash(String text) {
+    CRC32C hash = new CRC32C();
+    hash.update(text.getBytes(StandardCharsets.UTF_8));
+    return (int) hash.getValue();
   }
 
   /** TRUNCATE gives a table a new id, but it remains the same table as on other shards. */

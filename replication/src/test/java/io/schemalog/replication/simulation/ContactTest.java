@@ -24,8 +24,10 @@ final class ContactTest extends ScriptedScenario {
       runFor(10L * TIMEOUT);
 
       assertThat(process.member().getLeaseAgeMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
+      long startMillis = simulation.scheduler().nowMillis();
       simulation.runUntil("the step down", () -> process.member().role() != Role.PRIMARY);
-      assertThat(process.member().lagMillis()).isGreaterThanOrEqualTo(9L * TIMEOUT);
+      long waitMillis = simulation.scheduler().nowMillis() - startMillis;
+      assertThat(process.member().lagMillis() - waitMillis).isGreaterThanOrEqualTo(9L * TIMEOUT);
     });
   }
 

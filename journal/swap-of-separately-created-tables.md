@@ -1,0 +1,16 @@
+# A swap mixed tables that separate rollouts had created
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Two tables were created with `--shards 0` and then `--shards 1`. While their swap rolled out, a read returned rows of both, and a `DELETE` emptied another table on each shard.
+
+**Cause.** A table's identity across shards was its first name and the rollout that created it, so the shards had nothing in common.
+
+**Fix.** The first name alone is now a second identity.
+
+**Test.** `TableIdentityTest`.
+
+**Cost.** Four more bytes in a result. Statements on many shards also get 9001 for a once swapped table while only some shards have dropped and created it again.
+
+**Left.** From the second swap of a reload cycle on, both tables have the same first name. Ranking them by age was considered and rejected: the live table's rank changes when a shard drops the other,
+which would refuse its reads during every such drop. It is a known issue.
