@@ -135,12 +135,10 @@ final class RolloutDriver {
 
   private void admit() {
     try {
-      boolean hasWaited = waitForTurn();
+      waitForTurn();
       RolloutCheck check = RolloutCheck.run(context, plan);
       retryWhileUnreachable(() -> baselines.put(id, MysqlBaseline.fetch(context, plan)));
-      if (hasWaited) {
-        requireClient();
-      }
+      requireClient();
       String revertedId = plan.spec().revertedId();
       if (revertedId != null) {
         store.cancelForRevert(revertedId, plan.spec().revertedEpoch());
@@ -161,16 +159,14 @@ final class RolloutDriver {
     }
   }
 
-  /** Returns whether the rollout had to wait, in this epoch or possibly in an earlier one. */
-  private boolean waitForTurn() {
-    boolean hasWaited = epoch > FIRST_EPOCH;
+  private void waitForTurn() {
     RolloutQueue queue = new RolloutQueue(store, plan.spec().tables());
     while (plan.spec().origin() != RolloutSpec.Origin.REVERT) {
       Rollout blocker = queue.findBlocker(id).orElse(null);
       if (blocker == null) {
         break;
       }
-      hasWaited = true;
+
       requireClient();
       if (plan.spec().origin() == RolloutSpec.Origin.SESSION
           && blocker.status() == RolloutStatus.FAILED) {
@@ -187,7 +183,6 @@ final class RolloutDriver {
                   + ", which changes the same table; it is checked when its turn comes"));
       lease.sleep(QUEUE_POLL_INTERVAL);
     }
-    return hasWaited;
   }
 
   /** Migrates up to the end of the canary or of the rollout. */

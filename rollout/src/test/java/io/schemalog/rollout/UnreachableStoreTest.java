@@ -83,6 +83,17 @@ final class UnreachableStoreTest {
     });
   }
 
+  @Test
+  void changeWhoseClientDisconnectsBeforeItIsStoredNeverRuns() {
+    cluster.run(() -> {
+      delayFirstWrite(Duration.ofSeconds(5));
+      assertThatThrownBy(
+              () -> cluster.startRouter().commands().runStatement(DDL, () -> outageEndNanos >= 0))
+          .hasMessageContaining("disconnected");
+      assertThat(cluster.shards).allMatch(shard -> shard.listSavedIds("r1").isEmpty());
+    });
+  }
+
   private void delayFirstWrite(Duration delay) {
     cluster.requestHook =
         request -> {

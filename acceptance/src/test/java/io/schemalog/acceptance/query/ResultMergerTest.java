@@ -55,6 +55,16 @@ class ResultMergerTest {
   }
 
   @Test
+  void widenedFloatKeepsItsScale() {
+    createShard(0, "FLOAT(8,2)", "19.99");
+    createShard(1, "DOUBLE(12,2)", "19.99");
+    cluster.run("SELECT v FROM t");
+    assertThat(cluster.getLastColumns().getFirst().type()).hasToString("double(12,2)");
+    assertThat(cluster.execute("SELECT DISTINCT v FROM t").errorNumber())
+        .isEqualTo(SqlError.SCHEMA_MISMATCH.number());
+  }
+
+  @Test
   void widensAggregates() {
     createShard(0, "INT UNSIGNED", "7");
     createShard(1, "DECIMAL(12,2)", "7.25");
@@ -125,6 +135,16 @@ class ResultMergerTest {
     cluster.changeSchema(1, "ALTER TABLE t RENAME COLUMN v TO old_v, ADD v INT");
     assertThatThrownBy(() -> cluster.run("SELECT * FROM t"))
         .hasMessageContaining("'v' is named 'old_v'");
+  }
+
+  @Test
+  void conflictOfDivergentRenamesNamesItsRemedy() {
+    cluster.run("CREATE TABLE t (id INT PRIMARY KEY, draft INT)");
+    cluster.changeSchema(0, "ALTER TABLE t RENAME COLUMN draft TO width, ADD height INT");
+    cluster.changeSchema(1, "ALTER TABLE t RENAME COLUMN draft TO height, ADD width INT AFTER id");
+    assertThatThrownBy(() -> cluster.run("SELECT * FROM t"))
+        .hasMessageContaining(
+            "RENAME COLUMN `width` TO `width`, RENAME COLUMN `height` TO `height`");
   }
 
   @Test

@@ -115,6 +115,30 @@ class InterruptedStatementTest {
     }
   }
 
+  @Test
+  void commitReportsARollbackThatABatchMayHaveHidden() throws Exception {
+    String table = createCounters("pipelined");
+    try (Connection writer =
+        DriverManager.getConnection(
+            cluster.getJdbcUrl(0, "orders").replace("jdbc:mysql:", "jdbc:mariadb:"),
+            "app",
+            cluster.getPassword())) {
+      writer.setAutoCommit(false);
+      execute(writer, createIncrement(table, 1));
+      assertThatThrownBy(() -> execute(writer, "INSERT INTO pipelined VALUES (1, 0)"))
+          .hasMessageContaining("Duplicate");
+      cluster.execute("orders", "ALTER TABLE pipelined ADD UNIQUE (id, total)");
+      assertThatThrownBy(() -> execute(writer, createIncrement(table, 2)))
+          .isInstanceOf(SQLException.class);
+
+      assertThatThrownBy(writer::commit).hasMessageContaining("has rolled back the transaction");
+      execute(writer, createIncrement(table, 2));
+      writer.commit();
+      assertThat(cluster.queryRows("orders", "SELECT total FROM pipelined ORDER BY id"))
+          .containsExactly("0", "1");
+    }
+  }
+
   private static String createCounters(String table) throws SQLException {
     cluster.execute(
         "orders",

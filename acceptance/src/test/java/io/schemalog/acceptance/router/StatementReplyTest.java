@@ -230,6 +230,42 @@ class StatementReplyTest {
         .containsExactly("6", "7");
   }
 
+  @Test
+  void resultOfSeveralShardsIsUpdatable() throws SQLException {
+    createLines("merged");
+    try (Connection connection = cluster.connect("orders");
+        Statement statement =
+            connection.createStatement(
+                ResultSet.TYPE_SCROLL_INSENSITIVE, ResultSet.CONCUR_UPDATABLE);
+        ResultSet row = statement.executeQuery("SELECT * FROM merged WHERE amount = 5")) {
+      row.next();
+      row.updateInt("amount", 9);
+      row.updateRow();
+      assertThat(queryRows(connection, "SELECT amount FROM merged ORDER BY line"))
+          .containsExactly("9", "6");
+    }
+  }
+
+  @Test
+  void functionsDoNotPadAZerofillColumn() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE coded (id INT PRIMARY KEY, code INT(5) ZEROFILL)",
+        "INSERT INTO coded VALUES (1, 7)");
+    for (String item : List.of("MAX(code)", "COALESCE(code, code)")) {
+      assertThat(cluster.queryRows("orders", "SELECT " + item + " FROM coded"))
+          .containsExactly("7");
+    }
+  }
+
+  @Test
+  void showVariablesPrintsFlagsAsWords() throws SQLException {
+    assertThat(cluster.queryRows("orders", "SHOW VARIABLES LIKE 'autocommit'").getFirst())
+        .endsWith("ON");
+    assertThat(cluster.queryRows("orders", "SHOW VARIABLES LIKE 'read_only'").getFirst())
+        .endsWith("OFF");
+  }
+
   private static String runNodeScript(String source) {
     String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
     return CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))

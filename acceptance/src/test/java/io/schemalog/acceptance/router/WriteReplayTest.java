@@ -2,6 +2,8 @@ package io.schemalog.acceptance.router;
 
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -10,6 +12,7 @@ import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.sql.SQLTransactionRollbackException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -100,6 +103,38 @@ class WriteReplayTest {
 
         assertThat(cluster.queryRows("orders", "SELECT total FROM counter ORDER BY id"))
             .containsExactly("1", String.valueOf(successCount));
+      }
+    }
+  }
+
+  @Test
+  void aStoppingRouterCausesNoReplayOfARolledBackTransaction() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 2)) {
+      cluster.execute("orders", "CREATE TABLE counter (id INT PRIMARY KEY, total INT)");
+      String url =
+          "jdbc:mariadb:sequential://%s,%s/orders?transactionReplay=true"
+              .formatted(getAddress(cluster, 1), getAddress(cluster, 0));
+      try (Connection writer =
+          DriverManager.getConnection(
+              url, ClusterDirectory.APPLICATION_USER, cluster.getPassword())) {
+        writer.setAutoCommit(false);
+        execute(writer, "INSERT INTO counter VALUES (1, 0)");
+        cluster.execute("orders", "ALTER TABLE counter ADD UNIQUE (id, total)");
+        assertThatThrownBy(writer::commit).isInstanceOf(SQLTransactionRollbackException.class);
+        cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow().destroy();
+        TestCluster.waitUntil(
+            "the router refuses connections",
+            () ->
+                catchThrowable(() ->
+                    DriverManager.getConnection(
+                            cluster.getJdbcUrl(1, "orders"),
+                            ClusterDirectory.APPLICATION_USER,
+                            cluster.getPassword())
+                        .close())
+                    != null);
+        var _ = catchThrowable(() -> writer.setAutoCommit(true));
+
+        assertThat(cluster.queryRows("orders", "SELECT id FROM counter")).isEmpty();
       }
     }
   }

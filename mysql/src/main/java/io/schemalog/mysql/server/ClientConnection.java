@@ -64,6 +64,7 @@ public final class ClientConnection {
   private boolean binaryRows;
   private boolean replyPending;
   private boolean wasLastSuccessOk;
+  private boolean hasRolledBackSinceSuccess;
   private boolean statementTranscoded;
 
   ClientConnection(
@@ -181,6 +182,7 @@ public final class ClientConnection {
   private void sendOk(long affectedRows, long lastInsertId, String info) {
     lastAffectedRows = affectedRows;
     wasLastSuccessOk = true;
+    hasRolledBackSinceSuccess = false;
     PacketWriter writer = beginReply();
     StatusPackets.writeOk(writer, affectedRows, lastInsertId, getStatusFlags(), info);
     finishReply(writer);
@@ -190,6 +192,7 @@ public final class ClientConnection {
     lastAffectedRows = -1;
     if (error.error().isRetryable()) {
       commands.getSession().rollBackTransaction();
+      hasRolledBackSinceSuccess = true;
     }
     PacketWriter writer = beginReply();
     StatusPackets.writeError(writer, error, resultCharacterSet);
@@ -204,9 +207,10 @@ public final class ClientConnection {
    * @param command the command that is answered, or -1 if it is not known
    */
   void sendShutdownError(SqlException error, int command) {
-    if (!handshake.isMariadbConnectorJ()
-        || !wasLastSuccessOk
-        || (getStatusFlags() & StatusFlag.AUTOCOMMIT) == 0) {
+    boolean isReplayWrong =
+        hasRolledBackSinceSuccess
+            || (wasLastSuccessOk && (getStatusFlags() & StatusFlag.AUTOCOMMIT) != 0);
+    if (!handshake.isMariadbConnectorJ() || !isReplayWrong) {
       sendError(error);
     } else if (command == Command.QUERY || command == Command.STMT_EXECUTE) {
       PacketWriter writer = beginReply();
@@ -234,6 +238,7 @@ public final class ClientConnection {
     }
     lastAffectedRows = -1;
     wasLastSuccessOk = false;
+    hasRolledBackSinceSuccess = false;
     int status = getStatusFlags();
     // The rows and their encoding.
     long requiredBytes = 2 * ConnectionBudget.estimateArrayBytes(rows.length);
@@ -360,6 +365,10 @@ public final class ClientConnection {
   public void closeWithError(SqlException error) {
     sendError(error);
     commands.closeChannel();
+  }
+
+  public boolean isMariadbConnectorJ() {
+    return handshake.isMariadbConnectorJ();
   }
 
   public boolean isConnectorJ() {

@@ -79,7 +79,7 @@ record HandshakeResponse(
   }
 
   boolean queuesStatements() {
-    return clientName.equals(MYSQL2);
+    return clientName.equals(MYSQL2) || isMariadbConnectorJ();
   }
 
   /**

@@ -1,42 +1,23 @@
 package io.schemalog.router.session;
 
 import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
-import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.router.routing.Outcome;
-import io.schemalog.sql.query.Query;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the outcomes of one session's queries. Owned by the connection's event loop. */
 final class QueryTracker {
-  /** A driver sends its queued statements within this time of the error that preceded them. */
-  private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(1);
-
-  private final EventLoop loop;
+  private final Executor loop;
   private @Nullable Runnable interruption;
   private CompletableFuture<Boolean> hadEffect = CompletableFuture.completedFuture(true);
-  private boolean mayContinueBatch;
-  private @Nullable Long queueDeadlineNanos;
 
-  QueryTracker(EventLoop loop) {
+  QueryTracker(Executor loop) {
     this.loop = loop;
   }
 
-  /**
-   * Connector/J ends a batch only for error 1213. After another error that rolls back, it would run
-   * the remaining writes outside their transaction, so the next one gets 1213.
-   */
-  void onQueryStarting(Query query) {
-    boolean continuesBatch = (mayContinueBatch || mayBeQueued()) && query.getKind().isWrite();
-    mayContinueBatch = false;
-    if (continuesBatch) {
-      throw new SqlException(
-          SqlError.CONFLICT,
-          "The previous statement has rolled back the transaction; send ROLLBACK, and restart it");
-    }
+  void onQueryStarting() {
     interruption = null;
     hadEffect = new CompletableFuture<>();
   }
@@ -45,36 +26,15 @@ final class QueryTracker {
     interruption = hadEffect.isDone() ? null : action;
   }
 
-  void onQueryFinished(Outcome outcome, boolean mayBeInBatch) {
+  void onQueryFinished(Outcome outcome) {
     SqlError error = outcome instanceof Outcome.Failed failed ? failed.error().error() : null;
-    mayContinueBatch =
-        mayBeInBatch && error != null && error.isRetryable() && error != SqlError.CONFLICT;
+
     interruption = null;
     hadEffect.complete(
         outcome instanceof Outcome.Written
             || (error != null && error.isRetryable())
             || error == SqlError.OUTCOME_UNKNOWN
             || error == SqlError.PARTIAL_FAILURE);
-  }
-
-  /**
-   * mysql2 sends the statements in its queue whatever the previous reply was. They would run
-   * outside their rolled-back transaction, so writes get 1213 until the client ends or restarts it.
-   */
-  void expectQueuedStatements() {
-    queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
-  }
-
-  void onTransactionBoundary() {
-    queueDeadlineNanos = null;
-  }
-
-  private boolean mayBeQueued() {
-    return queueDeadlineNanos != null && loop.nanoTime() - queueDeadlineNanos < 0;
-  }
-
-  void onOtherStatement() {
-    mayContinueBatch = false;
   }
 
   /**

@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
@@ -48,6 +49,7 @@ final class Session implements SessionHandler {
   private final ClientLabel client;
   private SessionState state;
   private final QueryTracker queries;
+  private final RollbackGuard rollbackGuard;
   private final FirstLayouts firstLayouts = new FirstLayouts();
   private final BackgroundParser backgroundParser;
 
@@ -62,6 +64,7 @@ final class Session implements SessionHandler {
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
     this.queries = new QueryTracker(context.getRouter().getContext().loop());
+    this.rollbackGuard = new RollbackGuard(context.getRouter().getContext().loop(), connection);
     context.getSessions().addSession(connection.getId(), queries);
   }
 
@@ -120,7 +123,7 @@ final class Session implements SessionHandler {
               .bind(arguments, prepared.collation(), state.getVariables().allowsDivisionByZero()),
           prepared.defaultTarget());
     } else {
-      queries.onOtherStatement();
+      rollbackGuard.onOtherStatement();
       ((OtherStatement) statement).action().accept(arguments);
     }
   }
@@ -144,8 +147,7 @@ final class Session implements SessionHandler {
 
   @Override
   public void reset() {
-    queries.onTransactionBoundary();
-    queries.onOtherStatement();
+    rollbackGuard.reset();
     state.rollBack();
     Target target = state.getTarget();
     state = new SessionState(context.getRouter(), connection);
@@ -154,8 +156,8 @@ final class Session implements SessionHandler {
 
   @Override
   public void rollBackTransaction() {
-    if (state.isInTransaction() && connection.queuesStatements()) {
-      queries.expectQueuedStatements();
+    if (state.isInTransaction()) {
+      rollbackGuard.onRolledBack();
     }
     state.rollBack();
   }
@@ -199,18 +201,15 @@ final class Session implements SessionHandler {
         parser.getParameterCount(),
         statement.labels(),
         arguments -> {
-          if (statement instanceof SessionStatement.Begin
-              || statement instanceof SessionStatement.Commit
-              || statement instanceof SessionStatement.Rollback) {
-            queries.onTransactionBoundary();
-          }
+          rollbackGuard.checkStatement(statement);
           new SessionStatementExecutor(context, state, defaultTarget, arguments).execute(statement);
         });
   }
 
   private void executeQuery(Query parsed, Target defaultTarget) {
     context.requireStandIns("Queries");
-    queries.onQueryStarting(parsed);
+    rollbackGuard.checkQuery(parsed.getKind().isWrite());
+    queries.onQueryStarting();
     Query query = applyVariables(parsed);
     Target target = state.resolveTarget(defaultTarget, query.getDatabaseName());
     if (query.getKind() != PlanKind.SELECT) {
@@ -227,8 +226,7 @@ final class Session implements SessionHandler {
             target.replica() ? null : transaction,
             connection.countsFoundRows(),
             connection.getShortCommandBytes());
-    boolean mayBeInBatch =
-        transaction != null && query.getKind().isWrite() && connection.isConnectorJ();
+
     queries.setInterruption(
         context
             .getRouter()
@@ -236,12 +234,10 @@ final class Session implements SessionHandler {
                 query,
                 options,
                 outcome -> {
-                  queries.onQueryFinished(outcome, mayBeInBatch);
+                  queries.onQueryFinished(outcome);
                   if (transaction != null
-                      && connection.queuesStatements()
-                      && outcome instanceof Outcome.Failed(SqlException failure)
-                      && failure.error().isRetryable()) {
-                    queries.expectQueuedStatements();
+                      && outcome instanceof Outcome.Failed(SqlException failure)) {
+                    rollbackGuard.onQueryFailed(query.getKind().isWrite(), failure.error());
                   }
                   connection.runGuarded(() -> sendOutcome(query, outcome));
                 }));
@@ -274,7 +270,7 @@ final class Session implements SessionHandler {
           sendRows(SessionContext.getLayout(rows.plan()), query, rows.rowCount(), rows.rows());
       case Outcome.MergedRows(MergedResult merged) ->
           sendRows(
-              SessionContext.createLayout(merged.columns(), _ -> false),
+              SessionContext.createLayout(merged.columns(), column -> isPrimaryKey(query, column)),
               query,
               merged.rowCount(),
               merged.rows());
@@ -288,6 +284,12 @@ final class Session implements SessionHandler {
       }
       case Outcome.Failed failed -> connection.sendError(failed.error());
     }
+  }
+
+  private boolean isPrimaryKey(Query query, Column column) {
+    return context.getRouter().listDefinitions(query.getTableName(), Target.DEFAULT).stream()
+        .anyMatch(definition ->
+            definition.primaryKeyOrdinals().contains(definition.resolveOrdinal(column.name())));
   }
 
   private void sendRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {

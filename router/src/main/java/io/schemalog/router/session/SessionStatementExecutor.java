@@ -135,7 +135,11 @@ final class SessionStatementExecutor {
     LocalResult result = new LocalResult(show.labels());
     SystemVariable.ALL.keySet().stream()
         .filter(show.filter())
-        .forEach(name -> result.addRow(name, Objects.toString(state.getVariables().get(name), "")));
+        .forEach(name ->
+            result.addRow(
+                name,
+                Objects.requireNonNull(SystemVariable.ALL.get(name))
+                    .formatValue(state.getVariables().get(name))));
     return result;
   }
 

@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -67,6 +69,13 @@ record SystemVariable(
         List.of("wait_timeout", "interactive_timeout", "net_read_timeout", "net_write_timeout")) {
       all.put(name, createCount(31_536_000));
     }
+    for (String name :
+        List.of("performance_schema", "read_only", "sql_auto_is_null", "sql_safe_updates")) {
+      all.put(
+          name,
+          new SystemVariable(
+              0L, text -> text.matches("(?i)0|OFF") ? Long.valueOf(0) : null, "OFF"));
+    }
     Map.<String, Object>ofEntries(
             Map.entry("auto_increment_increment", 1L),
             Map.entry("character_set_database", "utf8mb4"),
@@ -79,16 +88,20 @@ record SystemVariable(
             Map.entry("max_connections", (long) ServerLimits.DEFAULT.maxConnections()),
             Map.entry("max_execution_time", 0L),
             Map.entry("net_buffer_length", 16_384L),
-            Map.entry("performance_schema", 0L),
-            Map.entry("read_only", 0L),
             Map.entry("socket", ""),
-            Map.entry("sql_auto_is_null", 0L),
-            Map.entry("sql_safe_updates", 0L),
             Map.entry("system_time_zone", "UTC"),
             Map.entry("version", MysqlServer.VERSION),
             Map.entry("version_comment", "Schemalog"))
         .forEach((name, value) -> all.put(name, createConstant(value)));
     return Collections.unmodifiableSortedMap(all);
+  }
+
+  /** Returns {@code value} as SHOW VARIABLES prints it. */
+  String formatValue(@Nullable Object value) {
+    if (Set.of("ON or OFF", "OFF").contains(acceptedValues)) {
+      return Objects.equals(value, 1L) ? "ON" : "OFF";
+    }
+    return Objects.toString(value, "");
   }
 
   private static SystemVariable createConstant(Object value) {

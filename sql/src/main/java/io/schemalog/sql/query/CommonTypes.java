@@ -26,6 +26,13 @@ final class CommonTypes {
     if (isExactNumber(first) && isExactNumber(second)) {
       return findExactType(first, second);
     }
+    if (hasFixedScale(first) && hasFixedScale(second)) {
+      int scale = Math.max(first.scale(), second.scale());
+      return ColumnType.of(
+          first.kind() == second.kind() ? first.kind() : TypeKind.DOUBLE,
+          Math.max(first.length() - first.scale(), second.length() - second.scale()) + scale,
+          scale);
+    }
     if (fitsDouble(first) && fitsDouble(second)) {
       return ColumnType.DOUBLE;
     }
@@ -47,6 +54,21 @@ final class CommonTypes {
     return type.kind() == TypeKind.TINYINT && type.length() == 1
         ? ColumnType.of(TypeKind.TINYINT).withUnsigned(type.unsigned())
         : type;
+  }
+
+  /**
+   * Returns the type of a function that returns a column's value: it is neither padded nor a
+   * boolean.
+   */
+  static ColumnType removeDisplayAttributes(ColumnType type) {
+    return removeBooleanWidth(
+        type.zerofill()
+            ? ColumnType.of(type.kind(), type.length(), type.scale()).withUnsigned(type.unsigned())
+            : type);
+  }
+
+  static boolean hasFixedScale(ColumnType type) {
+    return (type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE) && type.length() > 0;
   }
 
   static boolean isExactNumber(ColumnType type) {

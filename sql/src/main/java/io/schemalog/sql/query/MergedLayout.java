@@ -171,6 +171,10 @@ final class MergedLayout {
   private ColumnType mergeComparedTypes(String subject, Function<QueryPlan, ColumnType> getType) {
     ColumnType merged = mergeTypes(subject, getType);
     ColumnType first = getType.apply(plans.getFirst());
+    if (CommonTypes.hasFixedScale(merged)
+        && plans.stream().map(getType).anyMatch(type -> type.kind() != merged.kind())) {
+      throw createMismatch(subject + " is rounded to a FLOAT on some and to a DOUBLE on others");
+    }
     Collation collation = first.collation();
     for (QueryPlan plan : plans) {
       Collation other = getType.apply(plan).collation();

@@ -22,7 +22,7 @@ final class ResultTypes {
   static ColumnType inferType(Plan.Aggregate aggregate) {
     return switch (aggregate.function()) {
       case COUNT -> ColumnType.BIGINT;
-      case MIN, MAX -> CommonTypes.removeBooleanWidth(inferType(aggregate.argument()));
+      case MIN, MAX -> CommonTypes.removeDisplayAttributes(inferType(aggregate.argument()));
       case SUM -> {
         ColumnType argument = inferNumericType(aggregate.argument());
         yield argument.kind() == TypeKind.DOUBLE
@@ -157,7 +157,7 @@ final class ResultTypes {
       }
       common = widened;
     }
-    return common == null ? ColumnType.BIGINT : CommonTypes.removeBooleanWidth(common);
+    return common == null ? ColumnType.BIGINT : CommonTypes.removeDisplayAttributes(common);
   }
 
   /** Unlike a merge of shards, COALESCE may lose precision. */

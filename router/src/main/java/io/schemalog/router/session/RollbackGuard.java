@@ -1,0 +1,102 @@
+package io.schemalog.router.session;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.protocol.transport.EventLoop;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Refuses, with error 1213, the statements that a driver sends for a transaction after SQLSTATE
+ * 40001 has rolled it back. Owned by the connection's event loop.
+ */
+final class RollbackGuard {
+  /** A driver sends its queued statements within this time of the error that preceded them. */
+  private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private final EventLoop loop;
+  private final ClientConnection connection;
+
+  /** MySQL Connector/J ends a batch only for error 1213, so one refusal suffices. */
+  private boolean mayContinueBatch;
+
+  /** Whether a write has failed since the last statement that cannot be part of a batch. */
+  private boolean hasBatchFailed;
+
+  /** MariaDB Connector/J reports only the first error of a batch. */
+  private boolean isRollbackHidden;
+
+  private @Nullable Long queueDeadlineNanos;
+
+  RollbackGuard(EventLoop loop, ClientConnection connection) {
+    this.loop = loop;
+    this.connection = connection;
+  }
+
+  void checkQuery(boolean isWrite) {
+    boolean isRefused = isRollbackHidden || (isWrite && (mayContinueBatch || mayBeQueued()));
+    mayContinueBatch = false;
+    hasBatchFailed &= isWrite;
+    isRollbackHidden &= isWrite;
+    if (isRefused) {
+      throw createRefusal();
+    }
+  }
+
+  void checkStatement(SessionStatement statement) {
+    boolean commits = statement instanceof SessionStatement.Commit;
+    boolean setsAutocommit =
+        statement instanceof SessionStatement.SetVariables set
+            && set.assignments().stream()
+                .anyMatch(assignment -> assignment.name().equals(SessionVariables.AUTOCOMMIT));
+    boolean isRefused = isRollbackHidden ? commits || setsAutocommit : commits && mayBeQueued();
+    if (commits
+        || setsAutocommit
+        || statement instanceof SessionStatement.Begin
+        || statement instanceof SessionStatement.Rollback) {
+      reset();
+    }
+    if (isRefused) {
+      throw createRefusal();
+    }
+  }
+
+  /** Called for a query of a transaction. */
+  void onQueryFailed(boolean isWrite, SqlError error) {
+    if (error.isRetryable()) {
+      mayContinueBatch = isWrite && connection.isConnectorJ() && error != SqlError.CONFLICT;
+      onRolledBack();
+    } else {
+      hasBatchFailed = isWrite;
+    }
+  }
+
+  void onRolledBack() {
+    isRollbackHidden = hasBatchFailed && connection.isMariadbConnectorJ();
+    if (connection.queuesStatements()) {
+      queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
+    }
+  }
+
+  void onOtherStatement() {
+    mayContinueBatch = false;
+    hasBatchFailed = false;
+  }
+
+  void reset() {
+    onOtherStatement();
+    isRollbackHidden = false;
+    queueDeadlineNanos = null;
+  }
+
+  private boolean mayBeQueued() {
+    return queueDeadlineNanos != null && loop.nanoTime() - queueDeadlineNanos < 0;
+  }
+
+  private static SqlException createRefusal() {
+    return new SqlException(
+        SqlError.CONFLICT,
+        "An earlier statement has rolled back the transaction; send ROLLBACK, and restart it");
+  }
+}
