@@ -63,7 +63,7 @@ record MysqlBaseline(
             tables.isEmpty() ? Set.<Integer>of() : plan.scriptsByShard().keySet(),
             RolloutPlan.MAX_CONCURRENT_SHARDS,
             shard -> {
-              MysqlInspection inspection = new MysqlInspection(context, shard);
+              MysqlInspection inspection = new MysqlInspection(context.control(), shard);
 
               Map<String, InspectedTable> inspected = inspection.inspectTables(tables);
               isComplete.compareAndSet(true, inspected.size() == tables.size());

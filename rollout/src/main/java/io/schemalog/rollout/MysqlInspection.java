@@ -2,6 +2,7 @@ package io.schemalog.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest.InspectTables;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.InspectedTable;
@@ -11,16 +12,22 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 
 /**
  * Asks a shard's MySQL primary about its tables. Every method throws an {@link
  * UncheckedIOException} while the shard cannot reach that primary.
  */
-record MysqlInspection(RolloutContext context, int shard) {
+public record MysqlInspection(PrimaryCaller control, int shard) {
   /** A request for this many tables ends well within its timeout. */
   static final int MAX_REQUEST_TABLES = 200;
+
+  public static MysqlInspection create(ControlClient control, int shard) {
+    return new MysqlInspection(control::callPrimary, shard);
+  }
 
   /** Waits briefly for the history. Returns false if MySQL has transactions that it lacks. */
   boolean waitForHistory() {
@@ -38,6 +45,18 @@ record MysqlInspection(RolloutContext context, int shard) {
             sendRequest(new InspectTables(page, false, List.of(), List.of()))
                 .ifPresent(response -> inspected.putAll(response.tables())));
     return inspected;
+  }
+
+  /** Returns those of {@code tables} that unsaved DDL may have changed or renamed. */
+  public Set<String> findUnsavedTables(List<String> tables) {
+    Set<String> unsaved = new TreeSet<>(fetchUnsavedNames(tables).keySet());
+    inspectTables(tables)
+        .forEach((name, table) -> {
+          if (!table.differingParts().isEmpty()) {
+            unsaved.add(name);
+          }
+        });
+    return unsaved;
   }
 
   /** Returns one of the constant SQL {@code conditions} that is false. */
@@ -58,8 +77,7 @@ record MysqlInspection(RolloutContext context, int shard) {
 
   private Optional<ControlResponse.Inspection> sendRequest(InspectTables request) {
     try {
-      return Optional.of(
-          context.control().callPrimary(shard, request, ControlResponse.Inspection.class));
+      return Optional.of(control.callPrimary(shard, request, ControlResponse.Inspection.class));
     } catch (SqlException e) {
       if (e.error() == SqlError.NOT_SUPPORTED) {
         return Optional.empty();

@@ -151,7 +151,7 @@ record RolloutCheck(
     StorageTracker storage = new StorageTracker();
     if (context.followsMysql()) {
       try {
-        new MysqlInspection(context, Collections.min(group.shards()))
+        new MysqlInspection(context.control(), Collections.min(group.shards()))
             .inspectTables(group.tables().keySet())
             .forEach((name, table) ->
                 storage.getTables().put(name, TableStorage.parse(table.options())));

@@ -39,7 +39,7 @@ final class ShardAudit {
       RolloutPlan plan,
       MysqlBaseline baseline,
       int shard) {
-    MysqlInspection inspection = new MysqlInspection(context, shard);
+    MysqlInspection inspection = new MysqlInspection(context.control(), shard);
     boolean isHistoryCurrent = !context.followsMysql() || inspection.waitForHistory();
     ParsedScript script = plan.getScript(shard);
     Supplier<Map<String, TableVersion>> tableSource =

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Map;
@@ -140,6 +141,28 @@ final class MysqlInspectionTest {
     shard.run("rollout", "revert", id, "--wait").requireSuccess();
 
     assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary())).isEqualTo(expected);
+  }
+
+  @Test
+  void repairLeavesATableWithUnsavedDdlAlone(@TempDir Path directory) throws Exception {
+    createTable("tariff (rate DECIMAL(10,2))");
+    createTable("fee LIKE tariff");
+    Path file =
+        Files.writeString(
+            directory.resolve("schema.sql"),
+            "CREATE TABLE tariff (rate DECIMAL(12,4)); CREATE TABLE fee LIKE tariff;");
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    try {
+      shard.execute("ALTER TABLE tariff MODIFY rate DECIMAL(14,6)");
+      shard.waitForStatus(status -> !status.pendingGtids().isEmpty());
+
+      assertThat(
+              shard.run("schema", "diff", "--file", file.toString(), "--repair").requireSuccess())
+          .contains("ALTER TABLE `fee`", "not repaired in table tariff: the MySQL primary")
+          .doesNotContain("ALTER TABLE `tariff`");
+    } finally {
+      shard.executeOnReplicas("START REPLICA SQL_THREAD");
+    }
   }
 
   @Test

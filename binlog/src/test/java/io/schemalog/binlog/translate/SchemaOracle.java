@@ -16,9 +16,12 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.render.ColumnDescription;
 import io.schemalog.sql.ddl.render.CreateTableText;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -77,7 +80,11 @@ final class SchemaOracle {
       // After CREATE TABLE ... SELECT, only SHOW CREATE TABLE has the default of a TEXT column.
       omittedDefaults =
           session.queryRows(
-              "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'orders' AND column_default IS NULL AND extra LIKE 'DEFAULT_GENERATED%'");
+              "SELECT table_name, column_name FROM information_schema.columns WHERE table_schema = 'orders' AND data_type REGEXP 'text|blob' AND column_default IS NULL AND extra LIKE 'DEFAULT_GENERATED%'");
+      for (List<String> names : omittedDefaults) {
+        checkShownDefault(
+            session, names.getFirst(), history.catalog().find(names.getFirst()), names.getLast());
+      }
       for (String query : QUERIES) {
         session.queryRows(query).forEach(row -> expected.add(String.join("|", row)));
       }
@@ -98,6 +105,23 @@ final class SchemaOracle {
               CreateTableText.format(change.name(), shown))
           .isTrue();
     }
+  }
+
+  /** Compares MySQL's text itself, so that a defect of the parser cannot affect both sides. */
+  private static void checkShownDefault(
+      MysqlSession session, String table, TableDefinition definition, String column)
+      throws SQLException {
+    String shownSql =
+        session.queryRows("SHOW CREATE TABLE orders.`" + table + "`").getFirst().get(1);
+    Matcher shown =
+        Pattern.compile("(?m)^  `" + Pattern.quote(column) + "` .*? DEFAULT \\((.*)\\)")
+            .matcher(shownSql);
+    String tracked =
+        ColumnDescription.describeColumn(definition.findColumn(column), definition).defaultValue();
+    // information_schema's form has one more level of backslashes.
+    assertThat(tracked == null ? null : tracked.replaceAll("\\\\(.)", "$1"))
+        .as("default of %s.%s", table, column)
+        .isEqualTo(shown.find() ? shown.group(1) : null);
   }
 
   private static void describeTable(

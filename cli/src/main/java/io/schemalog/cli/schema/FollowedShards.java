@@ -8,13 +8,21 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.rollout.MysqlInspection;
 import io.schemalog.rollout.NameFolding;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.SqlText;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** The shards that follow MySQL now. The history of any other may differ from its database. */
 record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> statuses) {
+  private static final int MAX_CONCURRENT_INSPECTIONS = 32;
+
   static FollowedShards collect(ControlClient control, ClusterConfig config, MysqlSources mysql) {
     NavigableMap<Integer, SourceStatus> statuses =
         control.getSourceStatuses(config.servers().stream().map(NodeConfig::name).toList());
@@ -26,6 +34,39 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
   boolean foldsNames(ControlClient control) {
     return !statuses.isEmpty()
         && statuses.keySet().stream().allMatch(shard -> NameFolding.foldsNames(control, shard));
+  }
+
+  /**
+   * Returns why each of {@code tables} whose history may be behind a MySQL primary must be left
+   * alone.
+   */
+  Map<String, String> findUnsavedTables(ControlClient control, List<String> tables) {
+    Map<String, String> reasons = new ConcurrentHashMap<>();
+    Futures.forEachConcurrently(
+        tables.isEmpty() ? List.<Integer>of() : listPendingShards(),
+        MAX_CONCURRENT_INSPECTIONS,
+        shard -> {
+          try {
+            for (String table : MysqlInspection.create(control, shard).findUnsavedTables(tables)) {
+              reasons.put(
+                  table,
+                  "the MySQL primary of shard %d has DDL for it that is not saved; repeat this command once a replica has caught up"
+                      .formatted(shard));
+            }
+          } catch (UncheckedIOException failure) {
+            tables.forEach(
+                table -> reasons.put(table, "it may have unsaved DDL; " + failure.getMessage()));
+          }
+        });
+    return reasons;
+  }
+
+  /** Returns the shards whose primary has transactions that the history lacks. */
+  List<Integer> listPendingShards() {
+    return statuses.entrySet().stream()
+        .filter(entry -> !entry.getValue().pendingGtids().isEmpty())
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   /** Returns rules that give a table without a collation that of the lowest shard's database. */

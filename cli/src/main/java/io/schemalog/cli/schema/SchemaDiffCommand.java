@@ -205,6 +205,14 @@ final class SchemaDiffCommand implements Callable<Integer> {
       Map<String, String> earlierRolloutIds) {
     ShardHistories histories = ShardHistories.read(control, followed, survey.tablesByShard());
     Map<String, String> exclusions = new HashMap<>();
+    if (followed != null && !followed.listPendingShards().isEmpty()) {
+      exclusions.putAll(
+          followed.findUnsavedTables(
+              control,
+              new RepairPlanner(histories.shards(), intended, rules, true).listDifferingNames()));
+      // DDL that was saved meanwhile no longer differs from the history.
+      histories = ShardHistories.read(control, followed, survey.tablesByShard());
+    }
     histories
         .changedTables()
         .forEach(table -> exclusions.put(table, "it changed just now; repeat this command"));

@@ -46,21 +46,35 @@ public final class RepairPlanner {
   /** {@code excludedTables} gives, for each table that must be left alone, the reason. */
   public RepairScript planRepair(Map<String, String> excludedTables) {
     for (SortedSet<String> names : shards.isEmpty() ? List.<SortedSet<String>>of() : groupNames()) {
-      NavigableMap<Integer, Shard> group = new TreeMap<>();
-      shards.forEach((number, shard) -> group.put(number, selectTables(shard, names)));
       Optional<String> exclusion =
           names.stream().map(excludedTables::get).filter(Objects::nonNull).findFirst();
       if (exclusion.isEmpty()) {
-        repairGroup(names, group);
-        continue;
-      }
-      RepairPlanner trial = new RepairPlanner(group, schema, rules, true);
-      trial.repairGroup(names, group);
-      if (!trial.script.isEmpty()) {
+        repairGroup(names, selectGroup(names));
+      } else if (needsRepair(names)) {
         script.addOmission(shards.firstKey(), names, exclusion.get());
       }
     }
     return script;
+  }
+
+  /** Returns the names that a repair without exclusions may touch. */
+  public List<String> listDifferingNames() {
+    return shards.isEmpty()
+        ? List.of()
+        : groupNames().stream().filter(this::needsRepair).flatMap(Set::stream).toList();
+  }
+
+  private boolean needsRepair(SortedSet<String> names) {
+    NavigableMap<Integer, Shard> group = selectGroup(names);
+    RepairPlanner trial = new RepairPlanner(group, schema, rules, true);
+    trial.repairGroup(names, group);
+    return !trial.script.isEmpty();
+  }
+
+  private NavigableMap<Integer, Shard> selectGroup(Set<String> names) {
+    NavigableMap<Integer, Shard> group = new TreeMap<>();
+    shards.forEach((number, shard) -> group.put(number, selectTables(shard, names)));
+    return group;
   }
 
   /** Returns all names, grouped so that each table's former names are with its current one. */
