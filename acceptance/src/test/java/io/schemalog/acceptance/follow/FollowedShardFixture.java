@@ -18,6 +18,7 @@ import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -92,6 +93,20 @@ abstract class FollowedShardFixture {
     for (LocalMysql server : shard.mysql.getReplicas()) {
       server.replicateFrom(promoted);
     }
+  }
+
+  /**
+   * Commits {@code statement} on {@code server}, and an empty transaction under its GTID on the
+   * primary.
+   */
+  final String commitErrantAndInject(LocalMysql server, String statement) throws SQLException {
+    server.execute("SET GLOBAL super_read_only = OFF", statement);
+    String gtid =
+        ReplicaSet.queryExecutedSet(server)
+            .subtract(ReplicaSet.queryExecutedSet(primary))
+            .toString();
+    primary.execute("SET gtid_next = '" + gtid + "'", "BEGIN", "COMMIT");
+    return gtid;
   }
 
   final Map<NodeName, ControlResponse.Status> getServerStatuses() {

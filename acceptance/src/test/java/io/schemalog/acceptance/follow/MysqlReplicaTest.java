@@ -197,6 +197,20 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void emptyTransactionDoesNotRepairAnErrantWrite() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    String deleted = commitErrantAndInject(replica, "DELETE FROM shop.item");
+    commitErrantAndInject(otherReplica, "OPTIMIZE TABLE shop.item");
+    commitErrantAndInject(otherReplica, "CREATE INDEX report ON shop.item (name)");
+    shard.waitUntilSaved();
+
+    assertSnapshotsHaveOneRow();
+    waitUntilRebuildIsRequested(deleted);
+  }
+
+  @Test
   void earlierTransactionsInOtherFormatsNeedNoRebuild() throws Exception {
     shard.execute(
         "CREATE TABLE note (id INT PRIMARY KEY, body JSON, tag SET('a'), size ENUM('s'), data LONGBLOB, KEY ((id + 1)))",

@@ -123,6 +123,33 @@ final class MysqlResumeTest extends FollowedShardFixture {
   }
 
   @Test
+  void tableThatAPromotedReplicaHasOptimizedIsNoFork() throws Exception {
+    shard.execute("CREATE TABLE sale (day DATE)");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    replica.execute("SET GLOBAL super_read_only = OFF", "OPTIMIZE TABLE shop.sale");
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
+  void injectedLastTransactionThatThePrimaryHasPurgedIsNoFork() throws Exception {
+    shard.startCluster();
+    commitErrantAndInject(replica, "FLUSH PRIVILEGES");
+    shard.mysql.waitForReplicas();
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    purgeBinaryLog(primary);
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
   void xaTransactionsContinueAfterTheirPrepareIsPurged() throws Exception {
     shard.startCluster();
     shard.execute(

@@ -139,6 +139,23 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
 
   @Test
   @Timeout(180)
+  void memoryTableThatWasUsedAfterARestartIsReadAfterAFlush() throws Exception {
+    shard.execute("CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    otherReplica.kill();
+    replica.restart();
+    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
+    shard.execute("INSERT cart VALUES (1)", "FLUSH TABLES");
+    shard.waitUntilSaved();
+
+    try (ChangeStreamReader reader = openSnapshot("cart")) {
+      assertThat(countSnapshotRows(reader, "cart")).isOne();
+    }
+  }
+
+  @Test
+  @Timeout(180)
   void discardedTablespaceRefusesTheSnapshot() throws Exception {
     shard.execute(
         "CREATE TABLE archive (id INT PRIMARY KEY) TABLESPACE innodb_file_per_table",

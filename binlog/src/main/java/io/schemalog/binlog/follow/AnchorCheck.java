@@ -74,7 +74,7 @@ final class AnchorCheck {
     checkKnownFork(purged);
     Gtid last = state.lastGtid();
     if (last != null && purged.contains(last)) {
-      checkPurgedAnchor(state, new Anchor(last, state.lastCommitMicros(), true));
+      checkPurgedAnchor(state, state.getLastAnchor());
     }
     for (Anchor anchor : state.anchors().transactions()) {
       if (!anchor.gtid().equals(last) && !purged.contains(anchor.gtid())) {

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.binlog.follow.SummaryReader.Summary;
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
@@ -49,27 +48,36 @@ final class PriorAuditor {
     }
     GtidSet uncompared = records.getRecord(state.uuid()).prior().uncompared();
     if (!uncompared.isEmpty()) {
+      // These can be compared only once the primary has their GTIDs.
+      GtidSet errant =
+          uncompared
+              .intersect(state.getOwnTransactions())
+              .subtract(context.applied().get().getSavedSet());
       GtidSet incomplete =
           server == source.server() ? GtidSet.EMPTY : findIncomplete(uncompared, source);
-      records.updateRecord(state.uuid(), record -> record.withPrior(GtidSet.EMPTY, incomplete));
+      records.updateRecord(
+          state.uuid(),
+          record -> record.withPrior(GtidSet.EMPTY, incomplete).addUnverified(errant));
     }
   }
 
-  /** Returns the first of {@code uncompared} of which the server lacks rows, or an empty set. */
+  /**
+   * Returns the first of {@code uncompared} after which the server has other rows, or an empty set.
+   */
   private GtidSet findIncomplete(GtidSet uncompared, VerifiedSource source)
       throws IOException, SQLException {
     GtidSet selected = selectComparable(uncompared, source);
     if (selected.isEmpty()) {
       return selected;
     }
+    ReplicaComparison comparison = new ReplicaComparison(context, server, source.server());
     try {
       ReplicaComparison.Difference difference =
-          new ReplicaComparison(context, server, source.server())
-              .findDifference(
-                  selected,
-                  this::hasAllRows,
-                  _ -> {},
-                  () -> Thread.currentThread().isInterrupted() || !context.isFollowed(source));
+          comparison.findDifference(
+              selected,
+              comparison::hasSameRows,
+              _ -> {},
+              () -> Thread.currentThread().isInterrupted() || !context.isFollowed(source));
       return difference == null ? GtidSet.EMPTY : GtidSet.EMPTY.add(difference.first());
     } catch (UnfollowableException | MalformedDataException failure) {
       if (!selectComparable(uncompared, source).equals(selected)) {
@@ -97,11 +105,5 @@ final class PriorAuditor {
           ? retained
           : retained.selectLatest(MAX_TRANSACTION_COUNT);
     }
-  }
-
-  /** Skipped DDL does not count: operators often apply it to each server separately. */
-  private boolean hasAllRows(Summary expected, Summary actual) {
-    return actual.listIncompleteTables(expected).stream()
-        .allMatch(table -> context.history().get().findCurrent(table) == null);
   }
 }

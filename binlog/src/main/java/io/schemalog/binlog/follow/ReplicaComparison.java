@@ -88,7 +88,42 @@ final class ReplicaComparison {
     return null;
   }
 
+  /**
+   * Returns whether the replica has the source's rows of the current tables. Skipped DDL does not
+   * count: operators often apply it to each server separately.
+   */
+  boolean hasSameRows(Summary expected, Summary actual) {
+    return isInjected(expected, actual)
+        ? !mayChangeRows(actual)
+        : actual.listIncompleteTables(expected).stream().noneMatch(this::isCurrentTable);
+  }
+
+  /**
+   * Returns whether {@code expected} is an empty transaction for the replica's own {@code actual}.
+   */
+  private static boolean isInjected(Summary expected, Summary actual) {
+    return !actual.header().isReplicated()
+        && expected.rowCounts().isEmpty()
+        && expected.statement() == null;
+  }
+
+  private boolean mayChangeRows(Summary summary) {
+    QueryEvent statement = summary.statement();
+    return summary.rowCounts().keySet().stream().anyMatch(this::isCurrentTable)
+        || (statement != null
+            && !MemoryTruncations.isImplicitTruncation(statement)
+            && new LoggedStatement(database, summary.header().gtid(), statement, facts)
+                .mayChangeRows(context.history().get()));
+  }
+
+  private boolean isCurrentTable(String table) {
+    return context.history().get().findCurrent(table) != null;
+  }
+
   private boolean hasSameChanges(Summary expected, Summary actual) {
+    if (isInjected(expected, actual)) {
+      return !mayChangeRows(actual);
+    }
     return (expected.header().commitMicros() == actual.header().commitMicros()
             && expected.rowCounts().keySet().equals(actual.rowCounts().keySet())
             && actual.listIncompleteTables(expected).isEmpty()

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.binlog.event.GtidEvent;
-import io.schemalog.binlog.source.Anchors.Anchor;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
@@ -85,6 +84,7 @@ final class TailSession {
     try (MysqlSession session = new MysqlSession(shard.getConnector(source, SILENCE_TIMEOUT));
         BinlogTranslator translator = context.createTranslator(source, start)) {
       ResumeCheck.checkRequirements(session, shard, source);
+      translator.inspectServer();
       GtidSet executed = session.queryExecutedSet();
       GtidSet purged = session.queryPurgedSet();
       anchor = ResumeCheck.checkSets(start, session.queryExecutedAndOwnedSet(), purged, address);
@@ -164,7 +164,7 @@ final class TailSession {
 
   private void checkAnchor(GtidEvent event, BinlogDump dump)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    boolean hasNoEffect = skipsEvents && hasNoEffect(event.gtid());
+    boolean hasNoEffect = skipsEvents && !start.getLastAnchor().hasEffect();
     if (event.commitMicros() != start.lastCommitMicros()
         && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))) {
       throw ResumeCheck.createReuseError(address, event.gtid());
@@ -177,22 +177,22 @@ final class TailSession {
   /** A replica does not preserve the commit order of changes outside InnoDB. */
   private void checkReorderedAnchor(Gtid gtid)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    new AnchorCheck(context, source, guard)
-        .checkAnchor(source, start, new Anchor(gtid, start.lastCommitMicros(), !hasNoEffect(gtid)));
+    new AnchorCheck(context, source, guard).checkAnchor(source, start, start.getLastAnchor());
     reorderedAnchor = gtid;
     anchor = null;
     guard.markVerified();
   }
 
-  private boolean hasNoEffect(Gtid gtid) {
-    return start.anchors().transactions().stream()
-        .anyMatch(saved -> saved.gtid().equals(gtid) && !saved.hasEffect());
-  }
-
   private void deferTransaction(SourceTransaction transaction)
       throws IOException, UnfollowableException {
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
-      if (record.change() != null || !record.batches().isEmpty() || record.context().length > 0) {
+      if (record.change() != null
+          || !record.batches().isEmpty()
+          || !start
+              .advance(record)
+              .context()
+              .withScannedTables(start.context().scannedTables())
+              .equals(start.context())) {
         throw ResumeCheck.createForkError(
             address, "executed " + record.gtid() + " before the saved transaction " + anchor);
       }

@@ -22,6 +22,7 @@ import io.schemalog.sql.ddl.DefaultLiterals;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
+import io.schemalog.sql.ddl.syntax.GenerationSpellings;
 import io.schemalog.sql.ddl.syntax.ShownLabels;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
@@ -52,8 +53,9 @@ final class ExistingRows {
     if (!(change instanceof TableChange.Alter alter)) {
       return change;
     }
-    TableDefinition source = requireNonNull(tables.get(alter.sourceName())).definition();
     TableDefinition target = alter.definition();
+    TableDefinition source =
+        copySpellings(requireNonNull(tables.get(alter.sourceName())).definition(), target, session);
     boolean hasGenerated = target.columns().stream().anyMatch(other -> other.generation() != null);
     List<FillValue> fillValues = new ArrayList<>();
     List<String> computed = new ArrayList<>();
@@ -76,6 +78,27 @@ final class ExistingRows {
     }
     return new TableChange.Alter(
         alter.name(), alter.expectedIndex(), alter.sourceName(), target, fillValues);
+  }
+
+  /**
+   * Returns {@code source} with the text that {@code target} has for each equivalent generated
+   * column.
+   */
+  static TableDefinition copySpellings(
+      TableDefinition source, TableDefinition target, LoggedSession session) {
+    List<Column> columns = new ArrayList<>(source.columns());
+    columns.replaceAll(old -> {
+      Column column = target.findColumnById(old.id());
+      String from = old.generation();
+      String to = column == null ? null : column.generation();
+      return from != null
+              && to != null
+              && !from.equals(to)
+              && GenerationSpellings.areEquivalent(from, to, session.dialect().pipesAsConcat())
+          ? old.withGeneration(to)
+          : old;
+    });
+    return columns.equals(source.columns()) ? source : source.withColumns(columns);
   }
 
   private static @Nullable Object findFillValue(

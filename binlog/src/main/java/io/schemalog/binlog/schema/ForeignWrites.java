@@ -2,6 +2,7 @@ package io.schemalog.binlog.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.catalog.MergeTables;
@@ -11,17 +12,22 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a statement on a table of another database can have changed tracked rows. */
 record ForeignWrites(String database, TableNames names, ServerFacts server) {
   private static final String MAY_WRITE = "binlog_format must be ROW in every session";
+
+  /** A file system reads a coarser clock than MySQL. */
+  private static final Duration FILE_TIME_MARGIN = Duration.ofMillis(100);
 
   /** The built-in functions of checksum queries, and keywords that precede a parenthesis. */
   private static final Set<String> BUILT_IN_WORDS =
@@ -73,7 +79,7 @@ record ForeignWrites(String database, TableNames names, ServerFacts server) {
    * table}.
    */
   List<TableChange> markTruncatedMembers(
-      TableName table, SchemaHistory history, LogLookahead lookahead) {
+      TableName table, QueryEvent event, SchemaHistory history, LogLookahead lookahead) {
     String other = requireNonNull(names.normalizeName(table).database());
     Map<String, TableVersion> members = new TreeMap<>(history.getVersionsAt(history.knownIndex()));
     members.values().removeIf(version -> !MergeTables.isMyIsamTable(version.definition()));
@@ -83,7 +89,7 @@ record ForeignWrites(String database, TableNames names, ServerFacts server) {
     }
     List<TableChange> changes = new ArrayList<>();
     members.forEach((name, version) -> {
-      if (!hasEarlierRows(name, lookahead)) {
+      if (!hasEarlierRows(name, lookahead) && !isUnmodifiedSince(name, event, lookahead)) {
         changes.add(
             new TableChange.Alter(name, version.index(), name, version.definition(), List.of())
                 .markUnlogged("TRUNCATE of possible MERGE table " + other + "." + table.name()));
@@ -92,20 +98,58 @@ record ForeignWrites(String database, TableNames names, ServerFacts server) {
     return changes;
   }
 
+  /** An inserted row has at least one byte. */
   private boolean hasEarlierRows(String table, LogLookahead lookahead) {
-    List<List<String>> rows =
-        lookahead.queryTable(
+    Long rowCount =
+        queryNumber(
             table,
-            TableTrace::names,
-            (name, _) ->
-                server.query(session ->
+            lookahead,
+            name ->
+                session ->
                     SessionServer.queryIfPresent(
                         session,
-                        "SELECT 1 FROM " + SessionServer.quoteTable(database, name) + " LIMIT 1")));
-    return rows != null
-        && !rows.isEmpty()
-        && !lookahead.hasWrites(lookahead.traceTable(table))
+                        "SELECT COUNT(*) FROM " + SessionServer.quoteTable(database, name)));
+    return rowCount != null
+        && rowCount > lookahead.countInsertedBytes(lookahead.traceTable(table))
         && lookahead.isComplete();
+  }
+
+  /**
+   * The {@code update_time} of a MyISAM table is that of its data file, which a truncation sets.
+   */
+  private boolean isUnmodifiedSince(String table, QueryEvent event, LogLookahead lookahead) {
+    Long epochSecond =
+        queryNumber(
+            table,
+            lookahead,
+            name ->
+                session -> {
+                  session.execute("SET information_schema_stats_expiry = 0");
+                  return session.queryRows(
+                      "SELECT UNIX_TIMESTAMP(update_time) DIV 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND engine = 'MyISAM'",
+                      database,
+                      name);
+                });
+    // The duration wraps around if the start time is ahead of this server's clock.
+    return epochSecond != null
+        && event.durationSeconds() <= Integer.MAX_VALUE
+        && epochSecond < event.startTime().minus(FILE_TIME_MARGIN).getEpochSecond();
+  }
+
+  /**
+   * Returns the value of the query that {@code queryMapper} gives for the current name of {@code
+   * table}.
+   */
+  private @Nullable Long queryNumber(
+      String table,
+      LogLookahead lookahead,
+      Function<String, ServerFacts.Query<List<List<String>>>> queryMapper) {
+    List<List<String>> rows =
+        lookahead.queryTable(
+            table, TableTrace::names, (name, _) -> server.query(queryMapper.apply(name)));
+    return rows == null || rows.isEmpty() || rows.getFirst().getFirst().isEmpty()
+        ? null
+        : Long.valueOf(rows.getFirst().getFirst());
   }
 
   /** Returns false for a view, a MERGE table, and a table that the account cannot see. */

@@ -11,18 +11,21 @@ import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.protocol.change.Gtid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,6 +129,31 @@ public final class LogLookahead {
         table, trace -> trace, (name, trace) -> ShownTable.read(server, database, name, trace));
   }
 
+  /**
+   * Like {@link #readTable}, and the result reflects exactly the renames in {@link #listRenames}.
+   */
+  @Nullable ShownTable readTableWithParents(String table) {
+    ShownTable shown = readTable(table);
+    return shown == null
+            || shown.definition().constraints().stream()
+                .noneMatch(key -> key.kind() == Constraint.Kind.FOREIGN_KEY)
+        ? shown
+        : queryTable(
+            table,
+            trace -> Map.entry(trace, listRenames()),
+            (name, input) -> ShownTable.read(server, database, name, input.getKey()));
+  }
+
+  /** Returns the later statements read so far that may rename or drop a table or column. */
+  List<LoggedStatement> listRenames() {
+    return statements.values().stream()
+        .filter(statement ->
+            statement
+                .streamTokens()
+                .anyMatch(token -> Stream.of("RENAME", "CHANGE", "DROP").anyMatch(token::matches)))
+        .toList();
+  }
+
   TableTrace traceTable(String table) {
     return scanLog() ? TableTrace.create(table, statements.values()) : TableTrace.UNKNOWN;
   }
@@ -137,10 +165,6 @@ public final class LogLookahead {
   boolean mayHaveRemovedObject(String name) {
     return !scanLog()
         || statements.values().stream().anyMatch(statement -> statement.mayRemoveObject(name));
-  }
-
-  boolean hasWrites(TableTrace trace) {
-    return trace.names().stream().anyMatch(insertedBytes::containsKey);
   }
 
   long countInsertedBytes(TableTrace trace) {

@@ -28,7 +28,6 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.DropTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
-import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
@@ -107,9 +106,14 @@ public final class LoggedDdl {
    * Returns the effect of {@code sql} on the current tables of {@code history}.
    *
    * @param isRollout whether a rollout has sent it, which turns {@code old_alter_table} off
+   * @param hasSmallBounds see {@link RangeBounds}
    */
   List<TableChange> resolve(
-      String sql, SchemaHistory history, boolean isRollout, UnloggedSettings settings) {
+      String sql,
+      SchemaHistory history,
+      boolean isRollout,
+      boolean hasSmallBounds,
+      UnloggedSettings settings) {
     LogLookahead lookahead = settings.getLookahead();
     TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
@@ -156,7 +160,11 @@ public final class LoggedDdl {
       }
     }
     if (parsed instanceof AlterTable alter) {
-      addUnloggedChanges(alter.table(), alter.clauses(), history, changes);
+      List<TableClause> clauses = new ArrayList<>(alter.clauses());
+      if (hasSmallBounds) {
+        clauses.remove(TableClause.ReplaceRows.REORGANIZE_RANGE);
+      }
+      addUnloggedChanges(alter.table(), clauses, history, changes);
       if (!alter.clauses().isEmpty()) {
         updateAlter(
             alter.table(),
@@ -327,17 +335,15 @@ public final class LoggedDdl {
   /** A table from another database has the definition that the server shows. A view is omitted. */
   private void addImportedTable(
       String name, SchemaHistory history, LogLookahead lookahead, List<TableChange> changes) {
-    ShownTable shown = lookahead.readTable(name);
+    ShownTable shown = lookahead.readTableWithParents(name);
     if (shown != null && shown.isView()) {
       return;
     }
     TableDefinition definition = shown == null ? null : shown.undoAlterations();
-    // The server shows a foreign key with its parent's current name.
-    if (definition == null
-        || definition.constraints().stream()
-            .filter(key -> key.kind() == Constraint.Kind.FOREIGN_KEY)
-            .anyMatch(key ->
-                lookahead.mayHaveRemovedObject(ForeignKeySpec.parse(key.sql()).parent().name()))) {
+    if (definition != null) {
+      definition = EarlierParents.undoRenames(definition, lookahead.listRenames());
+    }
+    if (definition == null) {
       throw DdlErrors.create(
           SqlError.NOT_SUPPORTED,
           "table '%s' comes from another database, and it or a parent was redefined or dropped before its definition could be read",

@@ -21,6 +21,7 @@ import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.TableName;
@@ -139,13 +140,48 @@ public final class LoggedStatement {
     return TableTrace.create(table, statements).name();
   }
 
+  /** Returns whether the statement may change what a current table of {@code history} contains. */
+  public boolean mayChangeRows(SchemaHistory history) {
+    return switch (findParsedDdl()) {
+      case null ->
+          (isDdl() ? !verb.equals("OPTIMIZE") : verb.equals("DROP")) && mayChangeTrackedTables();
+      case DdlStatement.CreateTable _, DdlStatement.CreateTableLike _ -> false;
+      case DdlStatement.AlterTable alter
+          when alter.table().equals(alter.newName())
+              && alter.clauses().stream().allMatch(LoggedStatement::keepsRows) ->
+          false;
+      case DdlStatement other ->
+          other.listTables().stream()
+              .anyMatch(table -> history.findCurrent(names.mapName(table).name()) != null);
+    };
+  }
+
+  private static boolean keepsRows(TableClause clause) {
+    return switch (clause) {
+      case TableClause.AddIndex _,
+          TableClause.DropIndex _,
+          TableClause.RenameIndex _,
+          TableClause.SetIndexVisible _,
+          TableClause.SetComment _,
+          TableClause.SetAutoIncrement _,
+          TableClause.StorageOption _ ->
+          true;
+      case TableClause.SetEngine(String engine) -> engine.equalsIgnoreCase("InnoDB");
+      default -> false;
+    };
+  }
+
   public String abbreviate() {
     return sql.length() <= MAX_QUOTED_LENGTH ? sql : sql.substring(0, MAX_QUOTED_LENGTH) + "...";
   }
 
   /** Returns the statement's effect on the current tables of {@code history}, or null for none. */
   public @Nullable SchemaChange resolveChange(
-      SchemaHistory history, Collation databaseCollation, Attempts attempts, LogLookahead lookahead)
+      SchemaHistory history,
+      Collation databaseCollation,
+      Attempts attempts,
+      LogLookahead lookahead,
+      RangeBounds bounds)
       throws UnfollowableException {
     List<TableChange> changes = List.of();
     LoggedDdl ddl = createResolver(databaseCollation);
@@ -179,6 +215,7 @@ public final class LoggedStatement {
                         sql, server.getCollation(event.clientCollation()).charset(), session),
                     history,
                     attempt != null,
+                    bounds.areSmallBefore(gtid),
                     new UnloggedSettings(session, lookahead, origin));
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
@@ -191,7 +228,7 @@ public final class LoggedStatement {
         && !names.isTrackedDatabase(table.database())) {
       changes =
           new ForeignWrites(database, names, server)
-              .markTruncatedMembers(table, history, lookahead);
+              .markTruncatedMembers(table, event, history, lookahead);
     }
     if (!ddl.getScannedTableIds().isEmpty()) {
       scannedTables =
@@ -218,6 +255,10 @@ public final class LoggedStatement {
             () -> new TokenCursor(sql, session.dialect()),
             history,
             lookahead);
+  }
+
+  Gtid getGtid() {
+    return gtid;
   }
 
   TableNames getTableNames() {
@@ -319,7 +360,7 @@ public final class LoggedStatement {
         || streamTokens().anyMatch(token -> names.isTrackedDatabase(token.value()));
   }
 
-  private Stream<Token> streamTokens() {
+  Stream<Token> streamTokens() {
     return Stream.generate(session.dialect().createLexer(sql)::readToken)
         .takeWhile(token -> token.kind() != Token.Kind.END);
   }

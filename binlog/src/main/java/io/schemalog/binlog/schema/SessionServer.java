@@ -1,14 +1,13 @@
 package io.schemalog.binlog.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.stream.Collectors.joining;
 
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
-import io.schemalog.sql.ddl.LoggedSession.DateScan;
+import io.schemalog.sql.ddl.LoggedSession.RowScan;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
@@ -36,11 +35,13 @@ record SessionServer(
   /** Several times the rate at which MySQL's single thread copies the narrowest table. */
   private static final long MAX_COPIED_ROWS_PER_SECOND = 2_000_000;
 
-  /** Below the timeout of the connection. */
-  private static final int SCAN_TIMEOUT_MILLIS = 45_000;
+  private static final int MIN_SCAN_TIMEOUT_MILLIS = 45_000;
+  private static final int NETWORK_MARGIN_MILLIS = 15_000;
 
-  /** A later statement has removed the column, table or database; or the scan has timed out. */
-  private static final Set<Integer> INCONCLUSIVE_ERRORS = Set.of(1054, 1146, 1049, 3024);
+  /** A later statement has removed the column, table or database. */
+  private static final Set<Integer> INCONCLUSIVE_ERRORS = Set.of(1054, 1146, 1049);
+
+  private static final int QUERY_INTERRUPTED_ERROR = 1317;
 
   @Override
   public LocalDateTime toUtc(LocalDateTime sessionTime) {
@@ -103,24 +104,37 @@ record SessionServer(
   }
 
   @Override
-  public DateScan scanDates(String table, List<String> columns, long insertedRowCount) {
+  public RowScan scanRows(String table, String condition, long insertedRowCount) {
+    // Saving waits about as long for a replica to execute the statement.
+    int timeoutMillis =
+        Math.clamp(durationSeconds * 1000, MIN_SCAN_TIMEOUT_MILLIS, Integer.MAX_VALUE / 2);
     long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND + insertedRowCount;
     String sql =
-        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_zero), COUNT(*) < %d FROM (SELECT %s AS is_zero FROM %s LIMIT %2$d) AS scanned"
-            .formatted(
-                SCAN_TIMEOUT_MILLIS,
-                maxRowCount,
-                columns.stream()
-                    .map(name -> SqlText.quoteIdentifier(name) + " = 0")
-                    .collect(joining(" OR ")),
-                quoteTable(database, table));
-    List<List<String>> rows = queryAfterStatement(sql);
+        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_match), COUNT(*) < %d FROM (SELECT %s AS is_match FROM %s LIMIT %2$d) AS scanned"
+            .formatted(timeoutMillis, maxRowCount, condition, quoteTable(database, table));
+    List<List<String>> rows =
+        server.query(session -> {
+          waitForStatement(session);
+          session
+              .getConnection()
+              .setNetworkTimeout(Runnable::run, timeoutMillis + NETWORK_MARGIN_MILLIS);
+          try {
+            return session.queryRows(sql);
+          } catch (SQLException failure) {
+            // Any other error, such as a timeout or one of the condition, would recur.
+            if (failure.getErrorCode() == QUERY_INTERRUPTED_ERROR
+                || !session.getConnection().isValid(NETWORK_MARGIN_MILLIS / 1000)) {
+              throw failure;
+            }
+            return List.of();
+          }
+        });
     if (!rows.isEmpty() && rows.getFirst().getLast().equals("0")) {
-      return DateScan.NOT_COPIED;
+      return RowScan.NOT_COPIED;
     }
     return rows.isEmpty() || rows.getFirst().getFirst().equals("1")
-        ? DateScan.MAY_HAVE_ZERO_DATE
-        : DateScan.NO_ZERO_DATE;
+        ? RowScan.MAY_MATCH
+        : RowScan.NO_MATCH;
   }
 
   @Override
@@ -136,6 +150,13 @@ record SessionServer(
   @Override
   public String getDefaultEngine() {
     return server.query(session -> session.queryValue("SELECT @@GLOBAL.default_storage_engine"));
+  }
+
+  @Override
+  public boolean copiesByDefault() {
+    return server
+        .query(session -> session.queryValue("SELECT @@GLOBAL.old_alter_table"))
+        .equals("1");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.schema;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.binlog.source.ScannedTables;
@@ -15,12 +16,15 @@ import io.schemalog.innodb.AlterCost;
 import io.schemalog.sql.breaking.GeneratedValues;
 import io.schemalog.sql.breaking.GeneratedValues.Dependency;
 import io.schemalog.sql.ddl.LoggedSession;
-import io.schemalog.sql.ddl.LoggedSession.DateScan;
+import io.schemalog.sql.ddl.LoggedSession.RowScan;
+import io.schemalog.sql.ddl.render.SqlText;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.StorageOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +55,11 @@ record TableCopies(
         listRecomputedColumns(clauses, source.definition(), change.definition());
     String cause =
         recomputed.isEmpty()
+                || keepsGeneratedValues(
+                    clauses,
+                    ExistingRows.copySpellings(source.definition(), change.definition(), session),
+                    change,
+                    recomputed)
             ? findDateChange(clauses, source, change)
             : "computing column " + recomputed.stream().map(Column::name).collect(joining(", "));
     return cause == null ? change : change.markUnlogged(cause);
@@ -72,6 +81,66 @@ record TableCopies(
         .stream()
         .filter(column -> usesTimeZone || !zoned.contains(column))
         .toList();
+  }
+
+  /**
+   * Returns whether only the session's own {@code old_alter_table} could have copied the table, and
+   * no row shows that {@code columns} were computed with other settings than the server's.
+   */
+  private boolean keepsGeneratedValues(
+      List<TableClause> clauses,
+      TableDefinition source,
+      TableChange.Alter change,
+      List<Column> columns) {
+    if (session.server().usesTimeZone()
+        || session.padsChars()
+        || session.truncatesFractions()
+        || (clauses.containsAll(OPTIMIZE)
+            ? limitsInPlaceChanges(source)
+            : AlterCost.mayCopy(clauses, source, change.definition()))
+        || session.server().copiesByDefault()) {
+      return false;
+    }
+    String condition = columns.stream().map(TableCopies::formatMismatch).collect(joining(" OR "));
+    List<Column> inputs = StoredExpression.parse(condition).listColumns(change.definition());
+    return scanRows(
+            change,
+            trace ->
+                inputs.stream()
+                        .map(Column::name)
+                        .allMatch(name ->
+                            name.equals(trace.findColumnName(name, /* requiresDefinition= */ true)))
+                    ? condition
+                    : "TRUE")
+        != RowScan.MAY_MATCH;
+  }
+
+  /** Returns the condition that the stored value of {@code column} is not its expression's. */
+  private static String formatMismatch(Column column) {
+    String generation = requireNonNull(column.generation());
+    String conversion =
+        switch (column.type().family()) {
+          case INTEGER, DECIMAL -> "CAST(%s AS DECIMAL(65, " + column.type().scale() + "))";
+          case FLOAT, DOUBLE -> "CAST(%s AS " + column.type().family() + ")";
+          case STRING -> "CAST(CONVERT(%s USING utf8mb4) AS BINARY)";
+          default -> "%s";
+        };
+    return "NOT (%s <=> %s)"
+        .formatted(
+            conversion.formatted(SqlText.quoteIdentifier(column.name())),
+            conversion.formatted(
+                generation.substring(generation.indexOf('('), generation.lastIndexOf(')') + 1)));
+  }
+
+  /**
+   * Returns the condition that one of {@code dates} is zero, or an empty one if all are dropped.
+   */
+  private static String formatZeroTest(List<Column> dates, TableTrace trace) {
+    return dates.stream()
+        .flatMap(date ->
+            Stream.ofNullable(trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
+        .map(name -> SqlText.quoteIdentifier(name) + " = 0")
+        .collect(joining(" OR "));
   }
 
   /** Returns why the rows of {@code change} may have other dates than {@code source}'s, or null. */
@@ -103,39 +172,34 @@ record TableCopies(
         return "copying dates outside strict mode";
       }
     }
-    DateScan scan = scanDates(change, dates);
-    if (scan == DateScan.NO_ZERO_DATE) {
+    RowScan scan = scanRows(change, trace -> formatZeroTest(dates, trace));
+    if (scan == RowScan.NO_MATCH) {
       scannedTableIds.add(version.tableId());
     }
-    return scan == DateScan.MAY_HAVE_ZERO_DATE ? ScannedTables.UNLOGGED_CAUSE : null;
+    return scan == RowScan.MAY_MATCH ? ScannedTables.UNLOGGED_CAUSE : null;
   }
 
-  /** Scans {@code dates} under their current names. A table that is gone has no rows to differ. */
-  private DateScan scanDates(TableChange.Alter change, List<Column> dates) {
+  /** Scans the table under its current name. A table that is gone has no rows to differ. */
+  private RowScan scanRows(TableChange.Alter change, Function<TableTrace, String> conditionMapper) {
     long insertedRowCount = 0;
     while (true) {
       long assumedRowCount = insertedRowCount;
-      DateScan scan =
+      RowScan scan =
           lookahead.queryTable(
               change.name(),
-              trace ->
-                  dates.stream()
-                      .flatMap(date ->
-                          Stream.ofNullable(
-                              trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
-                      .toList(),
-              (table, columns) ->
-                  columns.isEmpty()
-                      ? DateScan.NO_ZERO_DATE
-                      : session.server().scanDates(table, columns, assumedRowCount));
-      if (scan == DateScan.NOT_COPIED) {
+              conditionMapper,
+              (table, condition) ->
+                  condition.isEmpty()
+                      ? RowScan.NO_MATCH
+                      : session.server().scanRows(table, condition, assumedRowCount));
+      if (scan == RowScan.NOT_COPIED) {
         // An inserted row has at least one byte.
         insertedRowCount = lookahead.countInsertedBytes(lookahead.traceTable(change.name()));
       }
       if (!lookahead.isComplete()) {
-        return DateScan.MAY_HAVE_ZERO_DATE;
+        return RowScan.MAY_MATCH;
       } else if (insertedRowCount <= assumedRowCount + MAX_UNCOUNTED_ROWS) {
-        return scan == null ? DateScan.NO_ZERO_DATE : scan;
+        return scan == null ? RowScan.NO_MATCH : scan;
       }
       insertedRowCount *= 2;
     }

@@ -71,6 +71,15 @@ public record SourceState(
         encodeContext(new Anchors(anchors.transactions(), isLastRetained)));
   }
 
+  /** Returns the anchor of {@link #lastGtid}, which must not be null. */
+  public Anchors.Anchor getLastAnchor() {
+    return new Anchors.Anchor(
+        requireNonNull(lastGtid),
+        lastCommitMicros,
+        anchors.transactions().stream()
+            .noneMatch(saved -> saved.gtid().equals(lastGtid) && !saved.hasEffect()));
+  }
+
   /** Returns whether the log holds only the first records of {@link #lastGtid}. */
   public boolean isInsideTransaction() {
     return lastGtid != null && !executed.contains(lastGtid);

@@ -81,7 +81,7 @@ public record ServerRecord(
         : "the leader has not yet observed the restart of its applier";
   }
 
-  ServerRecord addUnverified(GtidSet set) {
+  public ServerRecord addUnverified(GtidSet set) {
     return new ServerRecord(
         unverified.addAll(set), filtered, observed, logFile, applierStartCount, prior);
   }

@@ -267,13 +267,17 @@ public final class TopologyMonitor implements AutoCloseable {
     private void recordUntrusted(@Nullable ServerState previous, ServerState state) {
       ServerState last = lastState;
       lastState = state;
+      if (server == source) {
+        return;
+      }
       // The recorded count was read before the executed set of the previous poll.
-      if (server == source
-          || (previous != null
-              && appliesAll(previous)
-              && appliesAll(state)
-              && records.getRecord(state.uuid()).applierStartCount()
-                  == state.applierStartCount())) {
+      if (previous != null
+          && appliesAll(previous)
+          && appliesAll(state)
+          && records.getRecord(state.uuid()).applierStartCount() == state.applierStartCount()) {
+        // The primary may later get an empty transaction under such a GTID.
+        GtidSet errant = state.getOwnTransactions().subtract(previous.executed());
+        records.updateRecord(state.uuid(), record -> record.addUnverified(errant));
         return;
       }
       boolean isFiltered = hasRowFilter(state);

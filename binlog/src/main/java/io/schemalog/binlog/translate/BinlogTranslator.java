@@ -11,6 +11,7 @@ import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.schema.LogLookahead;
 import io.schemalog.binlog.schema.LoggedStatement;
+import io.schemalog.binlog.schema.RangeBounds;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.RowLimit;
@@ -77,6 +78,7 @@ public final class BinlogTranslator implements Closeable {
   private final RowEventReader rowReader;
   private final UnloggedWrites unloggedWrites;
   private final LogLookahead lookahead;
+  private final RangeBounds rangeBounds;
   private final Map<String, PreparedRows> preparedRows = new HashMap<>();
   private SourceContext context;
   private SourceContext returnedContext;
@@ -103,6 +105,7 @@ public final class BinlogTranslator implements Closeable {
     this.database = database;
     this.server = new ServerFacts(connector);
     this.lookahead = new LogLookahead(database, server, scanner);
+    this.rangeBounds = new RangeBounds(database, server);
     this.history = history;
     this.attempts = attempts;
     this.start = start;
@@ -133,6 +136,18 @@ public final class BinlogTranslator implements Closeable {
         throw new UnfollowableException("cannot follow the binary log: " + failure.getMessage());
       }
       throw new UnfollowableException(group.header.gtid(), failure);
+    }
+  }
+
+  /**
+   * Reads what later statements replace without logging it. Without that, more of them refuse
+   * readers.
+   */
+  public void inspectServer() throws IOException {
+    try {
+      rangeBounds.inspectServer("");
+    } catch (UncheckedIOException failure) {
+      throw failure.getCause();
     }
   }
 
@@ -250,7 +265,8 @@ public final class BinlogTranslator implements Closeable {
     if (!isPartlyLogged(current.header.gtid())) {
       current.change =
           statement.resolveChange(
-              history.get(), context.databaseCollation(), attempts.get(), lookahead);
+              history.get(), context.databaseCollation(), attempts.get(), lookahead, rangeBounds);
+      rangeBounds.acceptStatement(statement, current.change);
       current.scannedTables = statement.getScannedTables();
       context =
           context.withDatabaseCollation(

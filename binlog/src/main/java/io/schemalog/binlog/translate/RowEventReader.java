@@ -13,9 +13,13 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowBatch;
 import java.io.IOException;
 import java.nio.BufferOverflowException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +47,11 @@ final class RowEventReader {
   private final Function<String, @Nullable TableDefinition> definitions;
   private final Map<Long, MappedTable> tablesById = new HashMap<>();
 
-  /** The tracked MyISAM tables that the transaction has mapped, with their column counts. */
-  private final Map<String, Integer> mappedMyIsamTables = new HashMap<>();
+  /** By the name of a table in another database, the tracked tables that may be its members. */
+  private final Map<String, Set<String>> possibleMembers = new HashMap<>();
+
+  /** The tables of other databases in the latest run of maps with one column count. */
+  private final List<MappedTable> possibleMergeTables = new ArrayList<>();
 
   private final Map<String, String> mergeCauses = new HashMap<>();
   private TableDecoder.Buffers buffers;
@@ -71,7 +78,8 @@ final class RowEventReader {
   }
 
   void startTransaction() {
-    mappedMyIsamTables.clear();
+    possibleMembers.clear();
+    possibleMergeTables.clear();
     mergeCauses.clear();
     if (tablesById.size() > MAX_CACHED_MAPS) {
       clearCache();
@@ -94,8 +102,23 @@ final class RowEventReader {
       cached = createMappedTable(Arrays.copyOfRange(body.array(), start, end), body);
       tablesById.put(tableId, cached);
     }
-    if (cached.isMyIsam) {
-      mappedMyIsamTables.put(cached.name, cached.columnCount);
+    recordMembership(cached);
+  }
+
+  /** MySQL maps the members of a MERGE table directly after it, and logs no rows for them. */
+  private void recordMembership(MappedTable table) {
+    if (!possibleMergeTables.isEmpty()
+        && possibleMergeTables.getFirst().columnCount != table.columnCount) {
+      possibleMergeTables.clear();
+    }
+    if (table.decoder == null) {
+      possibleMergeTables.add(table);
+    } else if (table.isMyIsam) {
+      for (MappedTable merge : possibleMergeTables) {
+        possibleMembers.computeIfAbsent(merge.name, _ -> new HashSet<>()).add(table.name);
+      }
+    } else {
+      possibleMergeTables.clear();
     }
   }
 
@@ -106,13 +129,11 @@ final class RowEventReader {
       throw new MalformedDataException("a row event has no table map for id " + tableId);
     }
     TableDecoder decoder = table.decoder;
+    possibleMergeTables.clear();
     if (decoder == null) {
-      // MySQL maps the members of a MERGE table too, and logs no rows for them.
-      mappedMyIsamTables.forEach((member, columnCount) -> {
-        if (columnCount == table.columnCount) {
-          mergeCauses.put(member, "a write through possible MERGE table " + table.name);
-        }
-      });
+      for (String member : possibleMembers.getOrDefault(table.name, Set.of())) {
+        mergeCauses.put(member, "a write through possible MERGE table " + table.name);
+      }
       return;
     }
     try {

@@ -138,6 +138,7 @@ final class FollowedDatabase implements AutoCloseable {
             logged::poll,
             directory.resolve("spool"),
             RowLimit.LARGEST);
+    translator.inspectServer();
     resumeSet = state.getResumeSet();
     fileOffset = MAGIC_LENGTH;
   }

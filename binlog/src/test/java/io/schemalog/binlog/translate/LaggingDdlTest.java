@@ -113,4 +113,25 @@ final class LaggingDdlTest {
 
     assertThat(database.unloggedCauses).isEmpty();
   }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "RENAME TABLE p TO swap, q TO p, swap TO q",
+        "RENAME TABLE p TO other.p",
+        "ALTER TABLE p CHANGE id code INT",
+        "ALTER TABLE p RENAME COLUMN id TO code, RENAME r"
+      })
+  void movedTableHasTheParentOfItsPosition(String sql, FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE p (id INT KEY)",
+        "CREATE TABLE q LIKE p",
+        "CREATE TABLE other.t (n INT, CONSTRAINT k FOREIGN KEY (n) REFERENCES orders.p (id))");
+    database.execute("RENAME TABLE other.t TO t", sql);
+    database.follow(2);
+
+    assertThat(database.history.catalog().find("t").constraints().getFirst().sql())
+        .endsWith("REFERENCES `p` (`id`)");
+    database.check();
+  }
 }

@@ -4,7 +4,6 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.sql.parser.SqlDialect;
 import java.time.Instant;
 import java.time.LocalDateTime;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,13 +28,13 @@ public record LoggedSession(
     Instant startTime,
     Server server) {
 
-  /** The result of {@link Server#scanDates}. */
-  public enum DateScan {
+  /** The result of {@link Server#scanRows}. */
+  public enum RowScan {
     /** The table has more rows than the statement had time to copy. */
     NOT_COPIED,
-    /** A later transaction may have removed a zero date before the scan. */
-    NO_ZERO_DATE,
-    MAY_HAVE_ZERO_DATE
+    /** A later transaction may have removed a matching row before the scan. */
+    NO_MATCH,
+    MAY_MATCH
   }
 
   /** What only the server that executed the statement can tell. Calls may block. */
@@ -64,14 +63,17 @@ public record LoggedSession(
     String normalizeDateTime(String text);
 
     /**
-     * Looks for a zero date in the current {@code columns} of {@code table}.
+     * Looks in {@code table} for a row that satisfies {@code condition}, the effect of a copy.
      *
      * @param insertedRowCount at least the rows that the table has gained since the statement
      */
-    DateScan scanDates(String table, List<String> columns, long insertedRowCount);
+    RowScan scanRows(String table, String condition, long insertedRowCount);
 
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);
+
+    /** Returns the global {@code old_alter_table}. */
+    boolean copiesByDefault();
 
     /** Returns the global {@code default_storage_engine}. */
     String getDefaultEngine();

@@ -61,7 +61,7 @@ public sealed interface TableClause {
   /** A clause that removes or adds rows without events, maybe of two tables. */
   record ReplaceRows(String operation, @Nullable TableName otherTable) implements TableClause {
     /** MySQL refuses to shrink a range, but compares the bounds as signed numbers. */
-    static final ReplaceRows REORGANIZE_RANGE =
+    public static final ReplaceRows REORGANIZE_RANGE =
         new ReplaceRows("REORGANIZE PARTITION of a range that may be unsigned", null);
 
     /**

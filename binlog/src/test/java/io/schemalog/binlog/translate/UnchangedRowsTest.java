@@ -1,0 +1,98 @@
+package io.schemalog.binlog.translate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A statement that changes no row without an event refuses no reader, and its neighbours do. */
+@ExtendWith(MysqlExtension.class)
+final class UnchangedRowsTest {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECIMAL(9,2) AS (n / 100)",
+        "DECIMAL(20,8) AS (n / 3)",
+        "INT AS (n / 2)",
+        "DOUBLE AS (n / 3)",
+        "FLOAT AS (n / 7e0)",
+        "CHAR(20) AS (DATE_FORMAT(d, '%Y %M'))",
+        "INT AS (WEEK(d))",
+        "DATE AS (v)"
+      })
+  void inPlaceChangeKeepsAStoredValue(String column, FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE t (n INT, d DATE, v TEXT, g " + column + " STORED)",
+        "INSERT t (n, d, v) VALUES (1, 20270109, '2027-01-09'), (200, NULL, NULL), (NULL, NULL, NULL)",
+        "ALTER TABLE t ADD note INT",
+        "CREATE INDEX i ON t (n)",
+        "OPTIMIZE TABLE t");
+    database.checkMirror();
+
+    assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CONCAT(a, ' ', b)", "CONCAT(a, N'x')", "CONCAT('#', CAST(n AS CHAR))"})
+  void commentKeepsAGeneratedColumnThatMysqlSpellsDifferently(
+      String expression, FollowedDatabase database) throws Exception {
+    String column = "g VARCHAR(50) AS (" + expression + ")";
+    database.execute(
+        "CREATE TABLE t (a TEXT, b TEXT, n INT, " + column + ") CHARSET latin1",
+        "INSERT t (a, b, n) VALUES ('é', 'b', 1)");
+    database.attach();
+    database.execute("ALTER TABLE t MODIFY " + column + " COMMENT 'c'");
+    database.checkMirror();
+
+    assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @Test
+  void triggerThatWritesAnotherDatabaseIsNoMergeTable(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n INT) ENGINE MyISAM",
+        "CREATE TABLE other.audit LIKE t",
+        "CREATE TRIGGER copy_row AFTER INSERT ON t FOR EACH ROW INSERT other.audit VALUES (NEW.n)",
+        "INSERT t VALUES (1), (2)");
+
+    assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @Test
+  void truncationOfAMergeTableMarksOnlyItsMember(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE part (n INT) ENGINE MyISAM",
+        "CREATE TABLE idle LIKE part",
+        "CREATE TABLE busy LIKE part",
+        "INSERT part VALUES (1)",
+        "INSERT busy SELECT id FROM information_schema.collations",
+        "CREATE TABLE other.merged (n INT) ENGINE MERGE UNION (orders.part)");
+    database.unloggedCauses.clear();
+    // The times of a file and of a statement have whole seconds.
+    database.execute("DO SLEEP(2)", "TRUNCATE other.merged", "INSERT busy VALUES (1)");
+    database.check();
+
+    assertThat(database.unloggedCauses).singleElement().asString().startsWith("part: ");
+  }
+
+  @Test
+  void scanMayTakeAsLongAsItsStatement(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (d DATE)");
+    database.execute(
+        "SET timestamp = UNIX_TIMESTAMP() - 1000",
+        "OPTIMIZE TABLE t",
+        "SET GLOBAL log_output = 'TABLE', GLOBAL general_log = ON");
+    try {
+      database.check();
+    } finally {
+      database.execute("SET GLOBAL general_log = OFF");
+    }
+
+    assertThat(
+            database.session.queryRows(
+                "SELECT 1 FROM mysql.general_log WHERE argument LIKE '%MAX_EXECUTION_TIME(1___000)%'"))
+        .isNotEmpty();
+  }
+}
