@@ -56,7 +56,7 @@ final class ExistingRows {
     TableDefinition target = alter.definition();
     TableDefinition source =
         copySpellings(requireNonNull(tables.get(alter.sourceName())).definition(), target, session);
-    boolean hasGenerated = target.columns().stream().anyMatch(other -> other.generation() != null);
+
     List<FillValue> fillValues = new ArrayList<>();
     List<String> computed = new ArrayList<>();
     List<Column> changedResults = GeneratedValues.listChangedResults(source, target);
@@ -67,7 +67,7 @@ final class ExistingRows {
         fillValues.add(new FillValue(column.id(), value));
       } else if (old == null
           ? !isFilledWithNull(column)
-          : changedResults.contains(column) || !isDerivable(old, column, hasGenerated, session)) {
+          : changedResults.contains(column) || !isDerivable(old, column, session)) {
         computed.add(column.name());
       }
     }
@@ -152,8 +152,7 @@ final class ExistingRows {
             || expression.sql().equals("NULL"));
   }
 
-  private static boolean isDerivable(
-      Column old, Column column, boolean hasGenerated, LoggedSession session) {
+  private static boolean isDerivable(Column old, Column column, LoggedSession session) {
     ColumnType from = old.type();
     ColumnType to = column.type();
     if ((column.generation() != null && !Objects.equals(old.generation(), column.generation()))
@@ -186,14 +185,15 @@ final class ExistingRows {
       // The value can keep its padding.
       return false;
     }
-    // A generated column is computed again from converted values, and from its own new type.
+    // A generated column is computed again in its new type.
+    if (column.generation() != null) {
+      return false;
+    }
     return TypeConversion.preservesEncoding(from, to)
-        ? column.generation() == null
-        : !hasGenerated
-            && (session.isStrict() || TypeConversion.isWidening(from, to))
+        || ((session.isStrict() || TypeConversion.isWidening(from, to))
             && convertsAlike(from, to)
             && isConvertible(from)
-            && isConvertible(to);
+            && isConvertible(to));
   }
 
   /** Returns whether {@link TypeConversion} is known to give MySQL's result for every value. */

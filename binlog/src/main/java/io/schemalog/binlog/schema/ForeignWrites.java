@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -28,12 +27,6 @@ record ForeignWrites(String database, TableNames names, ServerFacts server) {
 
   /** A file system reads a coarser clock than MySQL. */
   private static final Duration FILE_TIME_MARGIN = Duration.ofMillis(100);
-
-  /** The built-in functions of checksum queries, and keywords that precede a parenthesis. */
-  private static final Set<String> BUILT_IN_WORDS =
-      Set.of(
-          "AND BIT_XOR CAST COALESCE CONCAT CONCAT_WS CONV CONVERT COUNT CRC32 HEX IF IFNULL IN INDEX ISNULL LENGTH LOWER LPAD MAX MD5 MIN NOT NOW OR RIGHT ROUND SELECT SHA1 SUBSTRING SUM TRIM UNIX_TIMESTAMP VALUES WHERE"
-              .split(" "));
 
   /**
    * Returns why a write in statement format may have changed a tracked table, or null.
@@ -191,10 +184,19 @@ record ForeignWrites(String database, TableNames names, ServerFacts server) {
           || (token.matches(".") && cursor.peekToken(1).matches("("))
           || (cursor.isAt("(")
               && token.kind() != Token.Kind.SYMBOL
-              && BUILT_IN_WORDS.stream().noneMatch(token::matches))) {
+              && !isBuiltIn(token, cursor.peekToken(0)))) {
         return null;
       }
     }
     return target;
+  }
+
+  /**
+   * Returns whether {@code name} is a keyword or built-in function. A space after it can decide
+   * that.
+   */
+  private boolean isBuiltIn(Token name, Token parenthesis) {
+    return name.kind() == Token.Kind.WORD
+        && server.isBuiltInCall(name.value() + (name.end() == parenthesis.start() ? "()" : " ()"));
   }
 }

@@ -8,13 +8,20 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What a shard's servers know and the binary log does not say, fetched on first use. Any method may
  * block, and throw {@link UncheckedIOException}. Confined to one thread.
  */
 public final class ServerFacts {
+  /**
+   * A syntax error or a wrong argument count. MySQL looks for a stored function only after these.
+   */
+  private static final Set<Integer> PARSER_ERRORS = Set.of(1064, 1582);
+
   private final MysqlConnector connector;
+  private final Map<String, Boolean> builtInCalls = new HashMap<>();
   private final Map<Integer, Collation> collations = new HashMap<>();
   private final Map<String, TextDecoder> textDecoders = new HashMap<>();
   private boolean foldsNames;
@@ -46,6 +53,24 @@ public final class ServerFacts {
   public TextDecoder getTextDecoder(Collation collation) {
     return textDecoders.computeIfAbsent(
         collation.charset(), charset -> TextDecoder.create(charset, this));
+  }
+
+  /** Returns whether {@code call}, a word and empty parentheses, cannot mean a stored function. */
+  public boolean isBuiltInCall(String call) {
+    return builtInCalls.computeIfAbsent(
+        call,
+        _ ->
+            query(session -> {
+              try {
+                session.execute("PREPARE probe FROM 'SELECT " + call + "'");
+                return true;
+              } catch (SQLException failure) {
+                if (session.getConnection().isClosed()) {
+                  throw failure;
+                }
+                return PARSER_ERRORS.contains(failure.getErrorCode());
+              }
+            }));
   }
 
   /** Runs one query in a new session. */

@@ -1,6 +1,7 @@
 package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -47,6 +48,49 @@ final class UnchangedRowsTest {
     database.checkMirror();
 
     assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @Test
+  void conversionAffectsOnlyTheGeneratedColumnsThatReadIt(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (total DECIMAL(10,2), tax DECIMAL(10,2), label TEXT AS (CONCAT(tax)))",
+        "INSERT t (total, tax) VALUES (1.5, 0.5)",
+        "ALTER TABLE t MODIFY total DECIMAL(12,4)");
+    assertThat(database.unloggedCauses).isEmpty();
+
+    database.executeAndCheck("ALTER TABLE t MODIFY tax DECIMAL(12,4)");
+    assertThat(database.unloggedCauses).containsExactly("t: computing column label");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "d > DATE_SUB(NOW(), INTERVAL 1 DAY)",
+        "d IS NULL OR (TO_DAYS (d) > ABS(-1))",
+        "YEAR(d) = YEAR(CURDATE())"
+      })
+  void checksumMayCallAnyBuiltInFunction(String condition, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (d DATE)",
+        "CREATE TABLE other.checksums (n INT)",
+        "SET binlog_format = STATEMENT",
+        "REPLACE other.checksums SELECT COUNT(*) FROM t WHERE " + condition);
+
+    assertThat(database.state.executed()).isEqualTo(database.session.queryExecutedSet());
+  }
+
+  @Test
+  void storedFunctionWithABuiltInNameStopsTheShard(FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE t (n INT)",
+        "CREATE TABLE other.checksums (n INT)",
+        "CREATE FUNCTION `now`() RETURNS INT DETERMINISTIC BEGIN INSERT t VALUES (1); RETURN 1; END",
+        "SET binlog_format = STATEMENT",
+        "REPLACE other.checksums SELECT now ()");
+
+    assertThatThrownBy(database::checkMirror).hasMessageContaining("binlog_format must be ROW");
   }
 
   @Test
