@@ -211,6 +211,21 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
+  void injectedErrantWriteDelaysNoSavingAndIsAForkAfterAPromotion() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    String inserted = commitErrantAndInject(replica, "INSERT shop.item VALUES (1, 'errant')");
+    commitErrantAndInject(replica, "FLUSH PRIVILEGES");
+    shard.execute("INSERT item VALUES (2, 'two')");
+    shard.waitUntilSaved();
+    otherReplica.execute("START REPLICA");
+
+    switchPrimary(replica);
+
+    assertThat(shard.waitUntilStopped()).contains("fork", inserted);
+  }
+
+  @Test
   void earlierTransactionsInOtherFormatsNeedNoRebuild() throws Exception {
     shard.execute(
         "CREATE TABLE note (id INT PRIMARY KEY, body JSON, tag SET('a'), size ENUM('s'), data LONGBLOB, KEY ((id + 1)))",

@@ -10,11 +10,13 @@ public final class EventTypes {
   public static final int STOP = 3;
   public static final int ROTATE = 4;
   public static final int INTVAR = 5;
+  public static final int APPEND_BLOCK = 9;
   public static final int RAND = 13;
   public static final int USER_VAR = 14;
   public static final int FORMAT_DESCRIPTION = 15;
   public static final int XID = 16;
   public static final int BEGIN_LOAD_QUERY = 17;
+  public static final int EXECUTE_LOAD_QUERY = 18;
   public static final int TABLE_MAP = 19;
   public static final int INCIDENT = 26;
   public static final int HEARTBEAT = 27;

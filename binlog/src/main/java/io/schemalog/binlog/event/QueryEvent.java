@@ -41,13 +41,18 @@ public record QueryEvent(
 
   private static final int THREAD_SPECIFIC_FLAG = 4;
 
+  /** The fields of {@code LOAD DATA} that describe its file. */
+  private static final int LOAD_HEADER_LENGTH = 13;
+
   /** Parses the whole {@code body} of {@code event}. */
   public static QueryEvent parse(BinlogEvent event, EventReader body) {
     long connectionId = body.readLittleEndian(4);
     long durationSeconds = body.readLittleEndian(4);
     int databaseLength = body.readByte();
     int errorCode = body.readSize(2);
-    EventReader variables = body.readSlice(body.readSize(2));
+    int variablesLength = body.readSize(2);
+    body.skip(event.getType() == EventTypes.EXECUTE_LOAD_QUERY ? LOAD_HEADER_LENGTH : 0);
+    EventReader variables = body.readSlice(variablesLength);
     String database = body.readString(databaseLength);
     body.skip(1);
     long sqlMode = 0;

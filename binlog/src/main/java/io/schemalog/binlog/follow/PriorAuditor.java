@@ -15,7 +15,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Resolves one server's {@link ServerRecord.PriorTransactions}. Runs on a thread of its own, since
+ * Resolves one server's {@link ServerRecord#prior} transactions. Runs on a thread of its own, since
  * that can take long, and saving waits for the comparisons of {@link ServerAuditor}.
  */
 final class PriorAuditor {
@@ -46,31 +46,33 @@ final class PriorAuditor {
     if (source == null || state == null || context.applied().get().state() == null) {
       return;
     }
-    GtidSet uncompared = records.getRecord(state.uuid()).prior().uncompared();
+    GtidSet uncompared = records.getRecord(state.uuid()).prior();
     if (!uncompared.isEmpty()) {
       // These can be compared only once the primary has their GTIDs.
       GtidSet errant =
           uncompared
               .intersect(state.getOwnTransactions())
               .subtract(context.applied().get().getSavedSet());
-      GtidSet incomplete =
-          server == source.server() ? GtidSet.EMPTY : findIncomplete(uncompared, source);
+      GtidSet divergent =
+          server == source.server()
+              ? GtidSet.EMPTY
+              : findDivergent(state.uuid(), uncompared, source);
       records.updateRecord(
           state.uuid(),
-          record -> record.withPrior(GtidSet.EMPTY, incomplete).addUnverified(errant));
+          record -> record.withPrior(GtidSet.EMPTY).addDivergent(divergent).addUnverified(errant));
     }
   }
 
   /**
    * Returns the first of {@code uncompared} after which the server has other rows, or an empty set.
    */
-  private GtidSet findIncomplete(GtidSet uncompared, VerifiedSource source)
+  private GtidSet findDivergent(String uuid, GtidSet uncompared, VerifiedSource source)
       throws IOException, SQLException {
     GtidSet selected = selectComparable(uncompared, source);
     if (selected.isEmpty()) {
       return selected;
     }
-    ReplicaComparison comparison = new ReplicaComparison(context, server, source.server());
+    ReplicaComparison comparison = new ReplicaComparison(context, server, uuid, source.server());
     try {
       ReplicaComparison.Difference difference =
           comparison.findDifference(

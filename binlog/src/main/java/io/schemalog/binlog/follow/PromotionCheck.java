@@ -6,6 +6,7 @@ import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.binlog.topology.ServerRecord;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
@@ -54,13 +55,17 @@ final class PromotionCheck {
         untrusted = untrusted.subtract(selected);
       }
     }
+    ServerRecord record = records.getRecord(uuid);
+    untrusted =
+        untrusted.addAll(
+            record.divergent().intersect(state.executed()).subtract(state.context().attachedSet()));
     if (!untrusted.intersect(purged).isEmpty() && isRebuilt()) {
       untrusted = untrusted.subtract(purged);
     }
     if (untrusted.isEmpty()) {
       return;
     }
-    GtidSet filtered = untrusted.intersect(records.getRecord(uuid).filtered());
+    GtidSet filtered = untrusted.intersect(record.filtered().addAll(record.divergent()));
     String stopReason = context.applied().get().stopReason();
     if (stopReason != null
         && stopReason.startsWith(requireNonNull(createError(GtidSet.EMPTY).getMessage()))) {
@@ -79,7 +84,7 @@ final class PromotionCheck {
       return;
     }
     GtidSet different =
-        new ReplicaComparison(context, /* replica= */ source, /* source= */ server)
+        new ReplicaComparison(context, /* replica= */ source, uuid, /* source= */ server)
             .compareTransactions(selected, _ -> {}, Thread.currentThread()::isInterrupted);
     records.updateRecord(
         uuid, record -> record.removeTransactions(selected).addFiltered(different));

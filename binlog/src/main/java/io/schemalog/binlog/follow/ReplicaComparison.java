@@ -29,11 +29,13 @@ final class ReplicaComparison {
 
   private final TailerContext context;
   private final int replica;
+  private final String replicaUuid;
   private final int source;
   private final String database;
   private final ServerFacts facts;
 
-  ReplicaComparison(TailerContext context, int replica, int source) {
+  ReplicaComparison(TailerContext context, int replica, String replicaUuid, int source) {
+    this.replicaUuid = replicaUuid;
     this.context = context;
     this.replica = replica;
     this.source = source;
@@ -122,7 +124,16 @@ final class ReplicaComparison {
 
   private boolean hasSameChanges(Summary expected, Summary actual) {
     if (isInjected(expected, actual)) {
-      return !mayChangeRows(actual);
+      // The replica can lose nothing of an empty transaction, so saving need not wait.
+      if (mayChangeRows(actual)) {
+        context
+            .monitor()
+            .getRecords()
+            .updateRecord(
+                replicaUuid,
+                record -> record.addDivergent(GtidSet.EMPTY.add(actual.header().gtid())));
+      }
+      return true;
     }
     return (expected.header().commitMicros() == actual.header().commitMicros()
             && expected.rowCounts().keySet().equals(actual.rowCounts().keySet())

@@ -149,12 +149,12 @@ final class ServerAuditor {
     // Read after the record, so that it lacks the record's transactions only after a restore.
     ServerState state = ServerState.query(session);
     trustTransactions(uuid, record.getUntrustedSet().subtract(state.executed()));
-    GtidSet incomplete = record.prior().incomplete();
-    if (!incomplete.isEmpty()
-        && (!state.executed().containsAll(incomplete)
-            || (state.purged().containsAll(incomplete)
+    GtidSet divergent = record.divergent();
+    if (!divergent.isEmpty()
+        && (!state.executed().containsAll(divergent)
+            || (state.purged().containsAll(divergent)
                 && BinlogFiles.queryFiles(session).hasFirstFile()))) {
-      records.updateRecord(uuid, current -> current.withPrior(GtidSet.EMPTY, GtidSet.EMPTY));
+      records.updateRecord(uuid, current -> current.removeDivergent(divergent));
     }
     GtidSet incomparable =
         server == source ? state.executed() : state.purged().addAll(primary.purged());
@@ -173,7 +173,7 @@ final class ServerAuditor {
             .subtract(failed);
     if (!selected.isEmpty() && state.isUsableReplica()) {
       GtidSet different =
-          new ReplicaComparison(context, server, source)
+          new ReplicaComparison(context, server, uuid, source)
               .compareTransactions(
                   selected, gtid -> trustTransactions(uuid, GtidSet.EMPTY.add(gtid)), isCancelled);
       failed = failed.addAll(different);

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param logFile null until the server has been observed beside a verified primary
  * @param applierStartCount a {@code Com_replica_start} such that the other components cover all
  *     that the server executed before that start, or {@link #UNKNOWN_COUNT}
+ * @param prior what it executed before any leader observed it, until that is compared
+ * @param divergent prior or errant transactions after which it has other rows than the primary.
+ *     Like {@code prior}, they prevent snapshots and delay no saving.
  */
 public record ServerRecord(
     GtidSet unverified,
@@ -24,25 +27,13 @@ public record ServerRecord(
     @Nullable GtidSet observed,
     @Nullable LogFile logFile,
     long applierStartCount,
-    PriorTransactions prior) {
+    GtidSet prior,
+    GtidSet divergent) {
   static final long UNKNOWN_COUNT = -1;
 
   static final ServerRecord EMPTY =
       new ServerRecord(
-          GtidSet.EMPTY,
-          GtidSet.EMPTY,
-          null,
-          null,
-          UNKNOWN_COUNT,
-          new PriorTransactions(GtidSet.EMPTY, GtidSet.EMPTY));
-
-  /**
-   * What the server executed before any leader observed it. These transactions delay no saving.
-   *
-   * @param uncompared those that are yet to be compared with the primary's
-   * @param incomplete those of which it has applied fewer rows than the primary
-   */
-  public record PriorTransactions(GtidSet uncompared, GtidSet incomplete) {}
+          GtidSet.EMPTY, GtidSet.EMPTY, null, null, UNKNOWN_COUNT, GtidSet.EMPTY, GtidSet.EMPTY);
 
   /**
    * The server's newest binary log file. While the server has it, no earlier transaction has been
@@ -59,7 +50,7 @@ public record ServerRecord(
 
   /** Returns null unless the server needs a rebuild. */
   public @Nullable String findProblem() {
-    GtidSet different = filtered.addAll(prior.incomplete());
+    GtidSet different = filtered.addAll(divergent);
     return different.isEmpty()
         ? null
         : "it executed "
@@ -70,7 +61,7 @@ public record ServerRecord(
   /** Returns why the server, which reports {@code state}, may lack rows, or null. */
   public @Nullable String findSnapshotProblem(ServerState state) {
     String problem = findProblem();
-    GtidSet uncompared = unverified.addAll(prior.uncompared());
+    GtidSet uncompared = unverified.addAll(prior);
     if (problem != null) {
       return problem;
     } else if (!uncompared.isEmpty()) {
@@ -83,7 +74,7 @@ public record ServerRecord(
 
   public ServerRecord addUnverified(GtidSet set) {
     return new ServerRecord(
-        unverified.addAll(set), filtered, observed, logFile, applierStartCount, prior);
+        unverified.addAll(set), filtered, observed, logFile, applierStartCount, prior, divergent);
   }
 
   public ServerRecord addFiltered(GtidSet set) {
@@ -93,7 +84,8 @@ public record ServerRecord(
         observed,
         logFile,
         applierStartCount,
-        prior);
+        prior,
+        divergent);
   }
 
   public ServerRecord removeTransactions(GtidSet set) {
@@ -103,11 +95,13 @@ public record ServerRecord(
         observed,
         logFile,
         applierStartCount,
-        prior);
+        prior,
+        divergent);
   }
 
   ServerRecord withObserved(@Nullable GtidSet set) {
-    return new ServerRecord(unverified, filtered, set, logFile, applierStartCount, prior);
+    return new ServerRecord(
+        unverified, filtered, set, logFile, applierStartCount, prior, divergent);
   }
 
   ServerRecord withObservedIfAbsent(GtidSet set) {
@@ -115,21 +109,27 @@ public record ServerRecord(
   }
 
   public ServerRecord withLogFile(LogFile file) {
-    return new ServerRecord(unverified, filtered, observed, file, applierStartCount, prior);
+    return new ServerRecord(
+        unverified, filtered, observed, file, applierStartCount, prior, divergent);
   }
 
   ServerRecord withApplierStartCount(long count) {
-    return new ServerRecord(unverified, filtered, observed, logFile, count, prior);
+    return new ServerRecord(unverified, filtered, observed, logFile, count, prior, divergent);
   }
 
-  public ServerRecord withPrior(GtidSet uncompared, GtidSet incomplete) {
+  public ServerRecord withPrior(GtidSet set) {
     return new ServerRecord(
-        unverified,
-        filtered,
-        observed,
-        logFile,
-        applierStartCount,
-        new PriorTransactions(uncompared, incomplete));
+        unverified, filtered, observed, logFile, applierStartCount, set, divergent);
+  }
+
+  public ServerRecord addDivergent(GtidSet set) {
+    return new ServerRecord(
+        unverified, filtered, observed, logFile, applierStartCount, prior, divergent.addAll(set));
+  }
+
+  public ServerRecord removeDivergent(GtidSet set) {
+    return new ServerRecord(
+        unverified, filtered, observed, logFile, applierStartCount, prior, divergent.subtract(set));
   }
 
   void encode(ByteWriter writer) {
@@ -144,8 +144,8 @@ public record ServerRecord(
           writer.writeVarLong(file.resetCount());
         });
     writer.writeLong(applierStartCount);
-    writer.writeString(prior.uncompared().toString());
-    writer.writeString(prior.incomplete().toString());
+    writer.writeString(prior.toString());
+    writer.writeString(divergent.toString());
   }
 
   static ServerRecord decode(ByteReader reader) {
@@ -156,7 +156,7 @@ public record ServerRecord(
         reader.readNullable(
             _ -> new LogFile(reader.readString(), reader.readVarLong(), reader.readVarLong())),
         reader.readLong(),
-        new PriorTransactions(
-            GtidSet.parse(reader.readString()), GtidSet.parse(reader.readString())));
+        GtidSet.parse(reader.readString()),
+        GtidSet.parse(reader.readString()));
   }
 }

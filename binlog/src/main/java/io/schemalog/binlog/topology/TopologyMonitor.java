@@ -308,8 +308,7 @@ public final class TopologyMonitor implements AutoCloseable {
               return record
                   .withApplierStartCount(state.applierStartCount())
                   .withPrior(
-                      state.executed().subtract(state.purged()).subtract(record.getUntrustedSet()),
-                      GtidSet.EMPTY);
+                      state.executed().subtract(state.purged()).subtract(record.getUntrustedSet()));
             }
             return previous == null
                 ? record

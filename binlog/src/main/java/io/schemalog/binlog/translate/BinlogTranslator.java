@@ -175,7 +175,7 @@ public final class BinlogTranslator implements Closeable {
           EventTypes.DELETE_ROWS,
           EventTypes.PARTIAL_UPDATE_ROWS ->
           rowReader.readRows(event, getGroup().rows);
-      case EventTypes.QUERY -> {
+      case EventTypes.QUERY, EventTypes.EXECUTE_LOAD_QUERY -> {
         return readQuery(QueryEvent.parse(event, readBody(event)), getGroup());
       }
       case EventTypes.XID -> {
@@ -197,10 +197,12 @@ public final class BinlogTranslator implements Closeable {
           EventTypes.ROWS_QUERY,
           EventTypes.VIEW_CHANGE,
           // These only give values to the statement that follows.
+          EventTypes.BEGIN_LOAD_QUERY,
+          EventTypes.APPEND_BLOCK,
           EventTypes.INTVAR,
           EventTypes.RAND,
           EventTypes.USER_VAR -> {}
-      case EventTypes.BEGIN_LOAD_QUERY -> throw new UnfollowableException(STATEMENT_FORMAT);
+
       case EventTypes.INCIDENT ->
           throw new UnfollowableException("MySQL reports that it has lost events");
       case EventTypes.ANONYMOUS_GTID ->

@@ -3,8 +3,11 @@ package io.schemalog.binlog.translate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -138,5 +141,24 @@ final class UnchangedRowsTest {
             database.session.queryRows(
                 "SELECT 1 FROM mysql.general_log WHERE argument LIKE '%MAX_EXECUTION_TIME(1___000)%'"))
         .isNotEmpty();
+  }
+
+  @Test
+  void loadInStatementFormatStopsOnlyForATrackedTable(
+      FollowedDatabase database, @TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("rows"), "1\n".repeat(200_000));
+    String load = "LOAD DATA LOCAL INFILE '" + file + "' INTO TABLE ";
+    database.execute(
+        "CREATE TABLE t (n INT)",
+        "CREATE TABLE other.t LIKE t",
+        "SET GLOBAL local_infile = ON, SESSION binlog_format = STATEMENT");
+    try {
+      database.executeAndCheck(load + "other.t");
+      database.execute(load + "t");
+    } finally {
+      database.execute("SET GLOBAL local_infile = DEFAULT");
+    }
+
+    assertThatThrownBy(database::checkMirror).hasMessageContaining("binlog_format must be ROW");
   }
 }
