@@ -21,4 +21,4 @@ the new reader replaces that record. Sending all tables at every upgrade was rej
 
 ## Cost
 
-A connector that is upgraded before its servers, or has over 1 KB of globs, sends all tables once more. A change from such a long list to `*` during the upgrade is not noticed.
+A connector that is upgraded before its servers, or has over 1 KB of globs, sends all tables once more. See also [a change from such a list to `*`](kafka-long-globs-during-upgrade.md).

@@ -39,4 +39,4 @@ An independent tester (a model) found more faults. `DdlEffectsTest` shows those 
 | A canary's NULL, or a canary from before the snapshot, contradicted nothing. | NULL counts, and a dropped column is listed too. |
 | A sink's `CHAR` dropped the trailing spaces of a later `VARCHAR`. | That change fails the task. |
 | The recovery named one shard's rows, but acceptance passes all shards. | The message and the manual name all. A shard that has passed the statement by deletes sends the table again (`KafkaDdlTest`). |
-| A name that was dropped under 0.4.0 returns unnoticed. | Not fixed: those offsets have no names, and the log of the drop may be pruned. |
+| A name that was dropped under 0.4.0 returns unnoticed. | [The timeline has the names](kafka-names-dropped-before-upgrade.md). |

@@ -13,6 +13,7 @@ An unsent batch kept its reservation until the reader had been silent for an hou
 ## Fix
 
 A reader with an unsent large batch is disconnected after 10 s of silence. A running reader sends credit every 5 s, also while a batch arrives.
+A tester (a model) then found that a snapshot reader kept its batch for 2 minutes. It has the same timeout now, and repeats its snapshot (`silentSnapshotReaderLosesItsLargeBatch`).
 
 ## Test
 

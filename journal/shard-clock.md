@@ -13,7 +13,7 @@ Each primary stamped entries by its own clock, and timestamps never decrease.
 ## Fix
 
 Each server samples its peers' clocks on connecting and every 5 s, and uses the median of the three. A sample is an interval as long as its round trip, so a delay or pause corrects nothing.
-A tester (a model) then found that the first write after a step of all clocks had the old time. A server now looks for a step every 100 ms, and samples again; a write within that time still has it.
+A tester (a model) then found that the first write after a step of all clocks had the old time. A server now looks for a step every 100 ms, and samples again; [writes wait for those samples](clock-step-hides-write.md).
 Letting timestamps decrease was rejected: the log's index, retention and readers of earlier releases search by them.
 
 ## Test

@@ -4,6 +4,7 @@ import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.state.TimeCoverage;
+import io.schemalog.agent.state.TimedChange;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -44,6 +45,11 @@ record PublishedState(
   @Override
   public TableLineage getLineage(String table) {
     return context.state().getTimeline().getLineage(getHistory(), table);
+  }
+
+  @Override
+  public Iterable<TimedChange> getTimedChanges() {
+    return context.state().getTimeline().getChangesAfter(getHistory(), 0);
   }
 
   @Override

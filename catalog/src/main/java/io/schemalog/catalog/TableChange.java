@@ -83,10 +83,14 @@ public sealed interface TableChange {
 
     /** Returns this change with a {@link FillValue#createUnlogged} marker, unless it has one. */
     public Alter markUnlogged(String cause) {
+      return FillValue.findUnloggedCause(fillValues) == null
+          ? withFillValue(FillValue.createUnlogged(cause))
+          : this;
+    }
+
+    public Alter withFillValue(FillValue fill) {
       List<FillValue> marked = new ArrayList<>(fillValues);
-      if (FillValue.findUnloggedCause(fillValues) == null) {
-        marked.add(FillValue.createUnlogged(cause));
-      }
+      marked.add(fill);
       return new Alter(name, expectedIndex, sourceName, definition, marked, autoIncrementStart);
     }
 

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.kafka.record.RecordFactory;
 import io.schemalog.kafka.record.RecordOptions;
+import io.schemalog.kafka.record.ShardTypeCheck;
 import io.schemalog.kafka.shard.OffsetMigration;
+import io.schemalog.kafka.shard.ShardComparison;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.kafka.shard.ShardRun;
@@ -13,6 +15,7 @@ import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.stream.UnloggedChangeException;
@@ -78,25 +81,29 @@ public final class SchemalogSourceTask extends SourceTask {
             .withNewNames(target.takesNewNames())
             .withAcceptedGlobs(target.acceptedGlobs(), null)
             .withSelection(TableSelection.of(target.globs()));
-    try {
-      for (int shard : shards) {
-        runs.put(
-            shard,
-            new ShardRun(
-                offsets.get(shard),
-                offset -> new OffsetMigration(started, offset, target),
-                offset ->
-                    new ShardPoller(
-                        started,
-                        directory.config(),
-                        shard,
-                        () -> settings.createReaderOptions(shards.size()),
-                        offset,
-                        offset == null ? initial : offset.topics(),
-                        Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL)))));
-      }
-    } catch (StreamRefusedException e) {
-      throw explainRefusal(e);
+    ShardComparison comparison =
+        new ShardComparison(
+            started,
+            allShards.size(),
+            new TableFilter(target.globs()).withNewNames(target.takesNewNames()),
+            offsets,
+            new ShardTypeCheck(options));
+    for (int shard : shards) {
+      runs.put(
+          shard,
+          new ShardRun(
+              offsets.get(shard),
+              offset -> new OffsetMigration(started, offset, target),
+              offset -> comparison.compareTables(shard, offset),
+              offset ->
+                  new ShardPoller(
+                      started,
+                      directory.config(),
+                      shard,
+                      () -> settings.createReaderOptions(shards.size()),
+                      offset,
+                      offset == null ? initial : offset.topics(),
+                      Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL)))));
     }
     storedOffsets.watchShards(shards, allShards);
   }

@@ -27,7 +27,10 @@ public interface ReplicatedLog {
 
   long appliedIndex();
 
-  /** Returns whether this member is the primary and is not transferring leadership. */
+  /**
+   * Returns whether this member is the primary, is sure of the time and is not transferring
+   * leadership.
+   */
   boolean canPropose();
 
   /** Returns whether so many bytes are uncommitted that new writes should be refused. */

@@ -65,6 +65,20 @@ class StreamMemoryTest {
   }
 
   @Test
+  void silentSnapshotReaderLosesItsLargeBatch() {
+    new RouterFixture(server).write("INSERT INTO page VALUES (1, '" + "x".repeat(ROW_BYTES) + "')");
+    SlowReader reader = new SlowReader(TableFilter.ALL, StreamMessage.Origin.SNAPSHOT);
+    reader.mayClose = true;
+    server.runUntilIdle();
+
+    server.loop.runFor(Duration.ofSeconds(12));
+
+    assertThat(reader.largeBatchCount).isOne();
+    assertThat(server.context.memory().getReservedBytes()).isLessThan(ROW_BYTES);
+    reader.handler.onClose(reader, null);
+  }
+
+  @Test
   void readerThatFetchesADefinitionBehindALargeBatchIsNotSilent() {
     SlowReader reader = new SlowReader();
     server.runUntilIdle();
@@ -122,12 +136,16 @@ class StreamMemoryTest {
     }
 
     SlowReader(TableFilter filter) {
+      this(filter, StreamMessage.Origin.POSITION);
+    }
+
+    SlowReader(TableFilter filter, StreamMessage.Origin origin) {
       handler.onOpen(this);
       handler.onMessage(
           this,
           new StreamMessage.Subscribe(
               "slow",
-              StreamMessage.Origin.POSITION,
+              origin,
               new LogMark(server.state.getAppliedPosition(), LogMark.NO_CHECKSUM),
               filter,
               Long.MAX_VALUE,

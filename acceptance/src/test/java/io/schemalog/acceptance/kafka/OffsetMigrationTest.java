@@ -15,6 +15,7 @@ import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -58,11 +59,42 @@ final class OffsetMigrationTest {
         .hasStackTraceContaining("changes the record keys of [c]");
   }
 
-  private ShardOffset readToEnd(String readerName, String glob) throws Exception {
+  @Test
+  void changeFromALongListOfGlobsToAllTablesSendsThem() throws Exception {
+    readToEnd(
+        "long",
+        IntStream.range(0, 200).mapToObj(index -> "invoice" + index).toArray(String[]::new));
+    ShardOffset stored = readToEnd("all", "*");
+
+    waitUntil(
+        "the later reader is recorded",
+        () -> listRefreshGlobs(stored, "all", false, "*").isEmpty());
+    assertThat(listRefreshGlobs(stored, "long", false, "*")).containsExactly("*");
+  }
+
+  @Test
+  void offsetWithoutNamesGetsThoseThatWereRemovedBeforeIt() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE a (id INT PRIMARY KEY, dropped INT, restored INT, later INT)",
+        "CREATE TABLE b LIKE a",
+        "CREATE TABLE unselected LIKE a",
+        "ALTER TABLE a DROP dropped, DROP restored",
+        "DROP TABLE b, unselected",
+        "ALTER TABLE a ADD restored INT");
+    ShardOffset stored = readToEnd("test", "?");
+    cluster.execute("orders", "ALTER TABLE a DROP later, ADD dropped INT");
+
+    assertThat(migrateOffset(stored, "test", false, "?").listFormerNames())
+        .map(name -> name.table() + "." + name.column())
+        .containsExactly("a.dropped", "b.null");
+  }
+
+  private ShardOffset readToEnd(String readerName, String... globs) throws Exception {
     ReaderOptions options =
         new ReaderOptions(readerName)
             .from(StartPoint.EARLIEST)
-            .tables(List.of(glob))
+            .tables(List.of(globs))
             .untilNow(true);
     try (var reader = ChangeStreamReader.open(loop, cluster.getDirectory().config(), options)) {
       while (!reader.isFinished()) {
@@ -74,11 +106,20 @@ final class OffsetMigrationTest {
 
   private List<String> listRefreshGlobs(
       ShardOffset stored, String readerName, boolean newNames, String... globs) {
+    return migrateOffset(stored, readerName, newNames, globs)
+        .pollOffset()
+        .topics()
+        .selection()
+        .listRefreshGlobs();
+  }
+
+  private OffsetMigration migrateOffset(
+      ShardOffset stored, String readerName, boolean newNames, String... globs) {
     var target =
         new OffsetMigration.Target(
             readerName, List.of(globs), List.of(), newNames, _ -> false, _ -> false);
     var migration = new OffsetMigration(loop, stored, target);
     waitUntil("the shard answers", () -> migration.pollOffset() != null);
-    return migration.pollOffset().topics().selection().listRefreshGlobs();
+    return migration;
   }
 }

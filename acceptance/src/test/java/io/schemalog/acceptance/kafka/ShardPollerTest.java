@@ -25,6 +25,7 @@ import io.schemalog.stream.StreamRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -137,6 +138,7 @@ final class ShardPollerTest {
             new ShardRun(
                 stored,
                 offset -> new OffsetMigration(loop, offset, target),
+                _ -> CompletableFuture.allOf(),
                 offset -> openPoller(loop, "rewound", offset))) {
       for (int count : List.of(2, 3)) {
         waitUntil(

@@ -200,6 +200,11 @@ public final class ReplicaHost {
     }
 
     @Override
+    public boolean isClockUncertain() {
+      return clock.isUncertain();
+    }
+
+    @Override
     public RandomGenerator random() {
       return random;
     }

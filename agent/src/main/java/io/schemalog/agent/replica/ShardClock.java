@@ -1,8 +1,11 @@
 package io.schemalog.agent.replica;
 
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,6 +22,18 @@ final class ShardClock {
   private static final long WARNING_MILLIS = 1000;
   private static final long MIN_STEP_MILLIS = 10;
 
+  private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
+
+  /** Keeps a clock that runs fast beside a silent peer from delaying entries all the time. */
+  private static final long UNCONFIRMED_STEP_INTERVAL_MILLIS = 10_000;
+
+  /**
+   * A forward step of this server's clock, which {@code awaitedPeers} have yet to confirm or
+   * refute.
+   */
+  private record Step(
+      long monotonicMillis, long formerCorrectionMillis, Set<Integer> awaitedPeers) {}
+
   /** The bounds of a peer's wall clock minus this server's monotonic clock. */
   private record Offset(long minMillis, long maxMillis) {}
 
@@ -28,6 +43,7 @@ final class ShardClock {
   private final Map<Integer, Offset> offsetsByPeer = new HashMap<>();
   private Offset plausibleOffset = new Offset(Long.MIN_VALUE, Long.MAX_VALUE);
   private long reportedCorrectionMillis;
+  private @Nullable Step step;
 
   /** {@code stepListener} should request samples, since the peers' clocks may have stepped too. */
   ShardClock(LongSupplier wallClockMillis, LongSupplier monotonicMillis, Runnable stepListener) {
@@ -50,12 +66,26 @@ final class ShardClock {
         new Offset(
             peerWallMillis - getMonotonicMillis() - TOLERANCE_MILLIS,
             peerWallMillis - requestMillis + TOLERANCE_MILLIS));
+    if (step != null && requestMillis >= step.monotonicMillis()) {
+      step.awaitedPeers().remove(peer);
+    }
     if (offsetsByPeer.size() > 1) {
       plausibleOffset =
           new Offset(
               offsetsByPeer.values().stream().mapToLong(Offset::minMillis).min().orElseThrow(),
               offsetsByPeer.values().stream().mapToLong(Offset::maxMillis).max().orElseThrow());
     }
+  }
+
+  /**
+   * Returns whether this server's clock has just stepped forward, and the samples do not show yet
+   * whether its peers' have too. An entry would get either a time that has passed, or one that no
+   * later entry could go below.
+   */
+  boolean isUncertain() {
+    var _ = getCorrectionMillis();
+    return step != null
+        && getMonotonicMillis() - step.monotonicMillis() < CONFIRMATION_TIMEOUT_MILLIS;
   }
 
   /** Returns what must be added to this server's wall clock. */
@@ -68,7 +98,17 @@ final class ShardClock {
     long correctionMillis =
         (Math.max(maxOffsetMillis, plausibleOffset.minMillis()) - maxOffsetMillis)
             + (Math.min(minOffsetMillis, plausibleOffset.maxMillis()) - minOffsetMillis);
+    if (step != null
+        && (step.awaitedPeers().isEmpty()
+            || correctionMillis >= step.formerCorrectionMillis() - MIN_STEP_MILLIS
+            || beforeMillis - step.monotonicMillis() > UNCONFIRMED_STEP_INTERVAL_MILLIS)) {
+      step = null;
+    }
     if (Math.abs(correctionMillis - reportedCorrectionMillis) > MIN_STEP_MILLIS) {
+      if (step == null && correctionMillis < reportedCorrectionMillis) {
+        step =
+            new Step(beforeMillis, reportedCorrectionMillis, new HashSet<>(offsetsByPeer.keySet()));
+      }
       reportedCorrectionMillis = correctionMillis;
       if (Math.abs(correctionMillis) > WARNING_MILLIS) {
         LOG.warn(

@@ -1,9 +1,11 @@
 package io.schemalog.agent.stream;
 
 import io.schemalog.agent.state.TimeCoverage;
+import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.control.ReaderRecord;
@@ -21,13 +23,16 @@ import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.ReadClock;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
+import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.replication.LogReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -96,6 +101,10 @@ final class StreamSession {
         requested = true;
         confirmLeadership(() -> describeReader(request));
       }
+      case StreamMessage.ListTables request when !requested -> {
+        requested = true;
+        confirmLeadership(() -> listTables(request));
+      }
       case Subscribe request when !requested -> {
         requested = true;
         channel.raiseCreditLimit(request.creditLimit());
@@ -133,11 +142,11 @@ final class StreamSession {
   private Duration getSilenceTimeout() {
     if (subscription == null) {
       return REQUEST_TIMEOUT;
-    } else if (subscription.holdsSnapshot()) {
-      return SNAPSHOT_SILENCE_TIMEOUT;
+    } else if (channel.holdsWorkingMemory()) {
+      // A reader on a slow link is not silent: it sends credit while a batch arrives.
+      return LARGE_BATCH_SILENCE_TIMEOUT;
     }
-    // A reader on a slow link is not silent: it sends credit while a batch arrives.
-    return channel.holdsWorkingMemory() ? LARGE_BATCH_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
+    return subscription.holdsSnapshot() ? SNAPSHOT_SILENCE_TIMEOUT : SILENCE_TIMEOUT;
   }
 
   void onClosed() {
@@ -171,29 +180,50 @@ final class StreamSession {
   }
 
   /** A reader at an index that is not retained is refused when it subscribes. */
-  private void describeReader(StreamMessage.DescribeReader request) {
-    long index =
-        Math.clamp(
-            request.index(), source.getPruneFloor().index(), source.getAppliedPosition().index());
-    List<String> tables = new ArrayList<>();
-    List<String> keyTables = new ArrayList<>();
-    source
-        .getHistory()
-        .advanceTo(index)
-        .getVersionsAt(index)
+  private long clampIndex(long index) {
+    return Math.clamp(index, source.getPruneFloor().index(), source.getAppliedPosition().index());
+  }
+
+  private Map<String, TableVersion> getVersionsAt(long index) {
+    return source.getHistory().advanceTo(index).getVersionsAt(index);
+  }
+
+  private void listTables(StreamMessage.ListTables request) {
+    Map<String, Fingerprint> fingerprints = new HashMap<>();
+    getVersionsAt(clampIndex(request.index()))
         .forEach((name, version) -> {
-          TableDefinition table = version.definition();
-          if (table.hasAliases()) {
-            tables.add(name);
-            if (table.primaryKeyOrdinals().stream()
-                .anyMatch(ordinal -> table.columns().get(ordinal).alias() != null)) {
-              keyTables.add(name);
-            }
+          if (request.filter().matches(name)) {
+            fingerprints.put(name, version.fingerprint());
           }
         });
-    channel.finish(
-        new StreamMessage.ReaderDescription(
-            source.findRecordedFilter(request.name()), tables, keyTables));
+    channel.finish(new StreamMessage.TableList(fingerprints));
+  }
+
+  private void describeReader(StreamMessage.DescribeReader request) {
+    long index = clampIndex(request.index());
+    Map<String, TableVersion> versions = getVersionsAt(index);
+    List<String> tables = new ArrayList<>();
+    List<String> keyTables = new ArrayList<>();
+    versions.forEach((name, version) -> {
+      TableDefinition table = version.definition();
+      if (table.hasAliases()) {
+        tables.add(name);
+        if (table.primaryKeyOrdinals().stream()
+            .anyMatch(ordinal -> table.columns().get(ordinal).alias() != null)) {
+          keyTables.add(name);
+        }
+      }
+    });
+    TableFilter recorded = source.findRecordedFilter(request.name());
+    Iterable<TimedChange> changes = source.getTimedChanges();
+    context
+        .reads()
+        .submit(
+            channel,
+            () -> FormerNames.listNames(changes, index, versions, request.newFilter()),
+            names ->
+                channel.finish(
+                    new StreamMessage.ReaderDescription(recorded, tables, keyTables, names)));
   }
 
   private void locate(@Nullable Long timeMillis, boolean usesCommitTimes) {

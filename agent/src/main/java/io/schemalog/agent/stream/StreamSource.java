@@ -2,12 +2,14 @@ package io.schemalog.agent.stream;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.state.TimeCoverage;
+import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Instant;
 import java.util.Iterator;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +37,11 @@ public interface StreamSource {
 
   /** Returns the history with every applied change. */
   SchemaHistory getHistory();
+
+  /** Returns the applied changes, also pruned ones that are still kept, oldest first. Immutable. */
+  default Iterable<TimedChange> getTimedChanges() {
+    return List.of();
+  }
 
   LogPosition getAppliedPosition();
 

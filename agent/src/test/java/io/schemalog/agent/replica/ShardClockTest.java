@@ -29,6 +29,37 @@ final class ShardClockTest {
     assertThat(clock.getCorrectionMillis()).isCloseTo(-ownErrorMillis, within(3L));
   }
 
+  @ParameterizedTest
+  @CsvSource({"30000, false", "0, true"})
+  void forwardStepIsUncertainUntilOnePeerConfirmsItOrBothRefuteIt(
+      long peerStepMillis, boolean needsBothPeers) {
+    stepOwnClock();
+    clock.addSample(1, nowMillis, ORIGIN_MILLIS + nowMillis + peerStepMillis);
+    assertThat(clock.isUncertain()).isEqualTo(needsBothPeers);
+    clock.addSample(2, nowMillis, ORIGIN_MILLIS + nowMillis + peerStepMillis);
+
+    assertThat(clock.isUncertain()).isFalse();
+    assertThat(errorMillis + clock.getCorrectionMillis()).isCloseTo(peerStepMillis, within(3L));
+  }
+
+  @Test
+  void silentPeersDelayEntriesForOneSecondDespiteFurtherSteps() {
+    stepOwnClock();
+    nowMillis += 1000;
+    errorMillis += 1000;
+
+    assertThat(clock.isUncertain()).isFalse();
+  }
+
+  private void stepOwnClock() {
+    clock.addSample(1, 0, ORIGIN_MILLIS);
+    clock.addSample(2, 0, ORIGIN_MILLIS);
+    assertThat(clock.isUncertain()).isFalse();
+    nowMillis += 50;
+    errorMillis = 30_000;
+    assertThat(clock.isUncertain()).isTrue();
+  }
+
   @Test
   void delayedSamplesCorrectNothing() {
     nowMillis = 60_000;

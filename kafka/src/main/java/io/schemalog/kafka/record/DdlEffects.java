@@ -4,10 +4,12 @@ import static io.schemalog.kafka.record.SinkColumns.isFilledBySink;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.record.SinkColumns.Precision;
 import io.schemalog.kafka.shard.ColumnFills;
 import io.schemalog.kafka.shard.TopicState;
+import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.stream.ChangeEvent;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +18,6 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
           checkTypes(change, table, after, initial);
         }
         boolean hasSentDeletes = change.position().equals(initial.findEmptyPosition(name));
-        Effect effect = hasSentDeletes ? Effect.NONE : findEffect(logged, initial, index);
+        Effect effect = hasSentDeletes ? Effect.NONE : findEffect(change, logged, initial);
         if (effect == Effect.REPLACED && !isAccepted) {
           throw new ConnectException(
               ("The statement at position %s replaces the rows of table %s without events, so sinks would keep those that it had on shard %d: %s."
@@ -91,7 +92,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
 
   static List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
     return change.tables().stream()
-        .filter(table -> findEffect(table, state, change.position().index()) == Effect.REPLACED)
+        .filter(table -> findEffect(change, table, state) == Effect.REPLACED)
         .map(ChangeEvent.ChangedTable::name)
         .toList();
   }
@@ -122,24 +123,34 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         table);
   }
 
+  TopicState rememberName(FormerName name, TopicState state) {
+    String table = name.table();
+    TableDefinition before = name.definition();
+    if (name.column() == null) {
+      return CutOver.isToolTable(table)
+          ? state
+          : state
+              .withRemoval(table, new TopicState.Removal(name.index(), digestKey(table, before)))
+              .withFormerDefinition(table, before);
+    }
+    Column column = Objects.requireNonNull(findColumn(before, name.column()));
+    String type = Precision.of(column.type()).format();
+    return state
+        .withRemoval(getRemovalName(column), new TopicState.Removal(name.index(), ""))
+        .withFormerType(new ColumnFills.Fill(digestName(column), type, table))
+        .withFill(createFill(table, column));
+  }
+
   private TopicState rememberNames(ChangeEvent.ChangedTable table, TopicState initial, long index) {
     TopicState state = initial;
     String name = table.name();
     TableDefinition before = table.before();
     TableDefinition after = table.after();
-    if (before != null && after == null && !CutOver.isToolTable(name)) {
-      state =
-          state
-              .withRemoval(name, new TopicState.Removal(index, digestKey(name, before)))
-              .withFormerDefinition(name, before);
+    if (before != null && after == null) {
+      state = rememberName(new FormerName(index, name, null, before), state);
     } else if (before != null && after != null) {
       for (Column column : subtractColumns(before, after)) {
-        String type = Precision.of(column.type()).format();
-        state =
-            state
-                .withRemoval(getRemovalName(column), new TopicState.Removal(index, ""))
-                .withFormerType(new ColumnFills.Fill(digestName(column), type, name))
-                .withFill(createFill(name, column));
+        state = rememberName(new FormerName(index, name, column.name(), before), state);
       }
       for (Column column : after.columns()) {
         Column old = findColumn(before, column.name());
@@ -177,15 +188,13 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     for (Column column : after.columns()) {
       Column old = before.findColumn(column.name());
       // A sink keeps the column of a name that the table has lost.
-      Stream<Precision> formerTypes =
-          old != null
-              ? Stream.of(Precision.of(old.type()))
-              : state.formerTypes().listValues(name, digestName(column)).stream()
-                  .map(Precision::parse);
-      if (formerTypes.anyMatch(former -> SinkColumns.roundsValues(former, column.type()))
-          || (old != null && SinkColumns.dropsTrailingSpaces(old, column))) {
+      if (old != null
+          ? SinkColumns.altersValues(old, column)
+          : state.formerTypes().listValues(name, digestName(column)).stream()
+              .anyMatch(
+                  former -> SinkColumns.roundsValues(Precision.parse(former), column.type()))) {
         throw new ConnectException(
-            ("The statement at position %s makes column %s of table %s a %s, so a sink that keeps the former type would round its values: %s."
+            ("The statement at position %s makes column %s of table %s a %s, so a sink that keeps the former type would round its values or replace labels: %s."
                     + " Alter the column in the sinks, and restart the task with the table in accept.type.changes.")
                 .formatted(
                     change.position(), column.name(), name, column.type().toSql(), change.ddl()));
@@ -214,7 +223,9 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     }
   }
 
-  private static Effect findEffect(ChangeEvent.ChangedTable logged, TopicState state, long index) {
+  private static Effect findEffect(
+      ChangeEvent.SchemaChanged change, ChangeEvent.ChangedTable logged, TopicState state) {
+    long index = change.position().index();
     ChangeEvent.ChangedTable table = restoreOriginal(logged, state, index);
     TableDefinition before = table.before();
     TableDefinition after = table.after();
@@ -228,7 +239,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     CutOver cutOver = CutOver.isCutOver(table) ? new CutOver(before, after) : null;
     if (cutOver == null
         ? !table.name().equals(table.rowSource())
-        : new CopyRejections(cutOver).mayDropRows()) {
+        : new CopyRejections(cutOver).mayDropRows() || narrowsPartitions(change, table.name())) {
       return Effect.REPLACED;
     }
     Predicate<String> isRemembered = name -> state.findRemoval(name, index) != null;
@@ -236,6 +247,13 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
             .anyMatch(column -> changesValues(before, column, cutOver, isRemembered))
         ? Effect.CHANGED
         : Effect.NONE;
+  }
+
+  private static boolean narrowsPartitions(ChangeEvent.SchemaChanged change, String table) {
+    return change.operations().stream()
+        .anyMatch(operation ->
+            operation.name().equals(table)
+                && operation.fillValues().contains(FillValue.NARROWED_PARTITIONS));
   }
 
   private static boolean changesValues(

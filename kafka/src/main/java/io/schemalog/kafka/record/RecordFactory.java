@@ -11,6 +11,7 @@ import io.schemalog.kafka.shard.ColumnFills;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.kafka.shard.TopicState;
+import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.TableOperation;
 import java.util.ArrayList;
@@ -121,6 +122,11 @@ public final class RecordFactory implements ShardPoller.Listener {
   @Override
   public TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
     return new DdlEffects(options, this::getSchema).applyChange(change, state);
+  }
+
+  @Override
+  public TopicState rememberName(FormerName name, TopicState state) {
+    return new DdlEffects(options, this::getSchema).rememberName(name, state);
   }
 
   @Override

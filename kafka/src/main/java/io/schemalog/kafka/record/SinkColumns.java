@@ -5,7 +5,9 @@ import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** What a sink's column holds after DDL, if the sink adds columns but never alters one. */
 final class SinkColumns {
@@ -58,8 +60,35 @@ final class SinkColumns {
     };
   }
 
+  /**
+   * Returns whether a sink's column for {@code old} stores some value of {@code column} as another,
+   * without an error.
+   */
+  static boolean altersValues(Column old, Column column) {
+    return roundsValues(Precision.of(old.type()), column.type())
+        || dropsTrailingSpaces(old, column)
+        || replacesLabels(old.type(), column.type());
+  }
+
+  /**
+   * MySQL takes an unknown label for one in another case, or a number for an index or a bit mask.
+   */
+  private static boolean replacesLabels(ColumnType old, ColumnType type) {
+    List<String> labels = old.labels();
+    if (labels.isEmpty() || type.labels().isEmpty()) {
+      return !labels.isEmpty();
+    }
+    double maxNumber = old.kind() == TypeKind.SET ? Math.pow(2, labels.size()) - 1 : labels.size();
+    Set<String> knownLabels = Set.copyOf(labels);
+    return type.labels().stream()
+        .filter(label -> !knownLabels.contains(label))
+        .anyMatch(label ->
+            labels.stream().anyMatch(label::equalsIgnoreCase)
+                || (label.matches("\\s*\\+?\\d+") && Double.parseDouble(label) <= maxNumber));
+  }
+
   /** {@link ColumnSchema} makes a sink create a CHAR only for a column whose default it states. */
-  static boolean dropsTrailingSpaces(Column old, Column column) {
+  private static boolean dropsTrailingSpaces(Column old, Column column) {
     return old.type().kind() == TypeKind.CHAR
         && column.type().kind() != TypeKind.CHAR
         && column.type().family() == TypeKind.Family.STRING

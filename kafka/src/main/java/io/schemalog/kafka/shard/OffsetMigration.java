@@ -1,6 +1,7 @@
 package io.schemalog.kafka.shard;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.protocol.stream.StreamMessage.DescribeReader;
 import io.schemalog.protocol.stream.StreamMessage.ReaderDescription;
 import io.schemalog.protocol.stream.TableFilter;
@@ -37,10 +38,14 @@ public final class OffsetMigration {
     position = stored.checkpoint().findPosition(shard);
     lookup =
         isLegacy() || stored.topics().takesNewNames() != target.takesNewNames()
-            ? ReaderLookup.start(
+            ? ShardLookup.start(
                 loop,
                 shard,
-                new DescribeReader(target.readerName(), position == null ? 0 : position.index()))
+                new DescribeReader(
+                    target.readerName(),
+                    position == null ? 0 : position.index(),
+                    new TableFilter(target.globs()).withNewNames(target.takesNewNames())),
+                ReaderDescription.class)
             : CompletableFuture.completedFuture(Optional.empty());
   }
 
@@ -58,6 +63,17 @@ public final class OffsetMigration {
    */
   public boolean needsCommit(ShardOffset offset) {
     return isLegacy() && !offset.topics().selection().equals(TableSelection.of(target.globs()));
+  }
+
+  /**
+   * Returns the names that an offset of release 0.4.0 lacks, once {@link #pollOffset} has a result.
+   */
+  public List<FormerName> listFormerNames() {
+    return lookup
+        .join()
+        .filter(_ -> isLegacy())
+        .map(ReaderDescription::formerNames)
+        .orElse(List.of());
   }
 
   private boolean isLegacy() {
@@ -89,9 +105,11 @@ public final class OffsetMigration {
         stored
             .topics()
             .withNewNames(recorded == null ? target.takesNewNames() : recorded.takesNewNames());
-    // A shard records a long list of globs as *. Any table may be new then.
+    // A server of release 0.4.0 records a long list of globs as *. Any table may be new then.
     return state.withSelection(
-        recorded == null || (recorded.selectsAll() && !target.globs().contains("*"))
+        recorded == null
+                || recorded.isAbbreviated()
+                || (recorded.selectsAll() && !target.globs().contains("*"))
             ? TableSelection.of(target.globs()).withStaleTables(target.globs())
             : TableSelection.of(recorded.listGlobs()));
   }

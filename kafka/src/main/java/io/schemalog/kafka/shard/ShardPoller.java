@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
@@ -45,6 +46,11 @@ public final class ShardPoller implements AutoCloseable {
 
     /** Returns the topics' state after {@code change}, or throws if a sink cannot follow it. */
     default TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
+      return state;
+    }
+
+    /** Returns the topics' state if they may have records with {@code name}. */
+    default TopicState rememberName(FormerName name, TopicState state) {
       return state;
     }
 

@@ -1,6 +1,8 @@
 package io.schemalog.kafka.shard;
 
+import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.stream.StreamRefusedException;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -12,21 +14,27 @@ public final class ShardRun implements AutoCloseable {
     ShardPoller openPoller(@Nullable ShardOffset offset) throws StreamRefusedException;
   }
 
+  private record PendingStart(@Nullable ShardOffset offset, CompletableFuture<Void> check) {}
+
   private final PollerFactory pollerFactory;
   private final Function<ShardOffset, OffsetMigration> migrationFactory;
+  private final Function<@Nullable ShardOffset, CompletableFuture<Void>> startCheck;
+  private @Nullable PendingStart pendingStart;
   private @Nullable OffsetMigration migration;
   private @Nullable ShardOffset uncommittedOffset;
   private @Nullable ShardPoller poller;
 
+  /** The poller opens at an offset once {@code startCheck} of it has succeeded. */
   public ShardRun(
       @Nullable ShardOffset stored,
       Function<ShardOffset, OffsetMigration> migrationFactory,
-      PollerFactory pollerFactory)
-      throws StreamRefusedException {
+      Function<@Nullable ShardOffset, CompletableFuture<Void>> startCheck,
+      PollerFactory pollerFactory) {
     this.pollerFactory = pollerFactory;
     this.migrationFactory = migrationFactory;
+    this.startCheck = startCheck;
     if (stored == null) {
-      poller = pollerFactory.openPoller(null);
+      checkStart(null);
     } else {
       migration = migrationFactory.apply(stored);
     }
@@ -40,14 +48,29 @@ public final class ShardRun implements AutoCloseable {
     }
     ShardOffset offset = migration == null ? null : migration.pollOffset();
     if (migration != null && offset != null) {
+      for (FormerName name : migration.listFormerNames()) {
+        offset = offset.withTopics(listener.rememberName(name, offset.topics()));
+      }
       listener.onHeartbeat(offset);
       if (migration.needsCommit(offset)) {
         uncommittedOffset = offset;
       } else {
-        poller = pollerFactory.openPoller(offset);
+        checkStart(offset);
       }
       migration = null;
     }
+    if (pendingStart != null && pendingStart.check().isDone()) {
+      if (pendingStart.check().isCompletedExceptionally()) {
+        Throwable cause = pendingStart.check().exceptionNow();
+        throw new IllegalStateException(cause.getMessage(), cause);
+      }
+      poller = pollerFactory.openPoller(pendingStart.offset());
+      pendingStart = null;
+    }
+  }
+
+  private void checkStart(@Nullable ShardOffset offset) {
+    pendingStart = new PendingStart(offset, startCheck.apply(offset));
   }
 
   /** Does nothing while the offset is being migrated. */
@@ -63,12 +86,12 @@ public final class ShardRun implements AutoCloseable {
   }
 
   /** Reports the offset that a restart would now resume from. */
-  public void onCommitted(ShardOffset committed) throws StreamRefusedException {
+  public void onCommitted(ShardOffset committed) {
     if (poller != null) {
       poller.onCommitted(committed);
     } else if (committed.equals(uncommittedOffset)) {
       uncommittedOffset = null;
-      poller = pollerFactory.openPoller(committed);
+      checkStart(committed);
     }
   }
 
@@ -82,6 +105,7 @@ public final class ShardRun implements AutoCloseable {
     }
     close();
     poller = null;
+    pendingStart = null;
     uncommittedOffset = null;
     migration = migrationFactory.apply(foreign);
     return true;

@@ -2,6 +2,7 @@ package io.schemalog.kafka.record;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
@@ -9,13 +10,16 @@ import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.kafka.shard.ShardComparison;
 import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.TableOperation;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
@@ -32,19 +36,19 @@ final class DdlEffectsTest {
           .withDefault(new ColumnDefault.Literal("paid"));
   private static final TableDefinition TABLE = createTable(ID, AMOUNT);
 
-  private final RecordFactory factory =
-      new RecordFactory(
-          new RecordOptions(
-              "market",
-              "orders",
-              true,
-              false,
-              _ -> true,
-              _ -> false,
-              _ -> false,
-              _ -> false,
-              _ -> false),
-          "task");
+  private static final RecordOptions OPTIONS =
+      new RecordOptions(
+          "market",
+          "orders",
+          true,
+          false,
+          _ -> true,
+          _ -> false,
+          _ -> false,
+          _ -> false,
+          _ -> false);
+
+  private final RecordFactory factory = new RecordFactory(OPTIONS, "task");
   private TopicState state = TopicState.EMPTY;
   private long index;
 
@@ -274,6 +278,47 @@ final class DdlEffectsTest {
             .selection()
             .withGlobs(List.of("t"), _ -> true);
     assertThat(restarted.listRefreshGlobs()).containsExactly("t");
+  }
+
+  @Test
+  void cutOverWithNarrowedPartitionsFails() {
+    var table = new ChangeEvent.ChangedTable("t", TABLE, TABLE, "_t_gho");
+    var rename =
+        new TableOperation(
+            "_t_gho", "t", TABLE, TABLE, true, false, List.of(FillValue.NARROWED_PARTITIONS));
+    var change =
+        new ChangeEvent.SchemaChanged(
+            new LogPosition(0, 1, 1), 5, "c", "DDL", null, List.of(table), List.of(rename));
+
+    assertThatThrownBy(() -> factory.applyChange(change, state))
+        .hasMessageContaining("replaces the rows");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ENUM, 2, true",
+    "ENUM, 3, false",
+    "SET, 3, true",
+    "SET, 4, false",
+    "ENUM, A, true",
+    "ENUM, b, false"
+  })
+  void labelThatASinkWouldReplaceFailsInAStatementAndBetweenShards(
+      TypeKind kind, String label, boolean expected) {
+    ColumnType type = ColumnType.of(kind).withLabels(List.of("0", "a"));
+    TableDefinition before = createTable(ID, AMOUNT.withType(type));
+    TableDefinition after =
+        createTable(ID, AMOUNT.withType(type.withLabels(List.of("0", "a", label))));
+    var first = new ShardComparison.Version(0, before);
+    var second = new ShardComparison.Version(1, after);
+
+    assertThat(
+            Arrays.asList(
+                catchThrowable(() -> applyChange("t", before, after)),
+                catchThrowable(() -> new ShardTypeCheck(OPTIONS).checkVersions("t", first, second)),
+                catchThrowable(
+                    () -> new ShardTypeCheck(OPTIONS).checkVersions("t", second, first))))
+        .allMatch(failure -> expected ? failure instanceof ConnectException : failure == null);
   }
 
   /** Returns the stale globs after table t has got the rows of {@code rowSource}. */

@@ -17,6 +17,7 @@ import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.Row;
 import io.schemalog.stream.StartPoint;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,7 +69,9 @@ final class RecordFactoryTest {
         .satisfies(record -> {
           assertThat(record.topic()).isEqualTo("market.orders.a_u002e_u6f22_u0024");
           assertThat(record.key()).isNull();
-          assertThat(ShardOffset.parse(3, record.sourceOffset())).isEqualTo(NEXT);
+          Map<String, Object> expectedOffset = new HashMap<>(NEXT.toMap());
+          expectedOffset.put("writer", "task:1");
+          assertThat(record.sourceOffset()).isEqualTo(expectedOffset);
         });
   }
 

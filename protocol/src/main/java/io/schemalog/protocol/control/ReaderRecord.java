@@ -44,7 +44,9 @@ public record ReaderRecord(
     if (writer.size() <= MAX_STORED_BYTES) {
       return writer.toByteArray();
     }
-    TableFilter allTables = TableFilter.ALL.withNewNames(filter.takesNewNames());
+    TableFilter allTables =
+        (filter.selectsAll() ? TableFilter.ALL : TableFilter.ABBREVIATED)
+            .withNewNames(filter.takesNewNames());
     return new ReaderRecord(name, allTables, index, seenMillis, lagMillis, isConnected).toBytes();
   }
 

@@ -11,7 +11,9 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,8 @@ public sealed interface StreamMessage {
               reader -> new LocateCommit(reader.readLong()))
           .add(90, DescribeReader.class, DescribeReader::encode, DescribeReader::decode)
           .add(91, ReaderDescription.class, ReaderDescription::encode, ReaderDescription::decode)
+          .add(107, ListTables.class, ListTables::encode, ListTables::decode)
+          .add(108, TableList.class, TableList::encode, TableList::decode)
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -101,14 +105,16 @@ public sealed interface StreamMessage {
    * Asks the primary what a change of options means for the reader {@code name}, which has consumed
    * the log through {@code index}. From revision 2 of the protocol.
    */
-  record DescribeReader(String name, long index) implements Request {
+  record DescribeReader(String name, long index, TableFilter newFilter) implements Request {
     private void encode(ByteWriter writer) {
       writer.writeString(name);
       writer.writeVarLong(index);
+      newFilter.encode(writer);
     }
 
     private static DescribeReader decode(ByteReader reader) {
-      return new DescribeReader(reader.readString(), reader.readVarLong());
+      return new DescribeReader(
+          reader.readString(), reader.readVarLong(), TableFilter.decode(reader));
     }
   }
 
@@ -118,19 +124,62 @@ public sealed interface StreamMessage {
    * @param filter that of the reader's stored record, or null without one
    * @param aliasedTables the tables in which a column has two names at the index
    * @param aliasedKeyTables those in which it is a column of the primary key
+   * @param formerNames the latest that the new filter's tables have lost by the index, oldest first
    */
   record ReaderDescription(
-      @Nullable TableFilter filter, List<String> aliasedTables, List<String> aliasedKeyTables)
+      @Nullable TableFilter filter,
+      List<String> aliasedTables,
+      List<String> aliasedKeyTables,
+      List<FormerName> formerNames)
       implements Response {
     private void encode(ByteWriter writer) {
       writer.writeNullable(filter, TableFilter::encode);
       writer.writeStrings(aliasedTables);
       writer.writeStrings(aliasedKeyTables);
+      writer.writeList(formerNames, FormerName::encode);
     }
 
     private static ReaderDescription decode(ByteReader reader) {
       return new ReaderDescription(
-          reader.readNullable(TableFilter::decode), reader.readStrings(), reader.readStrings());
+          reader.readNullable(TableFilter::decode),
+          reader.readStrings(),
+          reader.readStrings(),
+          reader.readList(FormerName::decode));
+    }
+  }
+
+  /**
+   * Asks the primary for the tables of {@code filter} at the retained index nearest to {@code
+   * index}. From revision 2 of the protocol.
+   */
+  record ListTables(TableFilter filter, long index) implements Request {
+    private void encode(ByteWriter writer) {
+      filter.encode(writer);
+      writer.writeVarLong(index);
+    }
+
+    private static ListTables decode(ByteReader reader) {
+      return new ListTables(TableFilter.decode(reader), reader.readVarLong());
+    }
+  }
+
+  /** Answers {@link ListTables}. */
+  record TableList(Map<String, Fingerprint> fingerprints) implements Response {
+    private void encode(ByteWriter writer) {
+      writer.writeList(
+          fingerprints.entrySet(),
+          (entry, output) -> {
+            output.writeString(entry.getKey());
+            entry.getValue().encode(output);
+          });
+    }
+
+    private static TableList decode(ByteReader reader) {
+      Map<String, Fingerprint> fingerprints = new HashMap<>();
+      for (int remaining = reader.readLength(); remaining > 0; remaining--) {
+        fingerprints.put(reader.readString(), Fingerprint.decode(reader));
+      }
+      return new TableList(fingerprints);
     }
   }
 

@@ -30,6 +30,10 @@ public final class TableFilter {
    */
   private static final String NEW_NAMES_GLOB = "/new-names".repeat(7);
 
+  /** Stands for a selection that is too long to store. Its second glob only marks it. */
+  public static final TableFilter ABBREVIATED =
+      new TableFilter(List.of("*", "/abbreviated".repeat(6)));
+
   private final Set<String> globs;
   private final List<String> wildcardGlobs;
   private final int hashCode;
@@ -74,7 +78,11 @@ public final class TableFilter {
   }
 
   public List<String> listGlobs() {
-    return withNewNames(false).globs.stream().sorted().toList();
+    return isAbbreviated() ? List.of("*") : withNewNames(false).globs.stream().sorted().toList();
+  }
+
+  public boolean isAbbreviated() {
+    return globs.containsAll(ABBREVIATED.globs);
   }
 
   public boolean selectsAll() {

@@ -196,7 +196,9 @@ public final class Member implements ReplicatedLog {
   @Override
   public boolean canPropose() {
     Leader primary = findPrimary();
-    return primary != null && !requests.isTransferring(primary);
+    return primary != null
+        && !requests.isTransferring(primary)
+        && !runtime.environment.isClockUncertain();
   }
 
   @Override

@@ -15,6 +15,14 @@ public interface MemberEnvironment {
     return 0;
   }
 
+  /**
+   * Returns whether {@link #wallClockMillis} is in doubt for a moment, so that proposals should
+   * wait.
+   */
+  default boolean isClockUncertain() {
+    return false;
+  }
+
   /** Returns a generator whose sequence differs after every start. Used on the event loop. */
   RandomGenerator random();
 

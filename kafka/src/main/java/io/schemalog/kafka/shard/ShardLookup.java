@@ -2,8 +2,6 @@ package io.schemalog.kafka.shard;
 
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
-import io.schemalog.protocol.stream.StreamMessage.DescribeReader;
-import io.schemalog.protocol.stream.StreamMessage.ReaderDescription;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
@@ -13,28 +11,34 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Sends a {@link DescribeReader} to a shard's servers in turn. Owned by the event loop. */
-final class ReaderLookup implements ConnectionHandler<StreamMessage> {
+/** Sends one request to a shard's servers in turn. Owned by the event loop. */
+final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
   private final EventLoop loop;
   private final int shard;
-  private final DescribeReader request;
-  private final CompletableFuture<Optional<ReaderDescription>> result = new CompletableFuture<>();
+  private final StreamMessage.Request request;
+  private final Class<T> responseType;
+  private final CompletableFuture<Optional<T>> result = new CompletableFuture<>();
   private int member;
   private int consecutiveRejectionCount;
 
-  private ReaderLookup(EventLoop loop, int shard, DescribeReader request) {
+  private ShardLookup(
+      EventLoop loop, int shard, StreamMessage.Request request, Class<T> responseType) {
     this.loop = loop;
     this.shard = shard;
     this.request = request;
+    this.responseType = responseType;
   }
 
-  /** Retries until the primary answers. The result is empty if a server is older than 0.4.1. */
-  static CompletableFuture<Optional<ReaderDescription>> start(
-      EventLoop loop, int shard, DescribeReader request) {
-    ReaderLookup lookup = new ReaderLookup(loop, shard, request);
+  /**
+   * Retries until a server answers or the caller completes the result, which is empty if a server
+   * is older than 0.4.1.
+   */
+  static <T> CompletableFuture<Optional<T>> start(
+      EventLoop loop, int shard, StreamMessage.Request request, Class<T> responseType) {
+    ShardLookup<T> lookup = new ShardLookup<>(loop, shard, request, responseType);
     loop.execute(lookup::connectToNextServer);
     return lookup.result;
   }
@@ -60,8 +64,9 @@ final class ReaderLookup implements ConnectionHandler<StreamMessage> {
 
   @Override
   public void onMessage(Connection<StreamMessage> connection, StreamMessage message) {
-    if (message instanceof ReaderDescription description) {
-      result.complete(Optional.of(description));
+    if (responseType.isInstance(message)) {
+      result.complete(Optional.of(responseType.cast(message)));
+      connection.close();
     }
   }
 

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
-"""A cut-over whose new partitioning made INSERT IGNORE skip rows leaves those rows in the topic.
+"""A cut-over from a copy of only some rows, as made by pt-online-schema-change --where, leaves the other rows in the topic.
 
-Usage: kafka_cut_over_with_check_keeps_dropped_rows.py SCHEMALOG_PATH BASE_PORT [--control]
 Needs mysqld 8.4 on PATH, and KAFKA_LIB: the directory kafka/test-runtime/target/lib.
-
-With --control all rows have a partition.
+With --control all rows are copied.
 """
 import json
 import time
@@ -31,10 +29,9 @@ def check_bug(environment):
     execute_sql(source, "INSERT INTO invoice VALUES (1, 7), (200, 8)")
     worker.wait_until_healthy().put_connector("source", create_source_config(cluster))
     wait_until(lambda: len(read_mirror()) == 2, 90, "the snapshot is delivered")
-    execute_sql(source, "CREATE TABLE _invoice_gho LIKE invoice")
-    execute_sql(source, "ALTER TABLE _invoice_gho PARTITION BY RANGE (id) " + f"(PARTITION p0 VALUES LESS THAN ({1000 if environment.is_control else 100}))")
-    execute_sql(source, "INSERT IGNORE INTO _invoice_gho (id, number) SELECT id, number FROM invoice")
-    execute_sql(source, "RENAME TABLE invoice TO _invoice_del, _invoice_gho TO invoice")
+    execute_sql(source, "CREATE TABLE _invoice_new LIKE invoice")
+    execute_sql(source, f"INSERT IGNORE INTO _invoice_new SELECT * FROM invoice WHERE id > {0 if environment.is_control else 100}")
+    execute_sql(source, "RENAME TABLE invoice TO _invoice_old, _invoice_new TO invoice")
     execute_sql(source, "INSERT INTO invoice VALUES (99, 99)")
     wait_until(lambda: 99 in dict(read_mirror()) or worker.list_failures("source"), 60, "row 99 is delivered or the task fails", 0.5)
     time.sleep(6)
