@@ -29,6 +29,8 @@ record KnownIssue(Path script, String issue, Pattern failure, boolean isRacy) {
           ExternalTool.MYSQL_SERVER,
           "\"php\"",
           ExternalTool.PHP,
+          "\"perl\"",
+          ExternalTool.DBD_MARIADB,
           "\"cc\"",
           ExternalTool.C_COMPILER,
           "faketime",
