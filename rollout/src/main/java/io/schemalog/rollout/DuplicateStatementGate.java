@@ -27,7 +27,9 @@ final class DuplicateStatementGate {
     CompletableFuture<Void> completion = new CompletableFuture<>();
     CompletableFuture<Void> running;
     while ((running = completionsBySql.putIfAbsent(sql, completion)) != null) {
-      scheduler.awaitCompletion(running, DISCONNECTION_POLL_INTERVAL);
+      if (scheduler.awaitCompletion(running, DISCONNECTION_POLL_INTERVAL)) {
+        scheduler.await(running);
+      }
       if (isDisconnected.getAsBoolean()) {
         throw new SqlException(
             SqlError.ROLLOUT_STOPPED, "the client disconnected while an identical statement ran");
@@ -35,6 +37,12 @@ final class DuplicateStatementGate {
     }
     try {
       return statement.get();
+    } catch (SqlException e) {
+      if (e.error() == SqlError.NO_PRIMARY) {
+        // Otherwise each waiting statement would add its own timeout to those before it.
+        completion.completeExceptionally(e);
+      }
+      throw e;
     } finally {
       var _ = completionsBySql.remove(sql);
       completion.complete(null);

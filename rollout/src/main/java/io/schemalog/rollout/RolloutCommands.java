@@ -145,6 +145,11 @@ final class RolloutCommands {
             context);
     Rollout rollout = controller.run(plan, sql, isDisconnected);
     String id = rollout.id();
+    if (rollout.status() == RolloutStatus.FAILED
+        && rollout.countShards(ShardProgress.State.SAVED) == 0) {
+      // Cancelling also finds the shards that an earlier driver saved without recording them.
+      rollout = cancel(id);
+    }
     if (rollout.status() == RolloutStatus.DONE) {
       return;
     }
@@ -154,9 +159,7 @@ final class RolloutCommands {
             new SqlException(SqlError.ROLLOUT_STOPPED, "an operator cancelled the change"));
     long savedCount = rollout.countShards(ShardProgress.State.SAVED);
     if (savedCount == 0) {
-      if (rollout.status() == RolloutStatus.FAILED) {
-        cancel(id);
-      }
+
       throw error;
     }
     // Class 40 promises that the statement had no effect, which is no longer true.

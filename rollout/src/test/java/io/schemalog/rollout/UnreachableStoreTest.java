@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** DDL of a session while shard 0, which stores the rollouts, does not answer. */
@@ -91,6 +92,45 @@ final class UnreachableStoreTest {
               () -> cluster.startRouter().commands().runStatement(DDL, () -> outageEndNanos >= 0))
           .hasMessageContaining("disconnected");
       assertThat(cluster.shards).allMatch(shard -> shard.listSavedIds("r1").isEmpty());
+    });
+  }
+
+  @Test
+  void failureAfterATakeoverCountsTheShardsThatTheFormerDriverSaved() {
+    cluster.run(() -> {
+      RolloutStore store = cluster.startRouter().store();
+      AtomicBoolean isTakenOver = new AtomicBoolean();
+      cluster.requestHook =
+          _ -> {
+            if (cluster.shards.stream().noneMatch(shard -> shard.listSavedIds("r1").isEmpty())
+                && !isTakenOver.getAndSet(true)) {
+              RolloutStore.Stored stored = store.get("r1");
+              SqlException error =
+                  new SqlException(SqlError.OVERLOADED, "a shard refused the change");
+              store.update(
+                  stored,
+                  stored.rollout().withStatus(RolloutStatus.FAILED, error).withDriver("router9"));
+            }
+          };
+      cluster.startRouter().commands().runStatement(DDL, () -> false);
+      assertThat(isTakenOver).isTrue();
+      assertThat(cluster.getRollout("r1").status()).isEqualTo(RolloutStatus.DONE);
+    });
+  }
+
+  @Test
+  void identicalStatementsShareOneTimeout() {
+    cluster.run(() -> {
+      delayFirstWrite(Duration.ofSeconds(25));
+      RolloutCommands commands = cluster.startRouter().commands();
+      cluster.client.forEachConcurrently(
+          Collections.nCopies(2, DDL),
+          2,
+          sql ->
+              assertThatThrownBy(() -> commands.runStatement(sql, () -> false))
+                  .hasMessageContaining("query_timeout"));
+      assertThat(Duration.ofNanos(outageEndNanos - cluster.client.nanoTime()))
+          .isGreaterThan(Duration.ofSeconds(10));
     });
   }
 

@@ -88,6 +88,9 @@ class ResultMergerTest {
           "ENUM('2','1')" | VARCHAR(20)     | SELECT id FROM t ORDER BY v LIMIT 1
           INT             | VARCHAR(20)     | SELECT DISTINCT v = '1.0' FROM t
           INT             | DOUBLE          | SELECT COUNT(*), MAX(v / 3 > 0.33333) FROM t
+          DOUBLE(8,2)     | DOUBLE          | SELECT DISTINCT CONCAT(v) FROM t
+          TIME            | TIME(3)         | SELECT DISTINCT CONCAT(COALESCE(v, '')) FROM t
+          "SET('1','2')"  | "SET('2','1')"  | SELECT DISTINCT COALESCE(v, '') FROM t
           INT             | INT FIRST       | SELECT * FROM t ORDER BY 1
           """)
   void refusesWhatHasNoCommonMeaning(String firstType, String secondType, String sql) {

@@ -270,6 +270,20 @@ class ShardsDifferTest {
         .containsExactly("id");
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void keyWithANewLabelIsRoutedToOneShard(int widenedShard) throws SQLException {
+    String table = "labelled" + widenedShard;
+    cluster.execute(
+        "orders",
+        "CREATE TABLE " + table + " (id ENUM('a') PRIMARY KEY, total INT)",
+        "INSERT INTO " + table + " VALUES ('a', 1)");
+    cluster.execute("orders:" + widenedShard, "ALTER TABLE " + table + " MODIFY id ENUM('a', 'b')");
+
+    cluster.execute("orders", "UPDATE " + table + " SET total = 2 WHERE id = 'b'");
+    assertThat(cluster.queryRows("orders", "SELECT total FROM " + table)).containsExactly("1");
+  }
+
   @Test
   void mergesEqualShardsThatUsedOneTemporaryName() throws SQLException {
     cluster.execute("orders", "CREATE TABLE box (id INT PRIMARY KEY)");

@@ -118,11 +118,7 @@ class InterruptedStatementTest {
   @Test
   void commitReportsARollbackThatABatchMayHaveHidden() throws Exception {
     String table = createCounters("pipelined");
-    try (Connection writer =
-        DriverManager.getConnection(
-            cluster.getJdbcUrl(0, "orders").replace("jdbc:mysql:", "jdbc:mariadb:"),
-            "app",
-            cluster.getPassword())) {
+    try (Connection writer = connectWithMariadb()) {
       writer.setAutoCommit(false);
       execute(writer, createIncrement(table, 1));
       assertThatThrownBy(() -> execute(writer, "INSERT INTO pipelined VALUES (1, 0)"))
@@ -131,12 +127,55 @@ class InterruptedStatementTest {
       assertThatThrownBy(() -> execute(writer, createIncrement(table, 2)))
           .isInstanceOf(SQLException.class);
 
+      execute(writer, "SELECT LAST_INSERT_ID()");
       assertThatThrownBy(writer::commit).hasMessageContaining("has rolled back the transaction");
       execute(writer, createIncrement(table, 2));
       writer.commit();
       assertThat(cluster.queryRows("orders", "SELECT total FROM pipelined ORDER BY id"))
           .containsExactly("0", "1");
     }
+  }
+
+  @Test
+  void transactionCanBeRetriedWithoutRollback() throws Exception {
+    String table = createCounters("retried");
+    try (Connection writer = connectWithMariadb()) {
+      writer.setAutoCommit(false);
+      loseTransaction(writer, table);
+      execute(writer, createIncrement(table, 1));
+      writer.commit();
+      assertThat(cluster.queryRows("orders", "SELECT SUM(total) FROM retried"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  void queuedWriteIsRefusedAfterAReadThatWaited() throws Exception {
+    String table = createCounters("waited");
+    String lockingRead = "SELECT id FROM " + createCounters("held") + " FOR UPDATE";
+    try (Connection holder = cluster.connect("orders");
+        Connection writer = connectWithMariadb()) {
+      execute(holder, "BEGIN", lockingRead);
+      execute(writer, "BEGIN");
+      loseTransaction(writer, table);
+      assertThatThrownBy(() -> execute(writer, lockingRead)).isInstanceOf(SQLException.class);
+      assertThatThrownBy(() -> execute(writer, createIncrement(table, 2)))
+          .hasMessageContaining("has rolled back the transaction");
+    }
+  }
+
+  private static void loseTransaction(Connection writer, String table) throws SQLException {
+    execute(writer, createIncrement(table, 1));
+    cluster.execute("orders", "ALTER TABLE " + table + " ADD UNIQUE (id, total)");
+    assertThatThrownBy(() -> execute(writer, createIncrement(table, 2)))
+        .isInstanceOf(SQLException.class);
+  }
+
+  private static Connection connectWithMariadb() throws SQLException {
+    return DriverManager.getConnection(
+        cluster.getJdbcUrl(0, "orders").replace("jdbc:mysql:", "jdbc:mariadb:"),
+        "app",
+        cluster.getPassword());
   }
 
   private static String createCounters(String table) throws SQLException {

@@ -196,11 +196,7 @@ class StatementReplyTest {
             printRows($select);
         }
         """;
-    assertThat(
-            CommandResult.run(
-                    List.of("php", "-r", source, "--", RouterFixtures.getOptionFile(cluster)))
-                .requireSuccess()
-                .lines())
+    assertThat(runPhpScript(source).lines())
         .containsExactly(
             "ann bob", "ann bob", "40001", "HY000", "ann bob", "ann bob", "ann bob", "40001");
   }
@@ -264,6 +260,32 @@ class StatementReplyTest {
         .endsWith("ON");
     assertThat(cluster.queryRows("orders", "SHOW VARIABLES LIKE 'read_only'").getFirst())
         .endsWith("OFF");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.PHP)
+  void phpGetsTheCommonColumnsWhileOneIsReplaced() throws SQLException {
+    cluster.execute(
+        "orders", "CREATE TABLE replaced (id INT PRIMARY KEY, fax INT, price INT DEFAULT 10)");
+    cluster.execute("orders:0", "ALTER TABLE replaced DROP fax, ADD note INT");
+    String source =
+        """
+        $options = parse_ini_file($argv[1], false, INI_SCANNER_RAW);
+        $pdo = new PDO("mysql:host={$options['host']};port={$options['port']}", $options['user'], $options['password']);
+        $select = $pdo->prepare('SELECT *, ? FROM replaced WHERE id = ?');
+        foreach (range(1, 8) as $id) {
+            $pdo->exec("INSERT INTO replaced (id) VALUES ($id)");
+            $select->execute([$id, $id]);
+            echo $select->fetch()['price'], PHP_EOL;
+        }
+        """;
+    assertThat(runPhpScript(source).lines()).hasSize(8).containsOnly("10");
+  }
+
+  private static String runPhpScript(String script) {
+    return CommandResult.run(
+            List.of("php", "-r", script, "--", RouterFixtures.getOptionFile(cluster)))
+        .requireSuccess();
   }
 
   private static String runNodeScript(String source) {

@@ -9,11 +9,11 @@ import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.PacketWriter;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,63 +56,66 @@ public final class ResultLayout {
     return types;
   }
 
-  /**
-   * Returns whether each column has the name that {@code other}, of equal size, has at its index,
-   * or is that column under an unused name.
-   */
+  /** Returns whether the names of {@code other} would label the same columns in this layout. */
   public boolean hasSameColumns(ResultLayout other) {
     return names.equals(other.names)
-        || IntStream.range(0, names.size())
-            .allMatch(index ->
-                names.get(index).equals(other.names.get(index)) || isRenamed(index, other));
+        || (names.size() == other.names.size()
+            && IntStream.range(0, names.size())
+                .allMatch(index -> isSameColumn(index, other, index)));
   }
 
-  private boolean isRenamed(int index, ResultLayout other) {
-    Column column = fields.get(index).source();
-    Column otherColumn = other.fields.get(index).source();
-    return column != null
-        && otherColumn != null
-        && !names.contains(other.names.get(index))
-        && (column.sharesNameWith(otherColumn)
-            || !Collections.disjoint(Lineages.listNames(column), Lineages.listNames(otherColumn)));
+  /** Returns the columns that {@code other} has too, in its order. */
+  public ResultLayout projectColumns(ResultLayout other) {
+    return new ResultLayout(findCommonOrdinals(other).stream().map(fields::get).toList());
   }
 
-  public boolean isPermutationOf(ResultLayout other) {
-    return names.stream().sorted().toList().equals(other.names.stream().sorted().toList());
-  }
-
-  /** Returns these columns in the order of {@code permutation}. */
-  public ResultLayout reorderLike(ResultLayout permutation) {
-    return new ResultLayout(
-        Arrays.stream(findOrdinals(permutation)).mapToObj(fields::get).toList());
-  }
-
-  /** Converts {@code rows}, as {@link ClientConnection#sendRows} takes them, to that order. */
-  public byte[] reorderRows(ResultLayout permutation, byte[] rows) {
-    int[] ordinals = findOrdinals(permutation);
+  /** Converts {@code rows}, as {@link ClientConnection#sendRows} takes them, to those columns. */
+  public byte[] projectRows(ResultLayout other, byte[] rows) {
+    Set<Integer> ordinals = findCommonOrdinals(other);
     ByteReader reader = new ByteReader(rows);
     ByteWriter writer = new ByteWriter(rows.length);
+    ByteWriter projected = new ByteWriter();
     RowCursor row = new RowCursor();
     while (reader.remaining() > 0) {
       int length = reader.readLength();
       row.reset(rows, reader.skip(length), length);
-      writer.writeVarInt(length);
-      for (int ordinal : ordinals) {
-        row.seek(ordinal).copyField(writer);
-      }
+      projected.clear();
+      ordinals.forEach(ordinal -> row.seek(ordinal).copyField(projected));
+      writer.writeVarInt(projected.size());
+      writer.writeRaw(projected.array(), 0, projected.size());
     }
     return writer.finish();
   }
 
-  /** Columns with equal names keep their relative order. */
-  private int[] findOrdinals(ResultLayout permutation) {
-    List<@Nullable String> unusedNames = new ArrayList<>(names);
-    int[] ordinals = new int[names.size()];
-    for (int index = 0; index < ordinals.length; index++) {
-      ordinals[index] = unusedNames.indexOf(permutation.names.get(index));
-      unusedNames.set(ordinals[index], null);
-    }
+  private Set<Integer> findCommonOrdinals(ResultLayout other) {
+    Set<Integer> ordinals = new LinkedHashSet<>();
+    IntStream.range(0, other.names.size())
+        .forEach(otherIndex ->
+            IntStream.range(0, names.size())
+                .filter(
+                    index -> !ordinals.contains(index) && isSameColumn(index, other, otherIndex))
+                .findFirst()
+                .ifPresent(ordinals::add));
     return ordinals;
+  }
+
+  /**
+   * A renamed column is the same, unless one of its names is another column's in the other layout.
+   */
+  private boolean isSameColumn(int index, ResultLayout other, int otherIndex) {
+    Column column = fields.get(index).source();
+    Column otherColumn = other.fields.get(otherIndex).source();
+    if (column == null || otherColumn == null) {
+      return column == null && otherColumn == null;
+    }
+    String name = names.get(index);
+    String otherName = other.names.get(otherIndex);
+    return name.equals(otherName)
+        || (!names.contains(otherName)
+            && !other.names.contains(name)
+            && (column.sharesNameWith(otherColumn)
+                || !Collections.disjoint(
+                    Lineages.listNames(column), Lineages.listNames(otherColumn))));
   }
 
   Fingerprint getNamesDigest() {

@@ -96,6 +96,15 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         }
       }
       route = query.route(definition, context.settings().shardCount());
+      if (query.getKind() != PlanKind.INSERT && route instanceof Route.ManyShards) {
+        // Only the wider type can route a key that is a new label or has new characters.
+        widening =
+            KeyWidening.find(definition, context.view().listDefinitions(query.getTableName()));
+        if (widening != null && query.routesAlike(definition, widening.wide())) {
+          definition = widening.wide();
+          route = query.route(definition, context.settings().shardCount());
+        }
+      }
     } catch (SqlException e) {
       failAfterRefresh(e);
       return;

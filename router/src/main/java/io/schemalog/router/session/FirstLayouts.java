@@ -18,6 +18,10 @@ final class FirstLayouts {
   private final SequencedMap<Key, ResultLayout> layouts =
       new LinkedHashMap<>(0, 0.75f, /* accessOrder= */ true);
 
+  boolean matchesCachedNames(Query query, ResultLayout layout) {
+    return layout.hasSameColumns(recordLayout(query, layout));
+  }
+
   /** Returns the layout whose names the client may apply to a result that has {@code layout}. */
   ResultLayout recordLayout(Query query, ResultLayout layout) {
     ResultLayout first =

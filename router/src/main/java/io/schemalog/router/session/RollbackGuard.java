@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
  * 40001 has rolled it back. Owned by the connection's event loop.
  */
 final class RollbackGuard {
-  /** A driver sends its queued statements within this time of the error that preceded them. */
-  private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(1);
+  /** A driver sends its queued statements within this time, not counting their execution. */
+  private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(4);
 
   private final EventLoop loop;
   private final ClientConnection connection;
@@ -28,6 +28,7 @@ final class RollbackGuard {
   private boolean isRollbackHidden;
 
   private @Nullable Long queueDeadlineNanos;
+  private long queryStartNanos;
 
   RollbackGuard(EventLoop loop, ClientConnection connection) {
     this.loop = loop;
@@ -35,6 +36,9 @@ final class RollbackGuard {
   }
 
   void checkQuery(boolean isWrite) {
+    if (queueDeadlineNanos != null) {
+      queryStartNanos = loop.nanoTime();
+    }
     boolean isRefused = isRollbackHidden || (isWrite && (mayContinueBatch || mayBeQueued()));
     mayContinueBatch = false;
     hasBatchFailed &= isWrite;
@@ -62,19 +66,31 @@ final class RollbackGuard {
     }
   }
 
+  void onQueryFinished() {
+    if (queueDeadlineNanos != null) {
+      queueDeadlineNanos += loop.nanoTime() - queryStartNanos;
+    }
+  }
+
+  /** Replies must then report an open transaction, or the driver would not send COMMIT. */
+  boolean isRollbackHidden() {
+    return isRollbackHidden;
+  }
+
   /** Called for a query of a transaction. */
-  void onQueryFailed(boolean isWrite, SqlError error) {
+  void onQueryFailed(boolean isWrite, SqlError error, boolean isAutocommit) {
     if (error.isRetryable()) {
       mayContinueBatch = isWrite && connection.isConnectorJ() && error != SqlError.CONFLICT;
-      onRolledBack();
+      onRolledBack(isAutocommit);
     } else {
       hasBatchFailed = isWrite;
     }
   }
 
-  void onRolledBack() {
+  /** Without {@code isAutocommit}, queued writes begin a transaction, which ROLLBACK undoes. */
+  void onRolledBack(boolean isAutocommit) {
     isRollbackHidden = hasBatchFailed && connection.isMariadbConnectorJ();
-    if (connection.queuesStatements()) {
+    if (isAutocommit && connection.queuesStatements()) {
       queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
     }
   }

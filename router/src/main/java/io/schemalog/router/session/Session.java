@@ -10,6 +10,7 @@ import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.ResultTable;
 import io.schemalog.mysql.server.SessionHandler;
+import io.schemalog.mysql.wire.StatusFlag;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.rollout.SchemaChangeService;
@@ -157,14 +158,15 @@ final class Session implements SessionHandler {
   @Override
   public void rollBackTransaction() {
     if (state.isInTransaction()) {
-      rollbackGuard.onRolledBack();
+      rollbackGuard.onRolledBack(state.getVariables().isAutocommit());
     }
     state.rollBack();
   }
 
   @Override
   public int getStatusFlags() {
-    return state.getStatusFlags();
+    return state.getStatusFlags()
+        | (rollbackGuard.isRollbackHidden() ? StatusFlag.IN_TRANSACTION : 0);
   }
 
   @Override
@@ -235,9 +237,13 @@ final class Session implements SessionHandler {
                 options,
                 outcome -> {
                   queries.onQueryFinished(outcome);
+                  rollbackGuard.onQueryFinished();
                   if (transaction != null
                       && outcome instanceof Outcome.Failed(SqlException failure)) {
-                    rollbackGuard.onQueryFailed(query.getKind().isWrite(), failure.error());
+                    rollbackGuard.onQueryFailed(
+                        query.getKind().isWrite(),
+                        failure.error(),
+                        state.getVariables().isAutocommit());
                   }
                   connection.runGuarded(() -> sendOutcome(query, outcome));
                 }));
@@ -293,17 +299,20 @@ final class Session implements SessionHandler {
   }
 
   private void sendRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {
-    ResultLayout known = layout;
-    if (connection.cachesTextColumnNames() && query.getColumnReferences().includesAll()) {
-      known = firstLayouts.recordLayout(query, layout);
-    }
-    if (layout.hasSameColumns(known)) {
+    if (!connection.cachesTextColumnNames()
+        || !query.getColumnReferences().includesAll()
+        || firstLayouts.matchesCachedNames(query, layout)) {
       writeRows(layout, query, rowCount, rows);
-    } else if (layout.isPermutationOf(known) && isOrderCurrent(query, known)) {
-      writeRows(layout.reorderLike(known), query, rowCount, layout.reorderRows(known, rows));
+      return;
+    }
+    ResultLayout first = firstLayouts.recordLayout(query, layout);
+    ResultLayout common = layout.projectColumns(first);
+    if (isOrderCurrent(query, first)
+        && !common.getNames().isEmpty()
+        && firstLayouts.matchesCachedNames(query, common)) {
+      writeRows(common, query, rowCount, layout.projectRows(first, rows));
     } else {
-      // No reply makes the client forget the names, so a retry on this connection would be
-      // mislabelled.
+      // No error makes the client forget the names, so a retry needs another connection.
       connection.closeWithError(
           new SqlException(
               SqlError.SCHEMA_MISMATCH,
@@ -319,7 +328,8 @@ final class Session implements SessionHandler {
   private boolean isOrderCurrent(Query query, ResultLayout layout) {
     Target target = state.resolveTarget(state.getTarget(), query.getDatabaseName());
     return context.getRouter().listPlans(query, target).stream()
-        .anyMatch(plan -> SessionContext.getLayout(plan).getNames().equals(layout.getNames()));
+        .map(SessionContext::getLayout)
+        .anyMatch(layout::hasSameColumns);
   }
 
   private void writeRows(ResultLayout layout, Query query, int rowCount, byte[] rows) {

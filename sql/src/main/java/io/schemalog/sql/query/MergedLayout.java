@@ -9,7 +9,6 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.catalog.value.TypeConversion;
@@ -122,19 +121,28 @@ final class MergedLayout {
     ColumnType first = plans.getFirst().getOperandType(operand.name());
     for (QueryPlan plan : plans) {
       ColumnType other = plan.getOperandType(operand.name());
-      boolean exact = CommonTypes.isExactNumber(first) && CommonTypes.isExactNumber(other);
-      boolean equivalent =
-          exact
-              ? first.scale() == other.scale() || !operand.dependsOnScale()
-              : (first.kind() == TypeKind.FLOAT) == (other.kind() == TypeKind.FLOAT)
-                  && (TypeConversion.isWidening(first, other)
-                      || TypeConversion.isWidening(other, first));
-      if (!equivalent) {
+      if (!hasEquivalentValues(first, other, operand)
+          && !hasEquivalentValues(other, first, operand)) {
         throw createMismatch(
             "an expression uses column '%s', which is %s on some and %s on others"
                 .formatted(operand.name(), first, other));
       }
     }
+  }
+
+  private static boolean hasEquivalentValues(
+      ColumnType narrow, ColumnType wide, OperandWidening.Operand operand) {
+    boolean sameScale = narrow.scale() == wide.scale();
+    return switch (narrow.family()) {
+      case INTEGER, DECIMAL ->
+          CommonTypes.isExactNumber(wide) && (sameScale || !operand.dependsOnScale());
+      case DATE, DATETIME, TIME ->
+          TypeConversion.isWidening(narrow, wide)
+              && ((sameScale && narrow.family() == wide.family()) || !operand.dependsOnScale());
+      default ->
+          TypeConversion.preservesEncoding(narrow, wide)
+              && CommonTypes.hasFixedScale(narrow) == CommonTypes.hasFixedScale(wide);
+    };
   }
 
   private void addCommonColumns(int[] firstIndexes) {

@@ -9,6 +9,7 @@ import io.schemalog.catalog.Values;
 import io.schemalog.plan.CollationRules;
 import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.Expression;
 import io.schemalog.plan.FieldValues;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.PlanKind;
@@ -112,9 +113,16 @@ public final class Query {
     return shape.getStatement().kind();
   }
 
-  /** Returns a hash that is equal for queries with equal select lists. This must be a SELECT. */
+  /** Returns a hash of this SELECT's items. Computed ones count as equal, since literals vary. */
   public int hashSelectList() {
-    return ((Statement.Select) shape.getStatement()).items().hashCode();
+    return ((Statement.Select) shape.getStatement())
+        .items().stream()
+            .map(item ->
+                item.expression() == null || item.expression() instanceof Expression.Name
+                    ? item.hashCode()
+                    : 0)
+            .toList()
+            .hashCode();
   }
 
   public ColumnReferences getColumnReferences() {
