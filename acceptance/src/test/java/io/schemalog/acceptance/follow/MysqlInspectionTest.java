@@ -166,6 +166,17 @@ final class MysqlInspectionTest {
   }
 
   @Test
+  void repairAddsNoImplicitTimestampAttributes(@TempDir Path directory) throws Exception {
+    Path file = Files.writeString(directory.resolve("schema.sql"), "CREATE TABLE visit (at TIMESTAMP NOT NULL);");
+    shard.waitUntilSaved();
+    String script = shard.run("schema", "diff", "--file", file.toString(), "--repair").requireSuccess();
+
+    shard.mysql.getPrimary().execute(("SET explicit_defaults_for_timestamp = OFF;\n" + script).split(";\n"));
+
+    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary()).get("visit")).doesNotContain("CURRENT_TIMESTAMP");
+  }
+
+  @Test
   void ddlThatIsUnsavedAtTheStartDoesNotPreventTheRevert() throws Exception {
     createTable("stock (quantity SMALLINT)");
     shard.executeOnReplicas("STOP REPLICA SQL_THREAD");

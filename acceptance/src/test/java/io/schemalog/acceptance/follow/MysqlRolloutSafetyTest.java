@@ -47,9 +47,9 @@ final class MysqlRolloutSafetyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false", "true, false", "false, true"})
+  @CsvSource({"false, false, false", "true, false, false", "false, true, false", "false, true, true"})
   void statementOnAReplacedPrimaryIsKilledAndLeavesNoErrantTransaction(
-      boolean killsLeader, boolean pausesPrimary) throws Exception {
+      boolean killsLeader, boolean pausesPrimary, boolean refusesLogins) throws Exception {
     // Indexing these rows takes minutes. A copy notices a kill after each row.
     shard.execute(
         "CREATE TABLE heavy (weight INT)",
@@ -61,6 +61,9 @@ final class MysqlRolloutSafetyTest {
     String sql = "ALTER TABLE heavy ADD KEY ((MD5(REPEAT('x', weight)))), ALGORITHM=COPY";
     String id = shard.run("rollout", "start", "--sql", sql).requireSuccess().strip();
     waitUntil(() -> isAltering(former));
+    if (refusesLogins) {
+      former.execute("SET sql_log_bin = 0", "ALTER USER " + ReplicaSet.USER + " ACCOUNT LOCK");
+    }
     if (killsLeader) {
       killLeader();
       waitUntil(() -> showRollout(id).contains("is executing a statement of the rollout"));
@@ -88,6 +91,9 @@ final class MysqlRolloutSafetyTest {
         ReplicaSet.queryExecutedSet(former)
             .subtract(ReplicaSet.queryExecutedSet(replicas.getFirst()));
     assertThat(errant).isEqualTo(GtidSet.EMPTY);
+    if (refusesLogins) {
+      former.execute("SET sql_log_bin = 0, GLOBAL super_read_only = OFF", "ALTER USER " + ReplicaSet.USER + " ACCOUNT UNLOCK");
+    }
     former.replicateFrom(replicas.getFirst());
     shard.mysql.waitForReplicas();
     assertThat(FollowedShard.readDefinitions(former).get("heavy"))

@@ -47,12 +47,14 @@ final class AttemptWatchdog implements AutoCloseable {
       MysqlSession session,
       StatementAttempt attempt,
       Limits limits,
-      BooleanSupplier isServerReplaced) {
+      BooleanSupplier isServerReplaced) throws SQLException {
     this.connector = connector;
     this.attempt = attempt;
     this.limits = limits;
     this.isServerReplaced = isServerReplaced;
-    thread = Thread.startVirtualThread(() -> abortWhenEnded(session));
+    // The queries that wait for a locked table can take all remaining connections.
+    MysqlSession observer = limits.timeout() == null ? null : new MysqlSession(connector);
+    thread = Thread.startVirtualThread(() -> abortWhenEnded(session, observer));
   }
 
   @Nullable KillReason getKillReason() {
@@ -89,11 +91,13 @@ final class AttemptWatchdog implements AutoCloseable {
     }
   }
 
-  private void abortWhenEnded(MysqlSession session) {
+  private void abortWhenEnded(MysqlSession session, @Nullable MysqlSession firstObserver) {
     try {
-      do {
-        Thread.sleep(STARTUP_POLL_INTERVAL);
-      } while (!observeUntilEnded() && !isServerReplaced.getAsBoolean());
+      if (firstObserver == null || !observeUntilEnded(firstObserver)) {
+        do {
+          Thread.sleep(STARTUP_POLL_INTERVAL);
+        } while (!observeUntilEnded(null) && !isServerReplaced.getAsBoolean());
+      }
       // The response, which names the error, may still be on its way.
       Thread.sleep(POLL_INTERVAL);
       session.abort();
@@ -103,8 +107,8 @@ final class AttemptWatchdog implements AutoCloseable {
   }
 
   /** Returns false if the server does not answer or is replaced. */
-  private boolean observeUntilEnded() throws InterruptedException {
-    try (MysqlSession observer = new MysqlSession(connector)) {
+  private boolean observeUntilEnded(@Nullable MysqlSession openSession) throws InterruptedException {
+    try (MysqlSession observer = openSession != null ? openSession : new MysqlSession(connector)) {
       boolean wasWaiting = false;
       for (String state; (state = findState(observer, attempt)) != null; ) {
         if (isServerReplaced.getAsBoolean()) {

@@ -1,5 +1,8 @@
 package io.schemalog.binlog.change;
 
+import io.schemalog.catalog.value.ValueText;
+import java.time.LocalDate;
+import java.time.DateTimeException;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -161,8 +164,9 @@ public final class FailureCheck {
       switch (table) {
         case TableChange.Alter alter ->
             checkAlter(change.ddl(), requireNonNull(alteredTables.get(alter.name())));
-        case TableChange.Create create ->
-            create.definition().constraints().forEach(this::requireUniqueName);
+        case TableChange.Create create -> {
+            create.definition().columns().forEach(FailureCheck::requireValidDefault);
+            create.definition().constraints().forEach(this::requireUniqueName); }
         case TableChange.Drop _ -> {}
       }
     }
@@ -175,6 +179,7 @@ public final class FailureCheck {
     PartitionScheme scheme =
         TableStorage.parse(inspector.inspectTable(rows.table(), null).options()).getScheme();
     checkPartitioning(rows, scheme);
+    rows.target().columns().forEach(FailureCheck::requireValidDefault);
     boolean copiesTable =
         AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm()
             == AlterAlgorithm.COPY;
@@ -446,6 +451,17 @@ public final class FailureCheck {
                 .formatted(SCAN_TIMEOUT.toSeconds()));
       }
       return -1;
+    }
+  }
+
+  private static void requireValidDefault(Column column) {
+    if (hasDate(column) && column.defaultValue() instanceof ColumnDefault.Literal(Object value, boolean isParenthesized) && !isParenthesized) {
+      String text = ValueText.format(value, column.type());
+      try {
+        var _ = LocalDate.parse(text.replaceFirst(" .*", ""));
+      } catch (DateTimeException _) {
+        throw createError("MySQL's default sql_mode refuses the default '%s' of column %s; restore it yourself".formatted(text, column.name()));
+      }
     }
   }
 

@@ -197,6 +197,11 @@ final class PrimarySession implements AutoCloseable {
     return attempt;
   }
 
+  /** The caller closes the result. */
+  FailoverKill prepareFailoverKill(StatementAttempt attempt) throws SQLException {
+    return new FailoverKill(getConnector(), attempt, this::isReplaced);
+  }
+
   /** Replaces this connection's timeout with a watchdog, which the caller closes. */
   AttemptWatchdog watchAttempt(StatementAttempt attempt, AttemptWatchdog.Limits limits)
       throws SQLException {
