@@ -167,13 +167,20 @@ final class MysqlInspectionTest {
 
   @Test
   void repairAddsNoImplicitTimestampAttributes(@TempDir Path directory) throws Exception {
-    Path file = Files.writeString(directory.resolve("schema.sql"), "CREATE TABLE visit (at TIMESTAMP NOT NULL);");
+    Path file =
+        Files.writeString(
+            directory.resolve("schema.sql"), "CREATE TABLE visit (at TIMESTAMP NOT NULL);");
     shard.waitUntilSaved();
-    String script = shard.run("schema", "diff", "--file", file.toString(), "--repair").requireSuccess();
+    String script =
+        shard.run("schema", "diff", "--file", file.toString(), "--repair").requireSuccess();
 
-    shard.mysql.getPrimary().execute(("SET explicit_defaults_for_timestamp = OFF;\n" + script).split(";\n"));
+    shard
+        .mysql
+        .getPrimary()
+        .execute(("SET explicit_defaults_for_timestamp = OFF;\n" + script).split(";\n"));
 
-    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary()).get("visit")).doesNotContain("CURRENT_TIMESTAMP");
+    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary()).get("visit"))
+        .doesNotContain("CURRENT_TIMESTAMP");
   }
 
   @Test

@@ -47,7 +47,12 @@ final class MysqlRolloutSafetyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"false, false, false", "true, false, false", "false, true, false", "false, true, true"})
+  @CsvSource({
+    "false, false, false",
+    "true, false, false",
+    "false, true, false",
+    "false, true, true"
+  })
   void statementOnAReplacedPrimaryIsKilledAndLeavesNoErrantTransaction(
       boolean killsLeader, boolean pausesPrimary, boolean refusesLogins) throws Exception {
     // Indexing these rows takes minutes. A copy notices a kill after each row.
@@ -92,7 +97,9 @@ final class MysqlRolloutSafetyTest {
             .subtract(ReplicaSet.queryExecutedSet(replicas.getFirst()));
     assertThat(errant).isEqualTo(GtidSet.EMPTY);
     if (refusesLogins) {
-      former.execute("SET sql_log_bin = 0, GLOBAL super_read_only = OFF", "ALTER USER " + ReplicaSet.USER + " ACCOUNT UNLOCK");
+      former.execute(
+          "SET sql_log_bin = 0, GLOBAL super_read_only = OFF",
+          "ALTER USER " + ReplicaSet.USER + " ACCOUNT UNLOCK");
     }
     former.replicateFrom(replicas.getFirst());
     shard.mysql.waitForReplicas();

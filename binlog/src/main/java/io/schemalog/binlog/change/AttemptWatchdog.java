@@ -47,7 +47,8 @@ final class AttemptWatchdog implements AutoCloseable {
       MysqlSession session,
       StatementAttempt attempt,
       Limits limits,
-      BooleanSupplier isServerReplaced) throws SQLException {
+      BooleanSupplier isServerReplaced)
+      throws SQLException {
     this.connector = connector;
     this.attempt = attempt;
     this.limits = limits;
@@ -107,7 +108,8 @@ final class AttemptWatchdog implements AutoCloseable {
   }
 
   /** Returns false if the server does not answer or is replaced. */
-  private boolean observeUntilEnded(@Nullable MysqlSession openSession) throws InterruptedException {
+  private boolean observeUntilEnded(@Nullable MysqlSession openSession)
+      throws InterruptedException {
     try (MysqlSession observer = openSession != null ? openSession : new MysqlSession(connector)) {
       boolean wasWaiting = false;
       for (String state; (state = findState(observer, attempt)) != null; ) {

@@ -44,7 +44,8 @@ final class BatchRun {
   private static final int DEADLOCK_ERROR = 1213;
 
   /** A shutdown, a read-only server (two), a killed session and an idle one. */
-  private static final Set<Integer> CONNECTION_ERRORS = Set.of(1053, 1203, 1226, 1290, 1836, 3169, 4031);
+  private static final Set<Integer> CONNECTION_ERRORS =
+      Set.of(1053, 1203, 1226, 1290, 1836, 3169, 4031);
 
   private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
 

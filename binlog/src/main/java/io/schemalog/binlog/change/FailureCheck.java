@@ -1,8 +1,5 @@
 package io.schemalog.binlog.change;
 
-import io.schemalog.catalog.value.ValueText;
-import java.time.LocalDate;
-import java.time.DateTimeException;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -23,6 +20,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.value.ValueText;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
 import io.schemalog.sql.ddl.InMemorySchema;
@@ -36,7 +34,9 @@ import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -165,8 +165,9 @@ public final class FailureCheck {
         case TableChange.Alter alter ->
             checkAlter(change.ddl(), requireNonNull(alteredTables.get(alter.name())));
         case TableChange.Create create -> {
-            create.definition().columns().forEach(FailureCheck::requireValidDefault);
-            create.definition().constraints().forEach(this::requireUniqueName); }
+          create.definition().columns().forEach(FailureCheck::requireValidDefault);
+          create.definition().constraints().forEach(this::requireUniqueName);
+        }
         case TableChange.Drop _ -> {}
       }
     }
@@ -455,12 +456,17 @@ public final class FailureCheck {
   }
 
   private static void requireValidDefault(Column column) {
-    if (hasDate(column) && column.defaultValue() instanceof ColumnDefault.Literal(Object value, boolean isParenthesized) && !isParenthesized) {
+    if (hasDate(column)
+        && column.defaultValue()
+            instanceof ColumnDefault.Literal(Object value, boolean isParenthesized)
+        && !isParenthesized) {
       String text = ValueText.format(value, column.type());
       try {
         var _ = LocalDate.parse(text.replaceFirst(" .*", ""));
       } catch (DateTimeException _) {
-        throw createError("MySQL's default sql_mode refuses the default '%s' of column %s; restore it yourself".formatted(text, column.name()));
+        throw createError(
+            "MySQL's default sql_mode refuses the default '%s' of column %s; restore it yourself"
+                .formatted(text, column.name()));
       }
     }
   }

@@ -11,10 +11,15 @@ final class AttemptWatchdogTest {
   @Test
   void attemptThatLocksATableDoesNotStartWithoutAnObserver() {
     SQLException refusal = new SQLException("Too many connections", "08004", 1040);
-    MysqlConnector connector = () -> { throw refusal; };
+    MysqlConnector connector =
+        () -> {
+          throw refusal;
+        };
     StatementAttempt attempt = new StatementAttempt("r2", "r1.undo.1", "uuid", 1, 1);
     AttemptWatchdog.Limits limits = new AttemptWatchdog.Limits(true, ValueCheck.LOCK_TIMEOUT);
 
-    assertThatThrownBy(() -> new AttemptWatchdog(connector, null, attempt, limits, () -> false).close()).isSameAs(refusal);
+    assertThatThrownBy(
+            () -> new AttemptWatchdog(connector, null, attempt, limits, () -> false).close())
+        .isSameAs(refusal);
   }
 }

@@ -66,6 +66,12 @@ final class FollowedDatabase implements AutoCloseable {
   /** Runs between each query of the translator and its scan of the later events. */
   String statementBeforeLookahead;
 
+  /**
+   * Lets statements follow an unlogged change before {@link #follow}. The refused table is then
+   * read at the end of the log, and must have the rows that were streamed since its last DDL.
+   */
+  boolean defersSnapshots;
+
   private final Path directory;
   private BinlogTranslator translator;
   private GtidSet resumeSet;
@@ -200,7 +206,12 @@ final class FollowedDatabase implements AutoCloseable {
     }
     if (!refusedTables.isEmpty()) {
       Map<String, List<byte[]>> tables = readSnapshot();
-      refusedTables.forEach(table -> mirror.put(table, tables.get(table)));
+      for (String table : refusedTables) {
+        assertThat(formatRows(table, tables.get(table)).containsAll(formatRows(table)))
+            .as("table %s has the streamed rows %s", table, formatRows(table))
+            .isTrue();
+        mirror.put(table, tables.get(table));
+      }
       refusedTables.clear();
     }
   }
@@ -253,7 +264,7 @@ final class FollowedDatabase implements AutoCloseable {
     return isSkipping;
   }
 
-  private void applyRecord(SourceRecord original) {
+  private void applyRecord(SourceRecord original) throws SQLException {
     ByteWriter writer = new ByteWriter();
     original.encode(writer);
     SourceRecord record = SourceRecord.decode(new ByteReader(writer.toByteArray()));
@@ -264,12 +275,11 @@ final class FollowedDatabase implements AutoCloseable {
     }
     for (RowBatch batch : record.batches()) {
       assertThat(batch.versionIndex()).isEqualTo(history.findCurrent(batch.table()).index());
-      if (refusedTables.contains(batch.table())) {
-        continue;
-      }
       List<byte[]> rows = mirror.get(batch.table());
       for (RowImages images : batch.decodeRows()) {
-        if (images.before() != null) {
+        if (images.before() != null
+            && (!refusedTables.contains(batch.table())
+                || rows.stream().anyMatch(row -> Arrays.equals(row, images.before())))) {
           rows.remove(
               IntStream.range(0, rows.size())
                   .filter(index -> Arrays.equals(rows.get(index), images.before()))
@@ -287,7 +297,7 @@ final class FollowedDatabase implements AutoCloseable {
     }
   }
 
-  private void applyChange(SchemaChange change) {
+  private void applyChange(SchemaChange change) throws SQLException {
     Map<String, List<byte[]>> oldRows = new HashMap<>(mirror);
     Set<String> oldRefused = Set.copyOf(refusedTables);
     SchemaHistory before = history;
@@ -302,8 +312,11 @@ final class FollowedDatabase implements AutoCloseable {
           if (cause != null) {
             unloggedCauses.add(table.name() + ": " + cause);
           }
-          if (cause != null || oldRefused.contains(alter.sourceName())) {
+          if (cause != null && !defersSnapshots) {
+            mirror.put(table.name(), readSnapshot().get(table.name()));
+          } else if (cause != null || oldRefused.contains(alter.sourceName())) {
             refusedTables.add(table.name());
+            mirror.put(table.name(), new ArrayList<>());
           } else {
             RowConverter converter =
                 RowConverter.between(

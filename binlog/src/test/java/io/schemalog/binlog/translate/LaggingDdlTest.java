@@ -58,6 +58,7 @@ final class LaggingDdlTest {
       })
   void marksARenamedTableOnlyIfItHasAZeroDate(String sql, FollowedDatabase database)
       throws Exception {
+    database.defersSnapshots = true;
     for (int day : new int[] {1, 31}) {
       database.reset();
       database.executeAndCheck(
@@ -123,6 +124,7 @@ final class LaggingDdlTest {
         "ALTER TABLE p RENAME COLUMN id TO code, RENAME r"
       })
   void movedTableHasTheParentOfItsPosition(String sql, FollowedDatabase database) throws Exception {
+    database.defersSnapshots = true;
     database.executeAndCheck(
         "CREATE TABLE p (id INT KEY)",
         "CREATE TABLE q LIKE p",

@@ -126,12 +126,22 @@ final class RevertFormsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"TIMESTAMP, 0000-00-00, ALTER TABLE t DROP c", "DATETIME(3), 0000-00-00, DROP TABLE t", "DATE, 2027-00-01, ALTER TABLE t MODIFY c DATE", "DATE, 2027-02-31, DROP TABLE t"})
-  void refusesADefaultThatOnlyALenientSessionAccepts(String type, String date, String rollout, FollowedDatabase database) throws Exception {
-    database.execute("SET sql_mode = ALLOW_INVALID_DATES", "CREATE TABLE t (n INT, c %s NOT NULL DEFAULT '%s')".formatted(type, date), "SET sql_mode = DEFAULT");
+  @CsvSource({
+    "TIMESTAMP, 0000-00-00, ALTER TABLE t DROP c",
+    "DATETIME(3), 0000-00-00, DROP TABLE t",
+    "DATE, 2027-00-01, ALTER TABLE t MODIFY c DATE",
+    "DATE, 2027-02-31, DROP TABLE t"
+  })
+  void refusesADefaultThatOnlyALenientSessionAccepts(
+      String type, String date, String rollout, FollowedDatabase database) throws Exception {
+    database.execute(
+        "SET sql_mode = ALLOW_INVALID_DATES",
+        "CREATE TABLE t (n INT, c %s NOT NULL DEFAULT '%s')".formatted(type, date),
+        "SET sql_mode = DEFAULT");
     database.follow(Integer.MAX_VALUE);
 
-    assertThat(runRevert(planRevert(rollout, database), false, database)).contains("refuses the default '" + date);
+    assertThat(runRevert(planRevert(rollout, database), false, database))
+        .contains("refuses the default '" + date);
   }
 
   @Test

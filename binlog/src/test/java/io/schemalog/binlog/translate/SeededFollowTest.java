@@ -65,6 +65,7 @@ final class SeededFollowTest {
   static void runSeed(int seed, int batchSize, FollowedDatabase database, List<String> executed)
       throws Exception {
     database.reset();
+    database.defersSnapshots = batchSize > 1;
     database.execute("SET explicit_defaults_for_timestamp = " + (seed % 3 != 0));
     RandomStatements statements = new RandomStatements(seed);
     for (int step = 1; step <= STEP_COUNT; step++) {

@@ -81,6 +81,7 @@ final class UnloggedRowsTest {
       strings = {"UPDATE t SET d = '2021-03-01'", "DELETE FROM t", "RENAME TABLE t TO v, u TO t"})
   void marksAZeroedDateThatIsGoneBeforeTheScan(String sql, FollowedDatabase database)
       throws Exception {
+    database.defersSnapshots = true;
     database.executeAndCheck(
         "SET sql_mode = 'ALLOW_INVALID_DATES'",
         "CREATE TABLE t (d DATE)",
