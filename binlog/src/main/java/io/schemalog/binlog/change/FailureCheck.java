@@ -31,6 +31,7 @@ import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.PartitionScheme;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
@@ -181,13 +182,21 @@ public final class FailureCheck {
         TableStorage.parse(inspector.inspectTable(rows.table(), null).options()).getScheme();
     checkPartitioning(rows, scheme);
     rows.target().columns().forEach(FailureCheck::requireValidDefault);
-    boolean copiesTable =
-        AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm()
-            == AlterAlgorithm.COPY;
-    if (copiesTable) {
-      requireNoRenamedKeyColumn(rows);
+    AlterAlgorithm algorithm =
+        AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm();
+    if (algorithm == AlterAlgorithm.COPY) {
+      requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ true, "copies the table");
+    } else if (algorithm == AlterAlgorithm.INSTANT
+        && statement.clauses().stream()
+            .anyMatch(clause ->
+                clause instanceof TableClause.AddColumn
+                    || clause instanceof TableClause.DropColumn)) {
+      // MySQL 8.4.2 accepts this, and then fails the writes to the child tables.
+      requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ false, "adds or drops a column");
     }
-    checkColumns(rows, copiesTable);
+    checkColumns(
+        rows,
+        algorithm == AlterAlgorithm.COPY || replacesImplicitPrimaryKey(statement, rows.source()));
     for (IndexDefinition index : rows.target().indexes()) {
       checkKeyExpressions(rows, index);
       checkUniqueness(rows, index);
@@ -212,23 +221,42 @@ public final class FailureCheck {
     }
   }
 
-  /** MySQL renames a column of a foreign key, or of its parent, only in place. */
-  private void requireNoRenamedKeyColumn(RestoredRows rows) {
+  /** Another unique key takes over even if the dropped one is added again under a new name. */
+  private static boolean replacesImplicitPrimaryKey(
+      DdlStatement.AlterTable statement, TableDefinition table) {
+    List<IndexDefinition> candidates =
+        table.indexes().stream()
+            .filter(index ->
+                index.isUnique()
+                    && index.parts().stream()
+                        .map(part -> table.findColumnById(part.columnId()))
+                        .allMatch(column -> column != null && !column.nullable()))
+            .toList();
+    return candidates.size() > 1
+        && candidates.getFirst().kind() != IndexDefinition.Kind.PRIMARY
+        && statement.clauses().stream()
+            .anyMatch(clause ->
+                clause instanceof TableClause.DropIndex drop
+                    && drop.name().equals(candidates.getFirst().name()));
+  }
+
+  private void requireNoRenamedKeyColumn(
+      RestoredRows rows, boolean includesChildColumns, String operation) {
     for (Column column : rows.source().columns()) {
       Column restored = rows.target().findColumnById(column.id());
       if (restored != null
           && !restored.name().equalsIgnoreCase(column.name())
-          && listRetainedKeyColumns(rows.table()).stream()
+          && listRetainedKeyColumns(rows.table(), includesChildColumns).stream()
               .anyMatch(column.name()::equalsIgnoreCase)) {
         throw createError(
-            "MySQL cannot rename column %s.%s of a foreign key in a statement that copies the table; rename it yourself first"
-                .formatted(rows.table(), column.name()));
+            "MySQL cannot rename column %s.%s of a foreign key in a statement that %s; rename it yourself first"
+                .formatted(rows.table(), column.name(), operation));
       }
     }
   }
 
   /** Returns the columns of {@code table} in the foreign keys that the revert does not drop. */
-  private List<String> listRetainedKeyColumns(String table) {
+  private List<String> listRetainedKeyColumns(String table, boolean includesChildColumns) {
     List<String> columns = new ArrayList<>();
     namesAfter.forEach((child, nameAfter) -> {
       RestoredRows rows = alteredTables.get(nameAfter);
@@ -238,7 +266,7 @@ public final class FailureCheck {
                 || !Revert.listAddedConstraints(rows.target(), rows.source())
                     .contains(constraint))) {
           ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
-          columns.addAll(child.equals(table) ? key.columns() : List.of());
+          columns.addAll(includesChildColumns && child.equals(table) ? key.columns() : List.of());
           columns.addAll(
               key.parent().equals(new TableName(null, table)) ? key.parentColumns() : List.of());
         }

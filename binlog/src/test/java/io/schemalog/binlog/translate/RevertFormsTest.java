@@ -145,6 +145,40 @@ final class RevertFormsTest {
   }
 
   @Test
+  void refusesToRenameAReferencedColumnInAnInstantDrop(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT KEY)", "CREATE TABLE u (n INT, FOREIGN KEY (n) REFERENCES t (id))");
+
+    Revert revert =
+        planRevert("ALTER TABLE t ADD c INT, RENAME COLUMN id TO k, ALGORITHM = INPLACE", database);
+
+    assertThat(runRevert(revert, true, database)).contains("adds or drops a column");
+  }
+
+  @Test
+  void findsAZeroDateBeforeReplacingAnImplicitPrimaryKey(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (a INT NOT NULL UNIQUE, b INT NOT NULL UNIQUE, d DATETIME)",
+        "INSERT IGNORE t VALUES (1, 1, 0)");
+
+    assertThat(runRevert(planRevert("ALTER TABLE t RENAME KEY a TO k", database), false, database))
+        .contains("zero or invalid dates");
+  }
+
+  @Test
+  void restoredForeignKeyKeepsItsInvisibleIndex(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (c INT KEY, n INT, CONSTRAINT k FOREIGN KEY (n) REFERENCES t (c))",
+        "ALTER TABLE t ALTER INDEX k INVISIBLE");
+
+    assertThat(runRevert(planRevert("ALTER TABLE t DROP FOREIGN KEY k", database), false, database))
+        .isNull();
+
+    assertThat(readTable(database).getFirst().getLast()).contains("FOREIGN KEY", "INVISIBLE");
+  }
+
+  @Test
   void refusesToCreateAMergeTableWithoutItsMembers(FollowedDatabase database) throws Exception {
     database.execute(
         "CREATE TABLE m (c INT) ENGINE MyISAM", "CREATE TABLE t (c INT) ENGINE MERGE UNION (m)");

@@ -233,7 +233,7 @@ final class MysqlUndo {
       indexes.replaceAll(index ->
           first != null
                   && index.parts().getFirst().columnId() == first.id()
-                  && !index.name().equals(key.name())
+                  && !(index.name().equals(key.name()) && index.visible())
               ? index.withOrigin(IndexDefinition.Origin.USER)
               : index);
     }
