@@ -6,10 +6,10 @@ Found by an independent tester (a model).
 
 **Cause.** Each compared only its own rows with the heap that all share.
 
-**Fix.** Once a server of the process exceeds its limit, all check the used heap as they load. If less than an eighth is free after a collection, the process exits with the message that names `server_heap`.
+**Fix.** Once a server of the process exceeds its limit, all check the used heap as they load. If less than a sixteenth is free after a collection, the process exits with the message that names `server_heap`.
 
-**Rejected.** Adding up the servers' estimates, which assume compressed references and are up to a third too low under ZGC.
+**Rejected.** Checking for an eighth, and after every entry: a tester (a model) saw that halt processes that served and were deleting rows. Adding up the servers' estimates, which assume compressed references and are up to a third too low under ZGC.
 
-**Test.** `OvercommittedShardTest.packedServersWhoseRowsTogetherExceedTheHeapNameTheSetting`.
+**Test.** `HeapGuardTest`, `OvercommittedShardTest.packedServersWhoseRowsTogetherExceedTheHeapNameTheSetting`.
 
 **Cost.** Such a process can wait for full collections while its heap is nearly full.

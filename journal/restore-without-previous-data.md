@@ -6,12 +6,12 @@ Found by a developer (a model) who reviewed an earlier fix.
 
 **Cause.** Such peers were recognized only by the term of the replaced data.
 
-**Fix.** The restore marker has the time of the restore. A recovered member of a restored log answers a probe with its uptime. If that exceeds the age of the restore, it is told to exit. Uptime suffices, because a peer that restarted cannot recover without the third member.
+**Fix.** The restore marker has the time of the restore. A recovered member with a generation above 0 answers a probe with its uptime. (At first only restored logs did; a tester, a model, undid a first restore with two replacements.) If that exceeds the age of the restore, it is told to exit. Uptime suffices, because a peer that restarted cannot recover without the third member.
 
 **Rejected.** Comparing the entries' timestamps with the restore's time needs synchronized clocks, and fails after pruning.
 
 **Limit.** A step of the restored machine's own clock, between the restore and the start, changes the age. If it steps forward by more than the peers had run, or back by more than the age, only the replaced data's term identifies them. Peers of 0.4.0 send no uptime.
 
-**Test.** `SeveralMachinesTest.peersThatRanThroughASecondRestoreExitAlthoughThePreviousDataIsLost`.
+**Test.** `SeveralMachinesTest.peersThatRanThroughARestoreExitAlthoughThePreviousDataIsLost`.
 
 **Cost.** One new replication message, sent once for each probe.

@@ -154,8 +154,7 @@ public final class LocalCluster {
   /**
    * Runs {@code node} on this process's standard streams, and returns its exit status.
    *
-   * @param runsWholeProcess whether to include the servers that are packed with it and do not run
-   *     yet
+   * @param runsWholeProcess whether to include the servers that are packed with it
    */
   public int runInForeground(NodeName node, boolean runsWholeProcess)
       throws IOException, InterruptedException {
@@ -164,9 +163,13 @@ public final class LocalCluster {
       directory.reloadConfig();
       List<NodeName> nodes = runsWholeProcess ? groups.getNodesOfNamedProcess(node) : List.of(node);
       groups.recordGroups(nodes);
-      // 'cluster replace' starts a server that has moved here in a process of its own.
-      List<NodeName> unhosted = nodes.stream().filter(name -> !isHosted(name)).toList();
-      process = startInForeground(unhosted.isEmpty() ? nodes : unhosted);
+      if (!nodes.stream().allMatch(this::isHosted)) {
+        // 'cluster replace' starts a server that has moved here in a process of its own.
+        nodes.stream()
+            .filter(name -> isHosted(name) && nodes.containsAll(findNodesOfProcess(name)))
+            .forEach(this::stopProcess);
+      }
+      process = startInForeground(nodes);
     }
     return process.waitFor();
   }

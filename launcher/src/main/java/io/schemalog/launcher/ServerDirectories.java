@@ -38,6 +38,7 @@ public final class ServerDirectories {
                   .anyMatch(name ->
                       !name.equals(ClusterDirectory.CREATION_MARKER_NAME)
                           && !name.startsWith(PrivateFiles.TEMPORARY_PREFIX)
+                          && !name.endsWith(".lock")
                           && !name.equals("lost+found")
                           && !name.equals(STAGING_NAME)))) {
         return true;
@@ -51,6 +52,14 @@ public final class ServerDirectories {
    */
   public static boolean isLinked(Path server) {
     return Files.isSymbolicLink(server) && Files.isDirectory(server);
+  }
+
+  /** Throws if {@code server} is a link without a target, as to a disk that is not mounted. */
+  public static void requireLinkTarget(Path server) {
+    if (Files.isSymbolicLink(server) && !Files.isDirectory(server)) {
+      throw new LaunchException(
+          server + " is a link to no directory; mount or create its target, or delete the link");
+    }
   }
 
   /** Moves the files of {@code source} other than {@code retained}, and none of its directories. */

@@ -65,6 +65,12 @@ final class ClusterFilesTest {
       Files.createFile(disk.resolve("restore-unfinished"));
       assertThat(cluster.runCommand("cluster", "start", SERVER.toString()).errors())
           .contains("was interrupted; repeat it");
+
+      cluster.getNodes().killAll();
+      FileTrees.delete(disk);
+      assertThat(cluster.runCommand("restore", temporary.resolve("backup").toString()).errors())
+          .contains("link to no directory");
+      assertThat(link).isSymbolicLink();
     }
   }
 
@@ -113,9 +119,24 @@ final class ClusterFilesTest {
     }
   }
 
+  @Test
+  void restoreLeavesNoDataInADirectoryThatHasNeverRun() throws Exception {
+    try (var _ = createStoppedClusterWithBackup()) {
+      Path directory = temporary.resolve("cluster");
+      runInit(directory).requireSuccess();
+
+      CommandResult.runSchemalog(
+              "restore", temporary.resolve("backup").toString(), "--cluster=" + directory)
+          .requireSuccess();
+
+      // Such data would also make the repetition of an interrupted restore fail.
+      assertThat(directory.resolve("data.before-restore-1")).doesNotExist();
+    }
+  }
+
   private static CommandResult runInit(Path directory) {
     return CommandResult.runSchemalog(
-        "cluster", "init", "--hosts=db1,db2,db3", "--cluster=" + directory);
+        "cluster", "init", "--hosts=db1,db2,db3", "--shards=1", "--cluster=" + directory);
   }
 
   private TestCluster createStoppedClusterWithBackup() throws Exception {

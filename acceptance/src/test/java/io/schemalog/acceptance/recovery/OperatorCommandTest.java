@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LaunchException;
+import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
 import io.schemalog.launcher.RollingRestart;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -91,6 +94,41 @@ final class OperatorCommandTest {
         TestCluster.waitUntil("the process has ended", () -> !process.isAlive());
       } finally {
         process.destroyForcibly();
+      }
+    }
+  }
+
+  @Test
+  void wholeProcessTakesOverAServerThatRunsAlone() throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1, "servers_per_process=2")) {
+      LocalCluster nodes = cluster.getNodes();
+      NodeName first = NodeName.server(0, 0);
+      NodeName moved = nodes.findNodesOfProcess(first).getLast();
+      cluster
+          .runCommand(
+              "cluster",
+              "replace",
+              moved.toString(),
+              "--address=127.0.0.1:" + FreePorts.reservePorts(2))
+          .requireSuccess();
+      nodes.stopProcess(first);
+
+      Process unit =
+          new ProcessBuilder(
+                  JavaCommand.createSchemalogCommand(
+                      "server",
+                      first.toString(),
+                      "--whole-process",
+                      "--cluster=" + cluster.getDirectory().path()))
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+              .start();
+      try {
+        TestCluster.waitUntil(
+            "the unit runs both servers", () -> nodes.findNodesOfProcess(first).contains(moved));
+      } finally {
+        unit.destroy();
+        unit.waitFor();
       }
     }
   }

@@ -223,9 +223,18 @@ final class SeveralMachinesTest {
                 || machines.getNodes(HOSTS.getLast()).findProcess(LAST_SERVER).isEmpty());
   }
 
-  @Test
-  void peersThatRanThroughASecondRestoreExitAlthoughThePreviousDataIsLost() throws Exception {
-    restoreAndStartAll();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void peersThatRanThroughARestoreExitAlthoughThePreviousDataIsLost(boolean arePeersReplacements)
+      throws Exception {
+    if (arePeersReplacements) {
+      for (NodeName peer : NodeName.serversOf(0).subList(1, 3)) {
+        machines.runCommand(HOSTS.get(peer.member()), "cluster replace " + peer).requireSuccess();
+        machines.runCommand(HOSTS.getFirst(), "cluster wait --timeout 1m").requireSuccess();
+      }
+    } else {
+      restoreAndStartAll();
+    }
     machines.execute("INSERT INTO item VALUES (2)");
     String host = HOSTS.getFirst();
     machines.getNodes(host).killAll();

@@ -47,6 +47,7 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Inst
    * paths. After a failure the cluster file and the previous data are as they were.
    */
   List<Path> restoreServers(ClusterConfig config, List<NodeName> servers) throws IOException {
+    servers.stream().map(target::getDataDirectory).forEach(ServerDirectories::requireLinkTarget);
     // Only the entries of data are renamed, because data itself may be a mount point.
     Path data = PrivateFiles.createDirectories(getDataPath()).toRealPath();
     Path staging = data.resolve(STAGING_NAME);

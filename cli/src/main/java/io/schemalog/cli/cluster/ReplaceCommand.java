@@ -104,6 +104,9 @@ final class ReplaceCommand implements Runnable {
     if (isLocal && (moves || !local.isHosted(server))) {
       NodePorts.requireFree(replacement);
     }
+    if (isLocal) {
+      ServerDirectories.requireLinkTarget(directory.getDataDirectory(server));
+    }
     reportRisk(server);
 
     List<NodeName> stopped = abortServer(local, server);
@@ -127,7 +130,7 @@ final class ReplaceCommand implements Runnable {
         replacement.address());
     if (isLocal && moves && config.settings().isPacked()) {
       System.out.printf(
-          "Under systemd, it belongs to the unit schemalog-server@%s.%n",
+          "Under systemd, enable and restart schemalog-server@%s once it is a replica.%n",
           local.getProcessName(server));
     }
   }

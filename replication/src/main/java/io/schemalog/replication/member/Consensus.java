@@ -266,8 +266,8 @@ final class Consensus implements RaftHost, Peers {
     } else {
       if (message instanceof PeerMessage.Probe
           && !raft.isRecovering()
-          && raft.term() >= RestoreMarker.TERM_GAP) {
-        // Generations fence a log that has never been restored.
+          && memberFile.generations().get(config.member()) > 0) {
+        // Every restore fences generation 0.
         send(sender, new Uptime(monotonicMillis() - startMillis));
       }
       raft.receive(sender, incarnation, message);

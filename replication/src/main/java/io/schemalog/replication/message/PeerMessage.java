@@ -153,7 +153,7 @@ public sealed interface PeerMessage {
   /** Stops a candidate whose log has entries that the sender's restore has discarded. */
   record NotRestored(long recipientIncarnation, boolean isCertain) implements PeerMessage {}
 
-  /** Precedes the {@link ProbeReply} of a recovered member whose log has ever been restored. */
+  /** Precedes the {@link ProbeReply} of a recovered member whose generation is above 0. */
   record Uptime(long millis) implements PeerMessage {}
 
   /**

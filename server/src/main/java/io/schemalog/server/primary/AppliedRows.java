@@ -20,6 +20,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
 import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.Role;
 import io.schemalog.server.storage.RowStore;
 import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.StoreSnapshot;
@@ -92,7 +93,7 @@ public final class AppliedRows {
     } else if (record instanceof LogRecord.SchemaChanged(SchemaChange change)) {
       applySchemaChange(change, requireNonNull(state.getHistory().findChange(entry.index())));
     }
-    reportOvercommitment(rows);
+    reportOvercommitment(rows, context.log().role() == Role.RECOVERING);
   }
 
   /** Copies no row. */
@@ -160,7 +161,7 @@ public final class AppliedRows {
    * applied while one is read, so a live size that this thread sees is at worst too large.
    */
   private void makeRoomFor(RowStore restoredRows, int blockLength) {
-    reportOvercommitment(restoredRows);
+    reportOvercommitment(restoredRows, /* isLoading= */ true);
     RowStore liveRows = rows;
     long liveBytes = liveRows.getSizeBytes();
     long restoredBytes =
@@ -172,8 +173,9 @@ public final class AppliedRows {
     }
   }
 
-  private void reportOvercommitment(RowStore store) {
-    if (HeapGuard.isExhausted(store.getSizeBytes(), context.options().isPacked())) {
+  private void reportOvercommitment(RowStore store, boolean isLoading) {
+    if (HeapGuard.INSTANCE.isExhausted(
+        store.getSizeBytes(), isLoading && context.options().isPacked())) {
       // Not thrown: a checkpoint that fails to load counts as corrupt.
       LOG.error(
           "shard {}: the rows take over {} MB, which do not fit in the heap; no row is lost. Raise server_heap; see docs/operations.md",
@@ -182,7 +184,7 @@ public final class AppliedRows {
       Runtime.getRuntime().halt(1);
     }
     if (store.getBudget().isOvercommitted() && !reportedOvercommitment.getAndSet(true)) {
-      HeapGuard.recordOvercommitment();
+      HeapGuard.INSTANCE.recordOvercommitment();
       LOG.warn(
           "shard {}: the tables need more than the {} bytes that server_heap gives them. Raise it if the server runs out of memory, or delete data; see docs/operations.md",
           state.getShard(),
