@@ -34,11 +34,8 @@ public final class DemoCommand implements Callable<Integer> {
   private static final int ROUTER_COUNT = 2;
   private static final int MAX_VIOLATIONS_SHOWN = 20;
 
-  /**
-   * The nodes end before profiling and inlining would pay off; see journal/demo-on-two-cores.md.
-   */
-  private static final List<String> NODE_JVM_OPTIONS =
-      List.of("-XX:TieredStopAtLevel=1", "-XX:C1MaxInlineSize=6");
+  /** The nodes end before profiling would pay off; see journal/demo-on-two-cores.md. */
+  private static final List<String> NODE_JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
   @Option(
       names = "--duration",
