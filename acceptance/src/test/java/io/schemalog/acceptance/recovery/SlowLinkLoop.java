@@ -18,15 +18,21 @@ class SlowLinkLoop extends SteppedLoop {
   private static final int READ_BYTES = 20_000;
 
   private final Function<NodeName, ConnectionHandler<?>> acceptor;
+  private int dialCount;
 
   SlowLinkLoop(Function<NodeName, ConnectionHandler<?>> acceptor) {
     this.acceptor = acceptor;
+  }
+
+  int getDialCount() {
+    return dialCount;
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
+    dialCount++;
     Endpoint<M> client = new Endpoint<>(protocol.codec(), handler);
     Endpoint<M> server =
         new Endpoint<>(protocol.codec(), (ConnectionHandler<M>) acceptor.apply(node));

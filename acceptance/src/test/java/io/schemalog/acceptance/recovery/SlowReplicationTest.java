@@ -12,8 +12,10 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
 import java.io.InputStream;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,6 +32,7 @@ final class SlowReplicationTest {
       new SlowLinkLoop(node -> hosts.get(node.member()).newConnectionHandler());
   private final List<Runnable> hungSyncs = new ArrayList<>();
   private boolean replicaDisksHang;
+  private Duration directorySyncDelay = Duration.ZERO;
   private ReplicatedLog primary;
 
   @BeforeEach
@@ -43,7 +46,7 @@ final class SlowReplicationTest {
               loop,
               directory.config(),
               name,
-              new LocalDisk(directory.getDataDirectory(name)),
+              addDirectorySyncDelay(new LocalDisk(directory.getDataDirectory(name))),
               sync -> runSync(name, sync),
               loop));
     }
@@ -69,6 +72,19 @@ final class SlowReplicationTest {
     loop.runFor(Duration.ofSeconds(4));
     assertThat(hosts).extracting(host -> host.log().appliedIndex()).containsOnly(index);
     assertThat(hosts).extracting(host -> host.log().term()).containsOnly(term);
+  }
+
+  @Test
+  void slowSavesOfATermCloseNoConnection() {
+    int dialCount = loop.getDialCount();
+    long term = primary.term();
+    directorySyncDelay = Duration.ofSeconds(4);
+
+    primary.transferLeadership((primary.leader() + 1) % hosts.size(), _ -> {});
+    loop.runFor(Duration.ofMinutes(1));
+
+    assertThat(loop.getDialCount()).isEqualTo(dialCount);
+    assertThat(hosts).anyMatch(host -> host.log().canPropose() && host.log().term() == term + 1);
   }
 
   @Test
@@ -157,5 +173,18 @@ final class SlowReplicationTest {
     public void onFailure(Exception cause) {
       throw new AssertionError(cause);
     }
+  }
+
+  private Disk addDirectorySyncDelay(Disk disk) {
+    return (Disk)
+        Proxy.newProxyInstance(
+            Disk.class.getClassLoader(),
+            new Class<?>[] {Disk.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("syncDirectory")) {
+                loop.advanceClock(directorySyncDelay);
+              }
+              return method.invoke(disk, arguments);
+            });
   }
 }

@@ -144,7 +144,7 @@ final class PeerConnections {
         awaitingAnswer = true;
         requestNanos = loop.nanoTime();
       } else if (loop.nanoTime() - requestNanos
-          > TimeUnit.MILLISECONDS.toNanos(2L * config.settings().electionTimeoutMillis())) {
+          > TimeUnit.MILLISECONDS.toNanos(member.getAnswerTimeoutMillis())) {
         // After a partition, a new connection works sooner than TCP's next retransmission.
         OptimizerScheduler.pauseForFailover();
         closeConnections();

@@ -263,6 +263,11 @@ public final class Member implements ReplicatedLog {
         .suspendQuorumReads(duration.toMillis(), runtime::requestStep);
   }
 
+  /** Returns how long a peer may leave a request unanswered on a working connection. */
+  public long getAnswerTimeoutMillis() {
+    return consensus.raft().getAnswerTimeoutMillis();
+  }
+
   @Override
   public void checkLeader() {
     runtime.handleInput(() -> consensus.raft().checkLeader());

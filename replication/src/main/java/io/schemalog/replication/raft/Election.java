@@ -78,6 +78,13 @@ final class Election {
     }
   }
 
+  /** A peer closes a connection that is silent while this member saves its term. */
+  void onPeerConnected(int peer) {
+    if (phase == Phase.VOTE) {
+      requestVote(peer);
+    }
+  }
+
   void onPeerDisconnected(int peer) {
     if (!liveLeader && votedFor == peer) {
       suspectLeader();
@@ -217,15 +224,19 @@ final class Election {
   private void requestVotes(Phase newPhase) {
     phase = newPhase;
     firstGranter = NO_MEMBER;
-    VoteRequest request =
+    for (int peer : context.peers) {
+      requestVote(peer);
+    }
+  }
+
+  private void requestVote(int peer) {
+    context.host.send(
+        peer,
         new VoteRequest(
             getCampaignTerm(),
             phase == Phase.PRE_VOTE,
             context.log.lastIndex(),
-            context.log.lastTerm());
-    for (int peer : context.peers) {
-      context.host.send(peer, request);
-    }
+            context.log.lastTerm()));
   }
 
   private long getCampaignTerm() {

@@ -224,7 +224,15 @@ public final class RaftNode {
       probe.retryNow();
     } else if (leader != null) {
       leader.sendHeartbeat(peer);
+    } else {
+      election.onPeerConnected(peer);
     }
+  }
+
+  /** Returns how long a request may be unanswered on a working connection. */
+  public long getAnswerTimeoutMillis() {
+    // Both this member and its peer read nothing while they save a term or start a segment.
+    return 2L * context.settings.electionTimeoutMillis() + 3 * context.termSaveMillis;
   }
 
   /** Treats the bytes of the leader's unfinished message as the heartbeats that wait behind it. */

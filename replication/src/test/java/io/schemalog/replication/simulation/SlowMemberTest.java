@@ -83,6 +83,23 @@ final class SlowMemberTest extends ScriptedScenario {
   }
 
   @Test
+  void candidateRepeatsItsRequestOnANewConnection() {
+    runScenario(() -> {
+      SimulatedProcess candidate = replicas.getFirst();
+      long term = primary.member().term();
+      primary.member().transferLeadership(candidate.memberIndex(), _ -> {});
+      simulation.runUntil("the campaign", () -> candidate.member().term() > term);
+      setIsolated(candidate, true);
+      runFor(TIMEOUT / 4);
+      setIsolated(candidate, false);
+      candidate.member().onPeerConnected(primary.memberIndex());
+
+      simulation.runUntil("a leader", () -> candidate.member().leader() != NO_MEMBER);
+      assertThat(candidate.member().term()).isEqualTo(term + 1);
+    });
+  }
+
+  @Test
   void handoverPrefersTheReplicaWithoutABacklog() {
     runScenario(() -> {
       Member current = delayOneReplica();
