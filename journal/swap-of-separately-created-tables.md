@@ -10,7 +10,9 @@
 
 **Test.** `TableIdentityTest`.
 
-**Cost.** Four more bytes in a result. Statements on many shards also get 9001 for a once swapped table while only some shards have dropped and created it again.
+**Cost.** Four more bytes in a result.
+
+**A regression.** An independent tester (a model) showed that a table which replaced a once swapped one was taken for the name's first table, and got 9001 during that rollout. Such a table now has no second identity.
 
 **Left.** From the second swap of a reload cycle on, both tables have the same first name. Ranking them by age was considered and rejected: the live table's rank changes when a shard drops the other,
 which would refuse its reads during every such drop. It is a known issue.

@@ -39,6 +39,17 @@ final class TableIdentityTest {
     assertThat(hasConflict("live")).isFalse();
   }
 
+  @Test
+  void replacementOfASwappedTableIsNoSwap() {
+    applyDdl(first, SWAP, "swap");
+    applyDdl(second, SWAP, "swap");
+
+    applyDdl(first, "RENAME TABLE live TO archive", "rotation");
+    applyDdl(first, "CREATE TABLE live LIKE archive", "rotation");
+
+    assertThat(hasConflict("live")).isFalse();
+  }
+
   private boolean hasConflict(String table) {
     TableIdentity identity = first.state.getTableIdentities().findIdentity(table);
     return identity.conflictsWith(second.state.getTableIdentities().findIdentity(table));

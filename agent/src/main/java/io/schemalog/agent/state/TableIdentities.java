@@ -25,8 +25,12 @@ public final class TableIdentities {
 
   private record VersionKey(String name, long index) {}
 
-  /** {@code formerNames} is newest first. */
-  private record Origin(int hash, int nameHash, List<String> formerNames) {}
+  /** {@code formerNames} is newest first. {@code creation} is the table's first version. */
+  private record Origin(int hash, VersionKey creation, List<String> formerNames) {
+    int getNameHash() {
+      return creation.name.hashCode();
+    }
+  }
 
   private final ShardState state;
   private final Map<VersionKey, Optional<Origin>> origins = new HashMap<>();
@@ -43,8 +47,8 @@ public final class TableIdentities {
     if (origin == null) {
       return null;
     }
-    if (origin.formerNames.isEmpty()) {
-      return new TableIdentity(origin.hash, origin.nameHash, List.of());
+    if (origin.formerNames.isEmpty() && state.getHistory().countRemovals(table) == 0) {
+      return new TableIdentity(origin.hash, origin.getNameHash(), List.of());
     }
     if (identitiesIndex != state.getSchemaIndex() || identities.size() > MAX_CACHED_COUNT) {
       identities.clear();
@@ -57,13 +61,25 @@ public final class TableIdentities {
     // Names that lead back to this table form a cycle. Those of a cut-over do not.
     return new TableIdentity(
         origin.hash,
-        origin.nameHash,
+        replacesRenamedTable(origin.creation) ? origin.hash : origin.getNameHash(),
         listSuccessors(table).stream()
             .filter(name -> listSuccessors(name).contains(table))
             .map(name -> requireNonNull(findOrigin(name)))
-            .flatMap(exchanged -> Stream.of(exchanged.hash, exchanged.nameHash))
-            .filter(hash -> hash != origin.hash && hash != origin.nameHash)
+            .flatMap(exchanged -> Stream.of(exchanged.hash, exchanged.getNameHash()))
+            .filter(hash -> hash != origin.hash && hash != origin.getNameHash())
             .toList());
+  }
+
+  /** If so, the name's first table may still exist, and the name identifies that one. */
+  private boolean replacesRenamedTable(VersionKey creation) {
+    SchemaHistory history = state.getHistory();
+    return history.getVersions(creation.name, MAX_VERSION_COUNT).stream()
+        .filter(version -> version.index() < creation.index)
+        .findFirst()
+        .flatMap(version ->
+            traceOrigin(history, new VersionKey(creation.name, version.index()), version.tableId()))
+        .filter(replaced -> !replaced.creation.name.equals(creation.name))
+        .isPresent();
   }
 
   /** Returns the tables that have a former name of {@code table}, or of another in the result. */
@@ -116,7 +132,7 @@ public final class TableIdentities {
         return Optional.of(
             new Origin(
                 computeHash(change.origin().rolloutId() + "/" + key.name),
-                computeHash(key.name),
+                key,
                 List.copyOf(formerNames)));
       }
       formerNames.add(previous.name);
