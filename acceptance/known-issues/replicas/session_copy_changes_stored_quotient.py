@@ -8,10 +8,11 @@ from mysql_shard import run_check
 
 def check_reader(environment, is_control):
     primary = environment.primary
-    primary.execute("CREATE TABLE orders.price (id INT PRIMARY KEY, third DECIMAL(30,20) AS (id / 3) STORED)")
-    environment.start_cluster()
     query = "SELECT third FROM orders.price"
-    old_rows = primary.execute("SET div_precision_increment = 20", "INSERT INTO orders.price (id) VALUES (1)", query)
+    # An entry of the table cache keeps the setting of the session that opened it, so no other session may precede this one.
+    old_rows = primary.execute("SET div_precision_increment = 20", "CREATE TABLE orders.price (id INT PRIMARY KEY, third DECIMAL(30,20) AS (id / 3) STORED)",
+                               "INSERT INTO orders.price (id) VALUES (1)", query)
+    environment.start_cluster()
     new_rows = primary.execute("SET old_alter_table = ON", f"ALTER TABLE orders.price ADD note INT{', ALGORITHM=COPY' if is_control else ''}", query)
     environment.wait_for_saved()
     status = environment.read_stream("--from", "earliest")[0]

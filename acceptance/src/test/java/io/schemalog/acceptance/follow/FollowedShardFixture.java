@@ -127,6 +127,13 @@ abstract class FollowedShardFixture {
     assertThat(shard.getStatus().problem()).isEqualTo(reason);
   }
 
+  final void waitUntilRebuildIsRequested(String gtid) {
+    shard.waitForStatus(status ->
+        status.servers().stream()
+            .anyMatch(server ->
+                String.valueOf(server.problem()).contains(gtid + " under a replication filter")));
+  }
+
   static void purgeBinaryLog(LocalMysql server) throws Exception {
     try (MysqlSession session = new MysqlSession(server)) {
       FollowedShard.waitUntil(() -> {

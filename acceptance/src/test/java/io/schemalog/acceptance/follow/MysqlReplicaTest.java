@@ -358,13 +358,6 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     return gtid;
   }
 
-  private void waitUntilRebuildIsRequested(String gtid) {
-    shard.waitForStatus(status ->
-        status.servers().stream()
-            .anyMatch(server ->
-                String.valueOf(server.problem()).contains(gtid + " under a replication filter")));
-  }
-
   private void setIgnoredTables(String tables) throws SQLException {
     setFilter("REPLICATE_IGNORE_TABLE = (" + tables + ")");
   }

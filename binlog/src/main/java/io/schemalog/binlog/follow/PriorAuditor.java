@@ -63,24 +63,18 @@ final class PriorAuditor {
     }
   }
 
-  /**
-   * Returns the first of {@code uncompared} after which the server has other rows, or an empty set.
-   */
+  /** Returns those of {@code uncompared} because of which the server has other rows. */
   private GtidSet findDivergent(String uuid, GtidSet uncompared, VerifiedSource source)
       throws IOException, SQLException {
     GtidSet selected = selectComparable(uncompared, source);
     if (selected.isEmpty()) {
       return selected;
     }
-    ReplicaComparison comparison = new ReplicaComparison(context, server, uuid, source.server());
     try {
-      ReplicaComparison.Difference difference =
-          comparison.findDifference(
+      return new ReplicaComparison(context, server, uuid, source.server())
+          .findDivergent(
               selected,
-              comparison::hasSameRows,
-              _ -> {},
               () -> Thread.currentThread().isInterrupted() || !context.isFollowed(source));
-      return difference == null ? GtidSet.EMPTY : GtidSet.EMPTY.add(difference.first());
     } catch (UnfollowableException | MalformedDataException failure) {
       if (!selectComparable(uncompared, source).equals(selected)) {
         throw new IOException("a binary log was purged during the comparison", failure);

@@ -5,18 +5,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.follow.SummaryReader.Summary;
 import io.schemalog.binlog.schema.LoggedStatement;
+import io.schemalog.binlog.schema.UnreplicatedStatement;
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.protocol.change.Gtid;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +28,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaComparison {
   /** {@code remaining} has {@code first} and the transactions that the replica logged after it. */
-  record Difference(Gtid first, GtidSet remaining) {}
+  private record Difference(Gtid first, GtidSet remaining) {}
+
+  @FunctionalInterface
+  private interface SummaryPredicate {
+    boolean test(Summary expected, Summary actual) throws SQLException;
+  }
 
   private final TailerContext context;
   private final int replica;
@@ -58,9 +66,9 @@ final class ReplicaComparison {
    * Returns null if {@code isAcceptable} holds for the source's and the replica's summary of each
    * of {@code selected}.
    */
-  @Nullable Difference findDifference(
+  private @Nullable Difference findDifference(
       GtidSet selected,
-      BiPredicate<Summary, Summary> isAcceptable,
+      SummaryPredicate isAcceptable,
       Consumer<Gtid> onVerified,
       BooleanSupplier isCancelled)
       throws IOException, SQLException, UnfollowableException {
@@ -91,13 +99,95 @@ final class ReplicaComparison {
   }
 
   /**
-   * Returns whether the replica has the source's rows of the current tables. Skipped DDL does not
-   * count: operators often apply it to each server separately.
+   * Returns transactions of {@code selected} because of which a table that still exists has other
+   * rows on the replica. Skipped DDL does not count: operators often apply it to each server
+   * separately.
    */
-  boolean hasSameRows(Summary expected, Summary actual) {
-    return isInjected(expected, actual)
-        ? !mayChangeRows(actual)
-        : actual.listIncompleteTables(expected).stream().noneMatch(this::isCurrentTable);
+  GtidSet findDivergent(GtidSet selected, BooleanSupplier isCancelled)
+      throws IOException, SQLException, UnfollowableException {
+    Map<String, Gtid> incompleteTables = new HashMap<>();
+    Difference errant =
+        findDifference(
+            selected,
+            (expected, actual) -> {
+              if (!isOtherFormat(expected, actual)) {
+                actual
+                    .listIncompleteTables(expected)
+                    .forEach(table -> incompleteTables.putIfAbsent(table, actual.header().gtid()));
+              }
+              renameTables(incompleteTables, expected);
+              return !isInjected(expected, actual) || !mayChangeRows(actual);
+            },
+            _ -> {},
+            isCancelled);
+    return Stream.concat(
+            incompleteTables.values().stream(), Stream.ofNullable(errant).map(Difference::first))
+        .reduce(GtidSet.EMPTY, GtidSet::add, GtidSet::addAll);
+  }
+
+  /** Returns those of the replica's own transactions {@code errant} that change no rows. */
+  GtidSet selectHarmless(GtidSet errant, BooleanSupplier isCancelled)
+      throws IOException, SQLException, UnfollowableException {
+    GtidSet harmless = GtidSet.EMPTY;
+    try (SummaryReader log =
+        new SummaryReader(context.openSession(replica), facts, database, errant, isCancelled)) {
+      for (GtidSet unread = errant; !unread.isEmpty(); ) {
+        Summary summary = log.readSummary();
+        unread = unread.remove(summary.header().gtid());
+        harmless = mayChangeRows(summary) ? harmless : harmless.add(summary.header().gtid());
+      }
+    }
+    return harmless;
+  }
+
+  /** Applies the renames and drops of {@code summary} to the keys of {@code tables}. */
+  private void renameTables(Map<String, Gtid> tables, Summary summary) {
+    LoggedStatement statement = tables.isEmpty() ? null : findStatement(summary);
+    if (statement != null && statement.changesExistingTables()) {
+      Map<String, Gtid> before = Map.copyOf(tables);
+      tables.clear();
+      before.forEach((table, gtid) -> {
+        String name = LoggedStatement.findNameAfter(table, List.of(statement));
+        if (name != null) {
+          tables.put(name, gtid);
+        }
+      });
+    }
+  }
+
+  private @Nullable LoggedStatement findStatement(Summary summary) {
+    QueryEvent event = summary.statement();
+    return event == null || MemoryTruncations.isImplicitTruncation(event)
+        ? null
+        : new LoggedStatement(database, summary.header().gtid(), event, facts);
+  }
+
+  /** Returns whether one server has logged as rows what the other has logged as a statement. */
+  private static boolean isOtherFormat(Summary expected, Summary actual) {
+    return expected.header().commitMicros() == actual.header().commitMicros()
+        && (expected.statement() == null
+            ? actual.statement() != null
+            : actual.statement() == null && !actual.rowCounts().isEmpty());
+  }
+
+  /** Returns whether the replica has skipped DDL whose effect it has anyway. */
+  private boolean isAppliedSeparately(Summary expected, Summary actual) throws SQLException {
+    LoggedStatement statement = findStatement(expected);
+    if (statement == null
+        || actual.statement() != null
+        || !expected.rowCounts().isEmpty()
+        || !actual.rowCounts().isEmpty()) {
+      return false;
+    }
+    try (MysqlSession sourceSession = context.openSession(source);
+        MysqlSession replicaSession = context.openSession(replica)) {
+      return new UnreplicatedStatement(statement, context.history().get())
+          .isAppliedSeparately(
+              database,
+              sourceSession,
+              replicaSession,
+              /* isDeliberate= */ !actual.header().isReplicated());
+    }
   }
 
   /**
@@ -110,19 +200,17 @@ final class ReplicaComparison {
   }
 
   private boolean mayChangeRows(Summary summary) {
-    QueryEvent statement = summary.statement();
+    LoggedStatement statement = findStatement(summary);
     return summary.rowCounts().keySet().stream().anyMatch(this::isCurrentTable)
         || (statement != null
-            && !MemoryTruncations.isImplicitTruncation(statement)
-            && new LoggedStatement(database, summary.header().gtid(), statement, facts)
-                .mayChangeRows(context.history().get()));
+            && new UnreplicatedStatement(statement, context.history().get()).mayChangeRows());
   }
 
   private boolean isCurrentTable(String table) {
     return context.history().get().findCurrent(table) != null;
   }
 
-  private boolean hasSameChanges(Summary expected, Summary actual) {
+  private boolean hasSameChanges(Summary expected, Summary actual) throws SQLException {
     if (isInjected(expected, actual)) {
       // The replica can lose nothing of an empty transaction, so saving need not wait.
       if (mayChangeRows(actual)) {
@@ -139,7 +227,9 @@ final class ReplicaComparison {
             && expected.rowCounts().keySet().equals(actual.rowCounts().keySet())
             && actual.listIncompleteTables(expected).isEmpty()
             && (expected.statement() == null) == (actual.statement() == null))
-        || (!mayChangeDatabase(expected) && !mayChangeDatabase(actual));
+        || (!mayChangeDatabase(expected) && !mayChangeDatabase(actual))
+        || isOtherFormat(expected, actual)
+        || isAppliedSeparately(expected, actual);
   }
 
   private boolean mayChangeDatabase(Summary summary) {

@@ -28,6 +28,7 @@ final class ServerAuditor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
   private static final Duration FILE_INTERVAL = Duration.ofMillis(500);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+  private static final int MAX_DOUBLING_COUNT = 10;
 
   private final TailerContext context;
   private final ServerRecords records;
@@ -35,6 +36,12 @@ final class ServerAuditor {
 
   /** What has failed a comparison during the current session. */
   private GtidSet failed = GtidSet.EMPTY;
+
+  private Deadline recheckDue = Deadline.after(Duration.ZERO);
+  private int failureCount;
+
+  /** The errant transactions that the current session has read. */
+  private GtidSet inspected = GtidSet.EMPTY;
 
   ServerAuditor(TailerContext context, int server) {
     this.context = context;
@@ -92,6 +99,8 @@ final class ServerAuditor {
     BooleanSupplier isCancelled = () -> !isCurrent(source, connectionNumber);
     context.progress().setAuditedConnection(server, connectionNumber);
     failed = GtidSet.EMPTY;
+    failureCount = 0;
+    inspected = GtidSet.EMPTY;
     try (MysqlSession session = context.openSession(server)) {
       String uuid = session.queryValue("SELECT @@server_uuid");
       String recordedFile = "";
@@ -156,6 +165,17 @@ final class ServerAuditor {
                 && BinlogFiles.queryFiles(session).hasFirstFile()))) {
       records.updateRecord(uuid, current -> current.removeDivergent(divergent));
     }
+    if (server != source) {
+      resolveErrant(
+          state,
+          record.unverified().intersect(state.getOwnTransactions()).subtract(primary.executed()),
+          source,
+          isCancelled);
+    }
+    if (!failed.isEmpty() && recheckDue.hasPassed()) {
+      // A replica that has skipped DDL passes once it has the primary's definitions.
+      failed = GtidSet.EMPTY;
+    }
     GtidSet incomparable =
         server == source ? state.executed() : state.purged().addAll(primary.purged());
     trustTransactions(
@@ -176,8 +196,31 @@ final class ServerAuditor {
           new ReplicaComparison(context, server, uuid, source)
               .compareTransactions(
                   selected, gtid -> trustTransactions(uuid, GtidSet.EMPTY.add(gtid)), isCancelled);
+      if (failed.isEmpty() && !different.isEmpty()) {
+        recheckDue =
+            Deadline.after(
+                RETRY_DELAY.multipliedBy(1L << Math.min(++failureCount, MAX_DOUBLING_COUNT)));
+      }
       failed = failed.addAll(different);
       records.updateRecord(uuid, current -> current.addFiltered(different));
+    }
+  }
+
+  /**
+   * Reads the transactions that the primary lacks, since it may get their GTIDs only after a purge.
+   */
+  private void resolveErrant(
+      ServerState state, GtidSet errant, int source, BooleanSupplier isCancelled)
+      throws IOException, SQLException, UnfollowableException {
+    records.updateRecord(
+        state.uuid(), record -> record.addDivergent(errant.intersect(state.purged())));
+    GtidSet unread = errant.subtract(state.purged()).subtract(inspected);
+    if (!unread.isEmpty()) {
+      trustTransactions(
+          state.uuid(),
+          new ReplicaComparison(context, server, state.uuid(), source)
+              .selectHarmless(unread, isCancelled));
+      inspected = inspected.addAll(unread);
     }
   }
 

@@ -181,7 +181,7 @@ public final class Tailer implements AutoCloseable {
     TopologyMonitor monitor = context.monitor();
     AppliedSource applied = context.applied().get();
     int source = monitor.getTopology().findPrimary(applied.getSavedSet(), monitor.getSource());
-    monitor.setSource(source);
+    monitor.setSource(source, applied.getSavedSet());
     if (source == Topology.NO_SERVER) {
       setWaitReason("no MySQL server that answers is a primary");
       return RECONNECT_DELAY;

@@ -21,7 +21,6 @@ import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
-import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.TableName;
@@ -140,37 +139,6 @@ public final class LoggedStatement {
     return TableTrace.create(table, statements).name();
   }
 
-  /** Returns whether the statement may change what a current table of {@code history} contains. */
-  public boolean mayChangeRows(SchemaHistory history) {
-    return switch (findParsedDdl()) {
-      case null ->
-          (isDdl() ? !verb.equals("OPTIMIZE") : verb.equals("DROP")) && mayChangeTrackedTables();
-      case DdlStatement.CreateTable _, DdlStatement.CreateTableLike _ -> false;
-      case DdlStatement.AlterTable alter
-          when alter.table().equals(alter.newName())
-              && alter.clauses().stream().allMatch(LoggedStatement::keepsRows) ->
-          false;
-      case DdlStatement other ->
-          other.listTables().stream()
-              .anyMatch(table -> history.findCurrent(names.mapName(table).name()) != null);
-    };
-  }
-
-  private static boolean keepsRows(TableClause clause) {
-    return switch (clause) {
-      case TableClause.AddIndex _,
-          TableClause.DropIndex _,
-          TableClause.RenameIndex _,
-          TableClause.SetIndexVisible _,
-          TableClause.SetComment _,
-          TableClause.SetAutoIncrement _,
-          TableClause.StorageOption _ ->
-          true;
-      case TableClause.SetEngine(String engine) -> engine.equalsIgnoreCase("InnoDB");
-      default -> false;
-    };
-  }
-
   public String abbreviate() {
     return sql.length() <= MAX_QUOTED_LENGTH ? sql : sql.substring(0, MAX_QUOTED_LENGTH) + "...";
   }
@@ -274,7 +242,7 @@ public final class LoggedStatement {
   }
 
   /** Returns whether the statement alters, renames or drops tables or triggers, in any database. */
-  boolean changesExistingTables() {
+  public boolean changesExistingTables() {
     return subject == Subject.TABLE
         ? VERBS.contains(verb)
             && (!verb.equals("CREATE")

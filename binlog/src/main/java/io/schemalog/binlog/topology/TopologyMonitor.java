@@ -88,9 +88,24 @@ public final class TopologyMonitor implements AutoCloseable {
     return source;
   }
 
-  /** Sets the server that is followed. */
-  public void setSource(int server) {
+  /**
+   * Sets the server that is followed. What the former one has beyond {@code saved} may be errant.
+   */
+  public void setSource(int server, GtidSet saved) {
+    int former = source;
     source = server;
+    ServerState last =
+        former == server || former == Topology.NO_SERVER ? null : pollers.get(former).lastState;
+    if (last != null) {
+      records.updateRecord(
+          last.uuid(),
+          record ->
+              record.addUnverified(
+                  last.executed()
+                      .subtract(saved)
+                      .subtract(last.purged())
+                      .subtract(record.prior())));
+    }
   }
 
   /** Makes the servers other than the source report their executed sets soon. */
@@ -144,7 +159,7 @@ public final class TopologyMonitor implements AutoCloseable {
     private @Nullable GtidSet initialSet;
 
     /** The last state, also of an earlier connection. */
-    private @Nullable ServerState lastState;
+    private volatile @Nullable ServerState lastState;
 
     private Deadline observedDue = Deadline.after(Duration.ZERO);
     private Deadline writesEnd = Deadline.after(Duration.ZERO);

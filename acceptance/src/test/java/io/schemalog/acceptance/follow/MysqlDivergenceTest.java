@@ -1,0 +1,115 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.workload.mysql.ReplicaSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/**
+ * A replica whose binary log differs from the primary's is distrusted only if its tables may
+ * differ.
+ */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlDivergenceTest extends FollowedShardFixture {
+  @Test
+  void ddlThatWasAppliedSeparatelyMayBeSkipped() throws Exception {
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item ADD note INT, ADD KEY (name)";
+    shard.executeOnReplicas(
+        "STOP REPLICA", "SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
+    String skipped = shard.execute(sql);
+    shard.executeOnReplicas("SET gtid_next = '" + skipped + "'", "BEGIN", "COMMIT");
+    shard.executeOnReplicas("START REPLICA");
+
+    shard.waitUntilSaved();
+    assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
+  }
+
+  @Test
+  void errantDdlThatKeepsAllValuesIsNoFork() throws Exception {
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item MODIFY name VARCHAR(30)";
+    commitErrantAndInject(replica, "REPAIR TABLE shop.item");
+    commitErrantAndInject(replica, sql);
+    shard.execute(sql);
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
+  void unreplicatedWriteOfAFormerPrimaryIsDetected() throws Exception {
+    shard.startCluster();
+    shard.executeOnReplicas("STOP REPLICA IO_THREAD");
+    String lost = shard.execute("INSERT item VALUES (1, 'lost')");
+    shard.waitForStatus(status -> status.pendingGtids().equals(lost));
+    primary.execute("SET GLOBAL super_read_only = ON");
+
+    shard.mysql.promote(replica);
+    otherReplica.replicateFrom(replica);
+    replica.execute("SET gtid_next = '" + lost + "'", "BEGIN", "COMMIT");
+    primary.replicateFrom(replica);
+
+    waitUntilRebuildIsRequested(lost);
+  }
+
+  @Test
+  void errantWriteIsRememberedAfterItsPurge() throws Exception {
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    replica.execute("SET GLOBAL super_read_only = OFF", "INSERT shop.item VALUES (1, 'errant')");
+    String errant =
+        ReplicaSet.queryExecutedSet(replica)
+            .subtract(ReplicaSet.queryExecutedSet(primary))
+            .toString();
+    // The poll that confirms this write also shows the errant one.
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+
+    purgeBinaryLog(replica);
+
+    waitUntilRebuildIsRequested(errant);
+  }
+
+  @Test
+  void earlierFilteredRowFollowsItsTable() throws Exception {
+    replica.execute(
+        "STOP REPLICA",
+        "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.item, shop.scratch)",
+        "START REPLICA");
+    String filtered =
+        shard.execute(
+            "CREATE TABLE scratch SELECT 1 AS n",
+            "DROP TABLE scratch",
+            "INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    replica.execute(
+        "STOP REPLICA", "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()", "START REPLICA");
+    shard.execute("RENAME TABLE item TO product");
+    shard.mysql.waitForReplicas();
+
+    shard.startCluster();
+
+    waitUntilRebuildIsRequested(filtered);
+  }
+
+  @Test
+  @Timeout(180)
+  void earlierStatementThatThePrimaryLoggedAsRowsIsComplete() throws Exception {
+    otherReplica.execute("STOP REPLICA", "SET GLOBAL binlog_format = MIXED", "START REPLICA");
+    shard.execute("SET binlog_format = MIXED", "INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    otherReplica.execute("STOP REPLICA", "SET GLOBAL binlog_format = ROW", "START REPLICA");
+    switchPrimary(replica);
+    shard.startCluster();
+
+    try (ChangeStreamReader reader = openSnapshot("item")) {
+      assertThat(countSnapshotRows(reader, "item")).isOne();
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.schemalog.binlog.schema;
+
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.parser.TableName;
+import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that only one of two servers has logged: it is errant, or the other has skipped it.
+ */
+public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory history) {
+  /** Returns whether the statement may change a value of the current tables of {@link #history}. */
+  public boolean mayChangeRows() {
+    return switch (statement.findParsedDdl()) {
+      case null -> statement.changesExistingTables() && statement.mayChangeTrackedTables();
+      case DdlStatement.CreateTable _, DdlStatement.CreateTableLike _ -> false;
+      case DdlStatement.AlterTable alter when alter.table().equals(alter.newName()) -> {
+        TableDefinition table = findTable(alter.table());
+        yield table != null
+            && alter.clauses().stream().anyMatch(clause -> mayChangeValues(clause, table));
+      }
+      case DdlStatement other ->
+          other.listTables().stream().anyMatch(table -> findTable(table) != null);
+    };
+  }
+
+  /**
+   * Returns whether {@code replica}, which has skipped the statement, has its effect on {@code
+   * source} anyway.
+   *
+   * @param isDeliberate whether an operator has skipped it, and not a filter
+   */
+  public boolean isAppliedSeparately(
+      String database, MysqlSession source, MysqlSession replica, boolean isDeliberate)
+      throws SQLException {
+    DdlStatement ddl = statement.findParsedDdl();
+    if (ddl == null) {
+      return statement.isDdl() && !mayChangeRows();
+    }
+    boolean isDrop = ddl instanceof DdlStatement.DropTables;
+    boolean isRedefinition =
+        isDeliberate
+            && ddl instanceof DdlStatement.AlterTable alter
+            && alter.clauses().stream().noneMatch(TableClause.ReplaceRows.class::isInstance);
+    if (!isDrop && !isRedefinition && mayChangeRows()) {
+      return false;
+    }
+    for (TableName written : ddl.listTables()) {
+      TableName table = statement.getTableNames().normalizeName(written);
+      if (table.database() == null) {
+        List<String> lines = queryDefinition(replica, database, table.name());
+        if (!lines.equals(isDrop ? List.of() : queryDefinition(source, database, table.name()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /**
+   * Returns the lines of the definition, with only the columns in their order; none if {@code
+   * table} is absent.
+   */
+  private static List<String> queryDefinition(MysqlSession session, String database, String table)
+      throws SQLException {
+    return SessionServer.queryIfPresent(
+            session, "SHOW CREATE TABLE " + SessionServer.quoteTable(database, table))
+        .stream()
+        .flatMap(row -> row.get(1).lines())
+        .map(line -> line.replaceFirst(",$| AUTO_INCREMENT=\\d+", ""))
+        .sorted(Comparator.comparing(line -> line.startsWith("  `") ? "" : line))
+        .toList();
+  }
+
+  private @Nullable TableDefinition findTable(TableName table) {
+    return history.catalog().find(statement.getTableNames().mapName(table).name());
+  }
+
+  private boolean mayChangeValues(TableClause clause, TableDefinition table) {
+    return switch (clause) {
+      case TableClause.DropColumn(String name) -> table.findColumn(name) != null;
+      case TableClause.RenameColumn _ -> true;
+      case TableClause.ReplaceRows replace -> replace.canAffect(table);
+      case TableClause.SetEngine(String engine) -> !engine.equalsIgnoreCase("InnoDB");
+      case TableClause.ChangeColumn _, TableClause.SetCharacterSet _ -> !isWidening(clause, table);
+      default -> false;
+    };
+  }
+
+  private boolean isWidening(TableClause clause, TableDefinition table) {
+    try {
+      TableDefinition target =
+          new TableTrace.Alteration(List.of(clause), statement.createRules(table.collation()))
+              .applyTo("", table);
+      return table.columns().stream()
+          .allMatch(old -> {
+            Column column = target.findColumn(old.name());
+            return column != null
+                && (column.nullable() || !old.nullable())
+                && Objects.equals(old.generation(), column.generation())
+                && (old.type().equals(column.type())
+                    || TypeConversion.isWidening(old.type(), column.type()));
+          });
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+}
