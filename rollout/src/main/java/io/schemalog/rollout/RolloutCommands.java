@@ -145,6 +145,10 @@ final class RolloutCommands {
             context);
     Rollout rollout = controller.run(plan, sql, isDisconnected);
     String id = rollout.id();
+    SqlException error =
+        Objects.requireNonNullElse(
+            rollout.error(),
+            new SqlException(SqlError.ROLLOUT_STOPPED, "an operator cancelled the change"));
     if (rollout.status() == RolloutStatus.FAILED
         && rollout.countShards(ShardProgress.State.SAVED) == 0) {
       // Cancelling also finds the shards that an earlier driver saved without recording them.
@@ -153,10 +157,7 @@ final class RolloutCommands {
     if (rollout.status() == RolloutStatus.DONE) {
       return;
     }
-    SqlException error =
-        Objects.requireNonNullElse(
-            rollout.error(),
-            new SqlException(SqlError.ROLLOUT_STOPPED, "an operator cancelled the change"));
+
     long savedCount = rollout.countShards(ShardProgress.State.SAVED);
     if (savedCount == 0) {
 

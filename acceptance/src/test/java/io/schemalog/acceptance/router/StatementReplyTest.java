@@ -288,6 +288,18 @@ class StatementReplyTest {
         .requireSuccess();
   }
 
+  @Test
+  void changeThatItsOnlyShardRejectsKeepsItsError() throws Exception {
+    try (TestCluster single = TestCluster.start(1, 1)) {
+      single.execute(
+          "orders",
+          "CREATE TABLE tag (id INT PRIMARY KEY, code INT)",
+          "INSERT INTO tag VALUES (1, 1000)");
+      assertThatThrownBy(() -> single.execute("orders", "ALTER TABLE tag MODIFY code TINYINT"))
+          .hasMessageContaining("Out of range");
+    }
+  }
+
   private static String runNodeScript(String source) {
     String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
     return CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))
