@@ -58,7 +58,7 @@ public final class Arithmetic {
 
   /** Returns whether several 64-bit integers can have {@code value} as their nearest double. */
   public static boolean isLargeInteger(double value) {
-    return Math.abs(value) >= 0x1p53 && Math.abs(value) <= 0x1p64;
+    return Math.abs(value) >= 0x1p53 && Math.abs(value) < 0x1p64;
   }
 
   /** Returns whether MySQL types this literal as BIGINT UNSIGNED. */

@@ -4,6 +4,7 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
@@ -263,8 +264,13 @@ public final class Evaluator {
         });
   }
 
-  /** Only a constant DOUBLE is converted to the type of the column that it is compared with. */
+  /** A DOUBLE is converted to an integer only if it is constant, and not beside an aggregate. */
   private static @Nullable ColumnType findComparedType(Expression operand, Object value) {
+    if (operand instanceof Expression.Field field
+        && field.source() == Expression.Source.AGGREGATES
+        && field.type().kind() == TypeKind.BIGINT) {
+      return ColumnType.DOUBLE;
+    }
     return value instanceof Double && !operand.isConstant() ? ColumnType.DOUBLE : findType(operand);
   }
 

@@ -391,6 +391,7 @@ class NumericDifferentialTest {
         "UPDATE sample SET stock = ? / ?",
         "UPDATE sample SET stock = -? / ?",
         "UPDATE sample SET fee = ? / ?",
+        "UPDATE sample SET label = ? / ?",
         "UPDATE sample SET fee = ? / ? + 1",
         "UPDATE sample SET fee = stock * ? / ?",
         "UPDATE sample SET fee = stock / 2 * (? / ?)",
@@ -465,6 +466,18 @@ class NumericDifferentialTest {
     createOffers(shardCount, "FLOAT(10,2)")
         .assertSameOutcomes(
             "SELECT CONCAT(SUM(price)), CONCAT(MAX(price * 2)), CONCAT(SUM(price) + 1) FROM offer WHERE id < 3",
+            reference);
+  }
+
+  @Test
+  void doubleIsNotConvertedBesideAnAggregateOrOutOfRange() {
+    new InMemoryCluster(1)
+        .assertSameOutcomes(
+            """
+            CREATE TABLE digest (id INT PRIMARY KEY, hash BIGINT UNSIGNED, total BIGINT)
+            INSERT INTO digest VALUES (1, 18446744073709551615, 9007199254740993)
+            SELECT MAX(hash = 18446744073709551615e0), MAX(total) = 9007199254740993e0 FROM digest
+            """,
             reference);
   }
 

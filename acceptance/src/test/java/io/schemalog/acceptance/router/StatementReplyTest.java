@@ -300,6 +300,28 @@ class StatementReplyTest {
     }
   }
 
+  @Test
+  @RequiresTool(ExternalTool.PHP)
+  void pdoStatementThatFirstRanAfterARenameIsProtected() throws SQLException {
+    cluster.execute(
+        "orders", "CREATE TABLE payment (id INT PRIMARY KEY, sender INT, receiver INT)");
+    String source =
+        """
+        $options = parse_ini_file($argv[1], false, INI_SCANNER_RAW);
+        $pdo = new PDO("mysql:host={$options['host']};port={$options['port']}", $options['user'], $options['password']);
+        $pdo->query('SELECT * FROM payment');
+        $pdo->exec('ALTER TABLE payment RENAME COLUMN sender TO payer');
+        $select = $pdo->query('SELECT * FROM payment');
+        $pdo->exec('ALTER TABLE payment RENAME COLUMN payer TO sender, RENAME COLUMN receiver TO payer');
+        try {
+            $select->execute();
+        } catch (PDOException $error) {
+            echo $error->getCode();
+        }
+        """;
+    assertThat(runPhpScript(source)).contains("40001");
+  }
+
   private static String runNodeScript(String source) {
     String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
     return CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))

@@ -305,7 +305,7 @@ final class Session implements SessionHandler {
       writeRows(layout, query, rowCount, rows);
       return;
     }
-    ResultLayout first = firstLayouts.recordLayout(query, layout);
+    ResultLayout first = firstLayouts.getFirstLayout(query, layout);
     ResultLayout common = layout.projectColumns(first);
     if (isOrderCurrent(query, first)
         && !common.getNames().isEmpty()

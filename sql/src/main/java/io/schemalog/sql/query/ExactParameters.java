@@ -47,7 +47,7 @@ final class ExactParameters {
     this.slotValues = ParameterWalker.listSlotValues(shape, scanned);
     new ParameterWalker(
             definition,
-            (expression, column) -> markOperands(expression, getColumnType(column), false))
+            (expression, column) -> markOperands(expression, getAssignedType(column), false))
         .visitStatement(shape.getStatement());
     if (shape.getColumnNames().stream().anyMatch(name -> definition.resolveOrdinal(name) < 0)) {
       integerQuotients.clear();
@@ -164,6 +164,14 @@ final class ExactParameters {
             : isDecimal ? OperandType.DECIMAL : OperandType.INTEGER;
       }
     };
+  }
+
+  /** Arithmetic that is stored as text keeps the types of its arguments. */
+  private OperandType getAssignedType(@Nullable String name) {
+    int ordinal = name == null ? -1 : definition.resolveOrdinal(name);
+    return ordinal >= 0 && definition.columnTypes().get(ordinal).collation() != null
+        ? OperandType.UNKNOWN
+        : getColumnType(name);
   }
 
   /** A column that this router has yet to learn of counts as exact, which loses no digit. */
