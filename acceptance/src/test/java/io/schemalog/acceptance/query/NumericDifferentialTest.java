@@ -427,6 +427,7 @@ class NumericDifferentialTest {
         reference);
     assertSameOutcome(engine, "SELECT id FROM house WHERE " + operand + " = ?", List.of("9", "9"));
     assertSameOutcome(engine, "SELECT id FROM house WHERE " + operand + " < ?", List.of("9", "10"));
+    assertSameOutcome(engine, "SELECT id FROM house WHERE COALESCE(?, 0) <> ''", List.of("2"));
   }
 
   @ParameterizedTest
