@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * After each of many seeded statements, the history equals {@code information_schema} and a mirror
@@ -21,9 +21,9 @@ final class SeededFollowTest {
 
   /** With a {@code batchSize} above 1, MySQL is ahead of the statement that is followed. */
   @ParameterizedTest
-  @ValueSource(ints = {1, 5})
-  void historyAndMirrorEqualMysqlAfterEachStatement(int batchSize, FollowedDatabase database)
-      throws Exception {
+  @CsvSource({"1, false", "1, true", "5, true"})
+  void historyAndMirrorEqualMysqlAfterEachStatement(
+      int batchSize, boolean changesRowFormats, FollowedDatabase database) throws Exception {
     int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
     int seedCount = Integer.getInteger("binlog.seeds", 6);
     List<String> failures = new ArrayList<>();
@@ -31,7 +31,7 @@ final class SeededFollowTest {
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       List<String> executed = new ArrayList<>();
       try {
-        runSeed(seed, batchSize, database, executed);
+        runSeed(seed, batchSize, changesRowFormats, database, executed);
       } catch (Exception | AssertionError failure) {
         failures.add(
             "Seed %d:\n%s\nFailure: %s\n".formatted(seed, String.join(";\n", executed), failure));
@@ -62,7 +62,12 @@ final class SeededFollowTest {
     }
   }
 
-  static void runSeed(int seed, int batchSize, FollowedDatabase database, List<String> executed)
+  static void runSeed(
+      int seed,
+      int batchSize,
+      boolean changesRowFormats,
+      FollowedDatabase database,
+      List<String> executed)
       throws Exception {
     database.reset();
     database.defersSnapshots = batchSize > 1;
@@ -70,7 +75,7 @@ final class SeededFollowTest {
     RandomStatements statements = new RandomStatements(seed);
     for (int step = 1; step <= STEP_COUNT; step++) {
       String sql =
-          step % 20 == 0
+          changesRowFormats && step % 20 == 0
               ? statements.createRowFormatChange()
               : statements.createStatement(database.history.catalog());
       try {
