@@ -12,4 +12,4 @@ million transactions of each origin are compared: weeks of binary log would dela
 `removed_filter_gives_incomplete_snapshot`.
 
 **Tests.** `MysqlReplicaTest.filterBeforeTheFirstStartIsDetected`, `earlierTransactionsInOtherFormatsNeedNoRebuild`.
-**Cost.** The first snapshot waits once, also after the upgrade from 0.4.0.
+**Cost.** The first snapshot waits once, also after the upgrade from 0.4.0. After 200,000 one-row transactions it took 2.0 s, and the next 1.1 s (one run).

@@ -6,6 +6,7 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.workload.mysql.ReplicaSet;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -111,5 +112,22 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     try (ChangeStreamReader reader = openSnapshot("item")) {
       assertThat(countSnapshotRows(reader, "item")).isOne();
     }
+  }
+
+  @Test
+  void eitherServerMayHaveTheEmptyTransactionForMaintenance() throws Exception {
+    shard.startCluster();
+    shard.executeOnReplicas("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
+    String first = "SET gtid_next = '" + new UUID(7, 7) + ":1'";
+    String second = "SET gtid_next = '" + new UUID(7, 7) + ":2'";
+    primary.execute(first, "OPTIMIZE TABLE shop.item");
+    shard.executeOnReplicas(first, "BEGIN", "COMMIT");
+    primary.execute(second, "BEGIN", "COMMIT");
+    // The replicas log the statement as one that they have received from another server.
+    shard.executeOnReplicas(
+        "SET original_commit_timestamp = 1", second, "OPTIMIZE TABLE shop.item");
+    shard.executeOnReplicas("START REPLICA");
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
   }
 }

@@ -190,11 +190,10 @@ final class ReplicaComparison {
     }
   }
 
-  /**
-   * Returns whether {@code expected} is an empty transaction for the replica's own {@code actual}.
-   */
+  /** Returns whether {@code expected} is an empty transaction for the errant {@code actual}. */
   private static boolean isInjected(Summary expected, Summary actual) {
-    return !actual.header().isReplicated()
+    return (!actual.header().isReplicated()
+            || expected.header().commitMicros() != actual.header().commitMicros())
         && expected.rowCounts().isEmpty()
         && expected.statement() == null;
   }
