@@ -427,7 +427,6 @@ class NumericDifferentialTest {
         reference);
     assertSameOutcome(engine, "SELECT id FROM house WHERE " + operand + " = ?", List.of("9", "9"));
     assertSameOutcome(engine, "SELECT id FROM house WHERE " + operand + " < ?", List.of("9", "10"));
-    assertSameOutcome(engine, "SELECT id FROM house WHERE COALESCE(?, 0) <> ''", List.of("2"));
   }
 
   @ParameterizedTest
@@ -480,6 +479,14 @@ class NumericDifferentialTest {
             SELECT MAX(hash = 18446744073709551615e0), MAX(total) = 9007199254740993e0 FROM digest
             """,
             reference);
+  }
+
+  @Test
+  void numericCoalesceIsNotComparedWithAnEmptyStringAsText() {
+    assertThat(
+            createSamples(1)
+                .execute("SELECT id FROM sample WHERE COALESCE(?, 0) <> ''", List.of("0")))
+        .isEqualTo(StatementOutcome.ofError(1235));
   }
 
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {

@@ -94,7 +94,11 @@ final class CoalescedParameters {
     }
     boolean refusesNumbers =
         call.operator() == Operator.LIKE
-            || (call.operator().isComparison() && operands.stream().anyMatch(this::refusesNumber));
+            || (call.operator().isComparison()
+                && operands.stream()
+                    .anyMatch(operand ->
+                        operand instanceof Expression.Name
+                            && !inferWidestType(operand).equals(ColumnType.BIGINT)));
     operands.forEach(operand -> visitExpression(operand, !refusesNumbers));
   }
 
@@ -110,15 +114,6 @@ final class CoalescedParameters {
       }
     }
     return false;
-  }
-
-  private boolean refusesNumber(Expression operand) {
-    if (operand instanceof Expression.Parameter(int slot)
-        && slotValues[slot] instanceof String text) {
-      return Arithmetic.toExactOperand(text) instanceof String;
-    }
-    return operand instanceof Expression.Name
-        && !inferWidestType(operand).equals(ColumnType.BIGINT);
   }
 
   private static Stream<Expression> flattenOperands(Expression expression) {
