@@ -23,3 +23,7 @@ The rollout was not stuck. It waited for a replica to execute the statement, as 
 
 **No fix.** The last row shows that the test fails even if Schemalog takes no time on those cores. The test uses CPU work as a timer, and so needs about a third of a core for each of MySQL's threads.
 A test that held the statement by other means would not depend on that. This one is unchanged.
+
+## A race in the test's own reader
+
+One whole run failed when the test read a replica's binary log while its applier was writing it: MySQL reported an event as truncated. That read is now repeated, up to ten times. Its limits, timing and workload are as before.

@@ -18,6 +18,7 @@ import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Files;
@@ -42,6 +43,7 @@ import org.junit.jupiter.api.io.TempDir;
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlRolloutFaultTest {
   private static final int SHARD_COUNT = 4;
+  private static final int MAX_READ_ATTEMPTS = 10;
 
   /** Takes about 20 ms for each row with a weight. MySQL would accept it any number of times. */
   private static final String ADD_INDEX = "ALTER TABLE item ADD KEY ((MD5(REPEAT('x', weight))))";
@@ -278,12 +280,28 @@ final class MysqlRolloutFaultTest {
     try (MysqlSession session = new MysqlSession(server)) {
       for (List<String> file : session.queryRows("SHOW BINARY LOGS")) {
         count +=
-            session.queryRows("SHOW BINLOG EVENTS IN '" + file.getFirst() + "'").stream()
+            readEvents(session, file.getFirst()).stream()
                 .filter(event -> event.getLast().contains(statement))
                 .count();
       }
     }
     return count;
+  }
+
+  /** MySQL fails a read that reaches an event which it is still writing. */
+  private static List<List<String>> readEvents(MysqlSession session, String file)
+      throws SQLException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return session.queryRows("SHOW BINLOG EVENTS IN '" + file + "'");
+      } catch (SQLException e) {
+        if (attempt == MAX_READ_ATTEMPTS
+            || !e.getMessage().contains("truncated in the middle of event")) {
+          throw e;
+        }
+        Futures.sleep(Duration.ofMillis(20));
+      }
+    }
   }
 
   private CommandResult run(String... arguments) {
