@@ -3,6 +3,7 @@ package io.schemalog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.query.TableIdentity;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +49,21 @@ final class TableIdentityTest {
     applyDdl(first, "CREATE TABLE live LIKE archive", "rotation");
 
     assertThat(hasConflict("live")).isFalse();
+  }
+
+  @Test
+  void replacementOfACutOverTableKeepsItsIdentity() {
+    for (ServerFixture server : List.of(first, second)) {
+      String rolloutId = server.equals(first) ? "third" : "fourth";
+      applyDdl(server, "CREATE TABLE copy LIKE live", rolloutId);
+      applyDdl(server, "RENAME TABLE live TO old, copy TO live", rolloutId);
+      applyDdl(server, "RENAME TABLE live TO archive", rolloutId);
+      applyDdl(server, "CREATE TABLE live LIKE archive", rolloutId);
+    }
+
+    applyDdl(first, SWAP, "swap");
+
+    assertThat(hasConflict("live")).isTrue();
   }
 
   private boolean hasConflict(String table) {

@@ -61,7 +61,7 @@ public final class TableIdentities {
     // Names that lead back to this table form a cycle. Those of a cut-over do not.
     return new TableIdentity(
         origin.hash,
-        replacesRenamedTable(origin.creation) ? origin.hash : origin.getNameHash(),
+        replacesSwappedTable(origin.creation) ? origin.hash : origin.getNameHash(),
         listSuccessors(table).stream()
             .filter(name -> listSuccessors(name).contains(table))
             .map(name -> requireNonNull(findOrigin(name)))
@@ -70,16 +70,18 @@ public final class TableIdentities {
             .toList());
   }
 
-  /** If so, the name's first table may still exist, and the name identifies that one. */
-  private boolean replacesRenamedTable(VersionKey creation) {
+  /** If so, the name identifies the other table of that swap. */
+  private boolean replacesSwappedTable(VersionKey creation) {
     SchemaHistory history = state.getHistory();
     return history.getVersions(creation.name, MAX_VERSION_COUNT).stream()
         .filter(version -> version.index() < creation.index)
         .findFirst()
         .flatMap(version ->
             traceOrigin(history, new VersionKey(creation.name, version.index()), version.tableId()))
-        .filter(replaced -> !replaced.creation.name.equals(creation.name))
-        .isPresent();
+        .stream()
+        .flatMap(replaced -> replaced.formerNames.stream())
+        .map(this::findOrigin)
+        .anyMatch(partner -> partner != null && partner.creation.name.equals(creation.name));
   }
 
   /** Returns the tables that have a former name of {@code table}, or of another in the result. */
