@@ -32,10 +32,15 @@ record ColumnOperations(
         addChange(old, column);
       }
     }
+    boolean dropsOnlyVirtual =
+        operations.hasAny(Kind.DROP_VIRTUAL_COLUMN) && !operations.hasAny(Kind.ADD_OR_DROP_COLUMN);
     for (Column column : target.columns()) {
       if (source.findColumnById(column.id()) == null) {
         addNewColumn(column);
       }
+    }
+    if (dropsOnlyVirtual && operations.hasAny(Kind.ADD_OR_DROP_COLUMN)) {
+      operations.add(Kind.FORBID_INSTANT, "adding a column while dropping only virtual ones");
     }
     if (!listRetainedIds(source, target, false).equals(listRetainedIds(target, source, false))) {
       operations.add(Kind.MOVE_COLUMN, "reordering columns");

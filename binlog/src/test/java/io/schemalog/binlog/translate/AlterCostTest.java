@@ -85,6 +85,11 @@ final class AlterCostTest {
       throws Exception {
     String create =
         "CREATE TABLE t0 (n INT, v INT AS (n), KEY (v), KEY k (n), KEY f ((n + 1))) PARTITION BY HASH (n)";
+    checkBlockingNote(create, clauses, database);
+  }
+
+  private static void checkBlockingNote(String create, String clauses, FollowedDatabase database)
+      throws Exception {
     String alter = "ALTER TABLE t0 " + clauses;
     List<String> notes =
         ScriptAnalysis.analyze(
@@ -95,6 +100,13 @@ final class AlterCostTest {
             .listNotes(1);
     assertThat(notes.toString().contains("blocking"))
         .isEqualTo(measureCost(create, alter, database).contains("blocking"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP v, ADD z INT", "DROP v, DROP c, ADD z INT", "DROP v, DROP c"})
+  void predictsADroppedVirtualColumnBesideOtherColumns(String clauses, FollowedDatabase database)
+      throws Exception {
+    checkBlockingNote("CREATE TABLE t0 (n INT, c INT, v INT AS (n))", clauses, database);
   }
 
   private static TableDefinition applyStatement(String sql, InMemorySchema schema) {
