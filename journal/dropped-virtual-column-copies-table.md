@@ -13,3 +13,4 @@
 | 156, 178 | The check refuses a revert that MySQL would accept: from `LONGBLOB` to `POINT`, and of text that a functional index reads as a number. |
 | 169 | MySQL itself respells `77` as `1977` in a check on a `YEAR`, in any `ALTER TABLE`. |
 | 242 | MySQL 8.4.2 crashes in an `ADD INDEX` of the generator. |
+| 276 | MySQL crashes after a revert that drops one column and renames another. The cause was not traced. |

@@ -10,6 +10,8 @@ rejected: 0.4.0 cannot read such definitions, and equal shards would differ. Ref
 
 **Left.** Nothing has saved the clauses for a rollout of 0.4.0. A repair does not write them. A statement that changes only such a clause is not undone.
 
+A second tester (a model) found that the revert then failed halfway if the table's general tablespace had been dropped. The account cannot list tablespaces, so such a table is refused too.
+
 **Tests.** `RevertFormsTest.restoresMysqlsOwnDefinition`, `MysqlInspectionTest.revertRestoresClausesThatTheHistoryOmits`.
 
 **Cost.** The rollout's record grows by the names of each such part; equal text is stored once.

@@ -6,4 +6,6 @@
 
 **Fix.** It also knows times without seconds, with days or without colons, up to 838:59:59.
 
+The first version also passed trailing spaces, of which a second tester (a model) found that MySQL rejects some. All are refused again.
+
 **Test.** `RevertFormsTest.textReturnsToTimeExactlyIfMysqlAcceptsIt`. There is no cost.

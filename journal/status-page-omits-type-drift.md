@@ -7,4 +7,6 @@
 **Fix.** `StageDifferences` applies the statements to an unreached shard's definition, and compares the columns' attributes and order, the engine, the collation and the comment
 with a reached shard. Beside a revert, `--keep-old-names`, or a script that creates, drops or renames tables, such drift still shows only once a second shard is reached.
 
+A second tester (a model) got a false warning for `TEXT DEFAULT ('none')`, which stand-ins record in another form. The statements are now resolved under both sets of rules.
+
 **Test.** `DriftPageTest.typeThatDriftedOnTheOnlyReachedShardIsShown`. **Cost.** A stopped rollout's script is resolved again when a view changes, on the monitor's thread.

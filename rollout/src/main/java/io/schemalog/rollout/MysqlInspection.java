@@ -49,13 +49,11 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
 
   /** Returns those of {@code tables} that unsaved DDL may have changed or renamed. */
   public Set<String> findUnsavedTables(List<String> tables) {
-    Set<String> unsaved = new TreeSet<>(fetchUnsavedNames(tables).keySet());
-    inspectTables(tables)
-        .forEach((name, table) -> {
-          if (!table.differingParts().isEmpty()) {
-            unsaved.add(name);
-          }
-        });
+    Map<String, InspectedTable> unchanged = inspectTables(tables);
+    unchanged.values().removeIf(table -> !table.differingParts().isEmpty());
+    Set<String> unsaved = new TreeSet<>(tables);
+    unsaved.removeAll(unchanged.keySet());
+    unsaved.addAll(fetchUnsavedNames(tables).keySet());
     return unsaved;
   }
 

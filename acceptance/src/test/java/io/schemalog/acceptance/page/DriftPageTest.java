@@ -214,7 +214,9 @@ final class DriftPageTest extends PageFixture {
   @Test
   void typeThatDriftedOnTheOnlyReachedShardIsShown() throws SQLException {
     cluster.execute("orders", "CREATE TABLE fees (id INT PRIMARY KEY, fee INT, label TEXT)");
-    String id = runRollout("ALTER TABLE fees ADD note TEXT, ADD KEY (fee)", "--pause-after", "1");
+    String id =
+        runRollout(
+            "ALTER TABLE fees ADD note TEXT DEFAULT ('none'), ADD KEY (fee)", "--pause-after", "1");
     cluster.execute("orders:0", "ALTER TABLE fees MODIFY fee BIGINT");
     try {
       openPage(0, "#table=fees");

@@ -117,8 +117,20 @@ public final class FailureCheck {
     before = history.getVersionsAt(history.knownIndex());
     InMemorySchema after = new InMemorySchema(before);
     before.keySet().forEach(name -> namesAfter.put(name, name));
+    Set<String> restoredNames = new HashSet<>();
     for (SchemaChange change : changes) {
+      // A name that a later statement frees is still taken when an earlier one needs it.
+      for (TableChange table : change.tables()) {
+        listConstraintNames(after.getTables().get(table.name())).stream()
+            .filter(restoredNames::contains)
+            .forEach(name ->
+                tablesByConstraint.computeIfAbsent(name, _ -> new TreeSet<>()).add(table.name()));
+      }
       after.applyChanges(change.tables());
+      change
+          .tables()
+          .forEach(table ->
+              restoredNames.addAll(listConstraintNames(after.getTables().get(table.name()))));
       DataLoss.listDiscardedTables(change.tables()).forEach(namesAfter::remove);
       for (TableChange table : change.tables()) {
         if (table instanceof TableChange.Alter alter) {
@@ -138,13 +150,20 @@ public final class FailureCheck {
     after
         .getTables()
         .forEach((name, version) ->
-            version.definition().constraints().stream()
-                .filter(constraint -> constraint.kind() != Constraint.Kind.ENGINE)
+            listConstraintNames(version)
                 .forEach(constraint ->
                     tablesByConstraint
-                        .computeIfAbsent(
-                            DefinitionParts.formatName(constraint), _ -> new TreeSet<>())
+                        .computeIfAbsent(constraint, _ -> new TreeSet<>())
                         .add(name)));
+  }
+
+  private static List<String> listConstraintNames(@Nullable TableVersion version) {
+    return version == null
+        ? List.of()
+        : version.definition().constraints().stream()
+            .filter(constraint -> constraint.kind() != Constraint.Kind.ENGINE)
+            .map(DefinitionParts::formatName)
+            .toList();
   }
 
   /** Throws an {@link SqlException} with the reason if MySQL would refuse {@code change}. */

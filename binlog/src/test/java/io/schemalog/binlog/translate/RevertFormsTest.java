@@ -179,6 +179,28 @@ final class RevertFormsTest {
   }
 
   @Test
+  void refusesToCreateATableInAGeneralTablespace(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLESPACE cold", "CREATE TABLE t (c INT) TABLESPACE cold");
+
+    assertThat(planRevert("DROP TABLE t", database, "DROP TABLESPACE cold").conflicts())
+        .singleElement()
+        .asString()
+        .contains("TABLESPACE `cold`");
+  }
+
+  @Test
+  void refusesACheckWhoseNameOnlyALaterStatementFrees(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n INT, CONSTRAINT k CHECK (n > 0))", "CREATE TABLE u (n INT)");
+    List<Revert.Change> changes =
+        new ArrayList<>(planRevert("ALTER TABLE t DROP CHECK k", database).changes());
+    changes.addAll(planRevert("ALTER TABLE u ADD CONSTRAINT k CHECK (n > 0)", database).changes());
+
+    assertThat(runRevert(new Revert(changes, List.of(), List.of()), false, database))
+        .contains("cannot both");
+  }
+
+  @Test
   void refusesToCreateAMergeTableWithoutItsMembers(FollowedDatabase database) throws Exception {
     database.execute(
         "CREATE TABLE m (c INT) ENGINE MyISAM", "CREATE TABLE t (c INT) ENGINE MERGE UNION (m)");
@@ -197,7 +219,8 @@ final class RevertFormsTest {
         List.of(
             "12:30",
             "-1:2:3.5",
-            " 7:05 ",
+            " 7:05",
+            "10:59:59    ",
             "12:30.5",
             "3 04:05",
             "33 23:59:59.9",

@@ -41,6 +41,8 @@ final class TableInspectorTest {
           PARTITION BY RANGE COLUMNS (n, d) (PARTITION p VALUES LESS THAN (%s, maxvalue)) | ABS(-2)       | 1
           PARTITION BY LIST (n) (PARTITION p VALUES IN (%s))                           | 2 * (4 + 1), null, 1 + 1, 7, +3, - 1 | 10, NULL, 4, 7, 3, -1
           PARTITION BY LIST COLUMNS (n, d) (PARTITION p VALUES IN ((3, NULL), (%s)))   | 1 + 1, "2027-01-01" | 2, '2027-01-02'
+          PARTITION BY LIST (n) (PARTITION p VALUES IN (1, %s))                        | (1 + 1) * 2      | 2
+          MODIFY d CHAR(1) COLLATE utf8mb4_bin PARTITION BY LIST COLUMNS (d) (PARTITION p VALUES IN (%s)) | 'é' | 'e'
           TABLESPACE %s                                                                | innodb_file_per_table | innodb_system
           AUTOEXTEND_SIZE = %s                                                         | 4M               | 0
           STATS_SAMPLE_PAGES = %s                                                      | 0x10             | 10

@@ -50,7 +50,7 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
             for (String table : MysqlInspection.create(control, shard).findUnsavedTables(tables)) {
               reasons.put(
                   table,
-                  "the MySQL primary of shard %d has DDL for it that is not saved; repeat this command once a replica has caught up"
+                  "the MySQL primary of shard %d may have DDL for it that is not saved; repeat this command once a replica has caught up, and all servers run this release"
                       .formatted(shard));
             }
           } catch (UncheckedIOException failure) {

@@ -24,10 +24,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,25 +88,35 @@ final class StageDifferences {
     if (original == null || actual == null) {
       return false;
     }
+    // The two kinds of shard record some defaults differently.
+    List<TableDefinition> results =
+        Stream.of(DdlRules.OFFLINE, DdlRules.forCluster(1))
+            .flatMap(rules -> replayStatements(table, original, statements, rules).stream())
+            .toList();
+    return !results.isEmpty()
+        && results.stream()
+            .allMatch(expected ->
+                !TableEquivalence.areEquivalent(expected, actual)
+                    && DefinitionDiff.describeByName(expected, actual).stream()
+                        .anyMatch(line -> line.startsWith("~ ")))
+        // The statements do not show --keep-old-names.
+        && actual.columns().stream()
+            .allMatch(column -> column.alias() == null || original.columns().contains(column));
+  }
+
+  private static Optional<TableDefinition> replayStatements(
+      String table, TableDefinition original, List<DdlStatement> statements, DdlRules rules) {
     InMemorySchema schema = new InMemorySchema(Map.of());
     schema.applyChanges(List.of(new TableChange.Create(table, TableChange.ABSENT, original)));
     try {
       for (DdlStatement statement : statements) {
         schema.applyChanges(
-            new DdlResolver(statement, DdlRules.OFFLINE)
-                .resolve(schema.getTables(), Instant.EPOCH));
+            new DdlResolver(statement, rules).resolve(schema.getTables(), Instant.EPOCH));
       }
     } catch (SqlException _) {
-      return false;
+      return Optional.empty();
     }
-    TableVersion expected = schema.getTables().get(table);
-    return expected != null
-        && !TableEquivalence.areEquivalent(expected.definition(), actual)
-        && DefinitionDiff.describeByName(expected.definition(), actual).stream()
-            .anyMatch(line -> line.startsWith("~ "))
-        // The statements do not show --keep-old-names.
-        && actual.columns().stream()
-            .allMatch(column -> column.alias() == null || original.columns().contains(column));
+    return Optional.ofNullable(schema.getTables().get(table)).map(TableVersion::definition);
   }
 
   List<String> findUnexplainedTables(

@@ -70,7 +70,7 @@ public record HistoryErrors(
                     DefinitionParts.WHOLE_TABLE,
                     DefinitionParts.hashPart(to, DefinitionParts.WHOLE_TABLE)));
     if (options != null && UnrecordedClauses.needsPrivilege(options)) {
-      return "its UNION or DIRECTORY option needs more privileges than a revert does";
+      return "its UNION, DIRECTORY or general TABLESPACE cannot be checked with the privileges of a revert";
     }
     Predicate<String> isWritten = part -> from == null || DefinitionParts.isWritten(part, from, to);
     return Stream.concat(

@@ -54,11 +54,19 @@ public final class UnrecordedClauses {
     return sql.toString();
   }
 
-  /** Returns whether {@code tableOptions} need a privilege that rollouts do not require. */
+  /**
+   * Returns whether {@code tableOptions} need a privilege that rollouts do not require, to be used
+   * or checked.
+   */
   static boolean needsPrivilege(String tableOptions) {
     TokenCursor cursor = new TokenCursor(tableOptions);
     while (!cursor.isAtEnd() && !cursor.isAt("UNION", "=") && !cursor.isAt("DIRECTORY", "=")) {
-      cursor.readToken();
+      if (cursor.readToken().matches("TABLESPACE")) {
+        cursor.accept("=");
+        if (!cursor.readToken().value().startsWith("innodb_")) {
+          return true;
+        }
+      }
     }
     return !cursor.isAtEnd();
   }

@@ -129,7 +129,11 @@ final class PartitionParser {
   }
 
   private static List<String> readListElement(TokenCursor cursor) {
-    return cursor.isAt("(") ? readTuple(cursor) : List.of(readValue(cursor));
+    // A parenthesis can also start an operand, as in (1 + 2) * 3.
+    int startIndex = cursor.getIndex();
+    boolean isTuple = cursor.readTerm().size() > 1 && cursor.isAtAny(",", ")");
+    cursor.rewindTo(startIndex);
+    return isTuple ? readTuple(cursor) : List.of(readValue(cursor));
   }
 
   private static List<String> readTuple(TokenCursor cursor) {

@@ -33,7 +33,10 @@ public record PartitionValues(List<List<String>> tuples) {
         if (pair.contains("MAXVALUE") || pair.stream().allMatch(CONSTANT.asMatchPredicate())) {
           return null;
         }
-        conditions.add("(%s) <=> (%s)".formatted(pair.getFirst(), pair.getLast()));
+        // The connection's collation would ignore accents and case.
+        conditions.add(
+            "(%1$s) <=> (%2$s) AND ('binary' IN (CHARSET(%1$s), CHARSET(%2$s)) OR CONVERT(%1$s USING utf8mb4) <=> CONVERT(%2$s USING utf8mb4) COLLATE utf8mb4_bin)"
+                .formatted(pair.getFirst(), pair.getLast()));
       }
     }
     return conditions;
