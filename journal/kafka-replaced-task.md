@@ -31,3 +31,7 @@ can neither fence nor read the topics. A source partition for each task run woul
 ## Cost
 
 A task reads its offsets five times a second. Records wait 30 s after any pause of over 5 s. The throughput with transactions was not measured.
+
+## A failed attempt: expiring the buffer
+
+With `delivery.timeout.ms=7000`, below the worker's session timeout, the resumed worker's record still reached the topic, and the deleted row returned.

@@ -23,3 +23,8 @@ The sink also merges keys that differ only in case, since it creates columns in 
 ## Cost
 
 Such DDL stops the task until an operator accepts it, also if no sink would round.
+
+## A failed attempt for case-sensitive keys
+
+With `__debezium.source.column.type=BYTES` on a text key, the sink kept `aB3` and `Ab3` apart, but as binary strings, so its clients got bytes instead of text. The parameter also changes
+every serialized key. The sink 3.6 reads no collation from a record, and refusing such tables would stop sinks that are right.

@@ -23,3 +23,8 @@ Letting timestamps decrease was rejected: the log's index, retention and readers
 ## Cost
 
 Two small exchanges for each server every 5 s, and two more clock readings for each timestamp. Two wrong clocks still give wrong times.
+
+## Why two wrong clocks stay wrong
+
+Two clocks that jump 2 h ahead look exactly like two that were 2 h behind and have been corrected, and likewise for the jump back. The true times of the entries in between are
+recorded nowhere. A refusal while the log's time is ahead of the clock would cover only those 2 h, and was not tried.

@@ -194,6 +194,10 @@ final class ConnectorSettings extends AbstractConfig {
         options.acceptsDdlChange());
   }
 
+  StartPoint getStart() {
+    return parseStart(getString(START));
+  }
+
   private String getReaderName() {
     return "kafka-" + getString(TOPIC_PREFIX);
   }
@@ -201,7 +205,7 @@ final class ConnectorSettings extends AbstractConfig {
   /** Returns the options of the reader of one of a task's {@code shardCount} shards. */
   ReaderOptions createReaderOptions(int shardCount) {
     return new ReaderOptions(getReaderName())
-        .from(parseStart(getString(START)))
+        .from(getStart())
         .tables(getList(TABLES))
         .newNames(getBoolean(NEW_NAMES))
         .acceptUnloggedChanges(getList(ACCEPT_UNLOGGED))

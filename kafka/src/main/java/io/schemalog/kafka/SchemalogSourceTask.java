@@ -87,6 +87,7 @@ public final class SchemalogSourceTask extends SourceTask {
             allShards.size(),
             new TableFilter(target.globs()).withNewNames(target.takesNewNames()),
             offsets,
+            settings.getStart(),
             new ShardTypeCheck(options));
     for (int shard : shards) {
       runs.put(

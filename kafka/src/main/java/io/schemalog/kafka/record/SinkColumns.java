@@ -22,10 +22,14 @@ final class SinkColumns {
         && Objects.equals(old.generation(), column.generation());
   }
 
-  /** The part of a type that decides how it rounds. */
+  /**
+   * The part of a type that decides how it rounds. For labels, {@code scale} is their hash code.
+   */
   record Precision(TypeKind.Family family, int scale) {
     static Precision of(ColumnType type) {
-      return new Precision(type.family(), type.scale());
+      return new Precision(
+          type.family(),
+          type.labels().isEmpty() ? type.scale() : type.labels().hashCode() & Integer.MAX_VALUE);
     }
 
     static Precision parse(String text) {
@@ -51,12 +55,13 @@ final class SinkColumns {
     return switch (old.family()) {
       case INTEGER, DECIMAL -> !isExact || type.scale() > old.scale();
       case DOUBLE -> type.family() != old.family() && type.family() != TypeKind.Family.FLOAT;
-      case FLOAT, DATE, YEAR -> type.family() != old.family();
+      case FLOAT, DATE, YEAR, JSON -> type.family() != old.family();
       case TIME, DATETIME ->
           type.family() == old.family()
               ? type.scale() > old.scale()
               : type.family() != TypeKind.Family.DATE;
-      case BIT, STRING, BYTES, ENUM, SET, JSON -> false;
+      case ENUM, SET -> !old.equals(Precision.of(type));
+      case BIT, STRING, BYTES -> false;
     };
   }
 
@@ -65,9 +70,9 @@ final class SinkColumns {
    * without an error.
    */
   static boolean altersValues(Column old, Column column) {
-    return roundsValues(Precision.of(old.type()), column.type())
-        || dropsTrailingSpaces(old, column)
-        || replacesLabels(old.type(), column.type());
+    return old.type().labels().isEmpty()
+        ? roundsValues(Precision.of(old.type()), column.type()) || dropsTrailingSpaces(old, column)
+        : replacesLabels(old.type(), column.type());
   }
 
   /**
@@ -75,8 +80,8 @@ final class SinkColumns {
    */
   private static boolean replacesLabels(ColumnType old, ColumnType type) {
     List<String> labels = old.labels();
-    if (labels.isEmpty() || type.labels().isEmpty()) {
-      return !labels.isEmpty();
+    if (type.labels().isEmpty()) {
+      return true;
     }
     double maxNumber = old.kind() == TypeKind.SET ? Math.pow(2, labels.size()) - 1 : labels.size();
     Set<String> knownLabels = Set.copyOf(labels);

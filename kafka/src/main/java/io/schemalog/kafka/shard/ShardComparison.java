@@ -6,7 +6,9 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.stream.StartPoint;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,18 +44,24 @@ public final class ShardComparison {
   private final int shardCount;
   private final TableFilter filter;
   private final Map<Integer, ShardOffset> offsets;
+  private final StartPoint start;
   private final Check check;
   private final Map<Integer, CompletableFuture<Optional<Tables>>> references = new HashMap<>();
   private final Map<Fingerprint, CompletableFuture<Optional<TableDefinition>>> definitions =
       new HashMap<>();
 
-  /** {@code offsets} are those of all shards at the task's start. */
+  /**
+   * {@code offsets} are those of all shards at the task's start. A shard without one begins at
+   * {@code start}.
+   */
   public ShardComparison(
       EventLoop loop,
       int shardCount,
       TableFilter filter,
       Map<Integer, ShardOffset> offsets,
+      StartPoint start,
       Check check) {
+    this.start = start;
     this.loop = loop;
     this.shardCount = shardCount;
     this.filter = filter;
@@ -79,35 +87,61 @@ public final class ShardComparison {
             .limit(MAX_REFERENCE_COUNT)
             .boxed()
             .toList();
-    var request = new StreamMessage.ListTables(new TableFilter(globs), Long.MAX_VALUE);
-    return CompletableFuture.completedFuture(candidates)
-        .thenComposeAsync(this::findReference, loop)
+    // While this shard is unreachable, so may the others be, and their timeouts must not start.
+    return ShardLookup.start(loop, shard, new StreamMessage.ReadClock(), StreamMessage.Clock.class)
+        .thenComposeAsync(_ -> findReference(candidates), loop)
         .thenCompose(reference ->
-            ShardLookup.start(loop, shard, request, StreamMessage.TableList.class)
-                .thenCompose(own ->
-                    checkTables(
-                        new Tables(
-                            shard, own.map(StreamMessage.TableList::fingerprints).orElse(Map.of())),
-                        reference)));
+            (offset == null
+                    ? locateStart(shard)
+                    : CompletableFuture.completedFuture(Long.MAX_VALUE))
+                .thenCompose(index ->
+                    ShardLookup.start(
+                        loop,
+                        shard,
+                        new StreamMessage.ListTables(new TableFilter(globs), index),
+                        StreamMessage.TableList.class))
+                .thenApply(own -> own.map(StreamMessage.TableList::fingerprints).orElse(Map.of()))
+                .thenCompose(own -> checkTables(new Tables(shard, own), reference)));
+  }
+
+  /** Returns the index of a start time, and otherwise one after the end of the log. */
+  private CompletableFuture<Long> locateStart(int shard) {
+    if (!(start instanceof StartPoint.Time(Instant time))) {
+      return CompletableFuture.completedFuture(Long.MAX_VALUE);
+    }
+    return sendRequest(
+            shard, new StreamMessage.LocateCommit(time.toEpochMilli()), StreamMessage.Located.class)
+        .thenApply(
+            response -> response.map(located -> located.start().index()).orElse(Long.MAX_VALUE));
+  }
+
+  private static <T> boolean hasTimedOut(CompletableFuture<Optional<T>> result) {
+    return result.isDone() && result.join().isEmpty();
   }
 
   private CompletableFuture<Tables> findReference(List<Integer> candidates) {
+    references.values().removeIf(ShardComparison::hasTimedOut);
     return references
         .computeIfAbsent(candidates.getFirst(), this::listSentTables)
-        .thenCompose(tables ->
-            tables.isEmpty() && candidates.size() > 1
-                ? findReference(candidates.subList(1, candidates.size()))
-                : CompletableFuture.completedFuture(
-                    tables.orElse(new Tables(candidates.getFirst(), Map.of()))));
+        .thenComposeAsync(
+            tables ->
+                tables.isEmpty() && candidates.size() > 1
+                    ? findReference(candidates.subList(1, candidates.size()))
+                    : CompletableFuture.completedFuture(
+                        tables.orElse(new Tables(candidates.getFirst(), Map.of()))),
+            loop);
   }
 
   /** A shard's records have the definitions at its offset. */
   private CompletableFuture<Optional<Tables>> listSentTables(int shard) {
     ShardOffset offset = offsets.get(shard);
     LogPosition position = offset == null ? null : offset.checkpoint().findPosition(shard);
-    var request =
-        new StreamMessage.ListTables(filter, position == null ? Long.MAX_VALUE : position.index());
-    return sendRequest(shard, request, StreamMessage.TableList.class)
+    return (position == null
+            ? locateStart(shard)
+            : CompletableFuture.completedFuture(position.index()))
+        .thenCompose(index ->
+            sendRequest(
+                shard, new StreamMessage.ListTables(filter, index), StreamMessage.TableList.class))
         .thenApply(response -> response.map(list -> new Tables(shard, list.fingerprints())));
   }
 

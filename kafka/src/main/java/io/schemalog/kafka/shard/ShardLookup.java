@@ -34,7 +34,7 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
 
   /**
    * Retries until a server answers or the caller completes the result, which is empty if a server
-   * is older than 0.4.1.
+   * is older than 0.4.1 or the requested time is pruned.
    */
   static <T> CompletableFuture<Optional<T>> start(
       EventLoop loop, int shard, StreamMessage.Request request, Class<T> responseType) {
@@ -67,6 +67,8 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
     if (responseType.isInstance(message)) {
       result.complete(Optional.of(responseType.cast(message)));
       connection.close();
+    } else if (message instanceof StreamMessage.Pruned) {
+      result.complete(Optional.empty());
     }
   }
 

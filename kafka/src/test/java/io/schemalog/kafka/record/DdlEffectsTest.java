@@ -321,6 +321,28 @@ final class DdlEffectsTest {
         .allMatch(failure -> expected ? failure instanceof ConnectException : failure == null);
   }
 
+  @Test
+  void jsonThatBecomesTextFails() {
+    TableDefinition before = createTable(ID, AMOUNT.withType(ColumnType.of(TypeKind.JSON)));
+    TableDefinition after = createTable(ID, AMOUNT.withType(ColumnType.varchar(9)));
+
+    assertThatThrownBy(() -> applyChange("t", before, after))
+        .hasMessageContaining("accept.type.changes");
+  }
+
+  @Test
+  void columnThatReturnsWithOtherLabelsFails() {
+    ColumnType type = ColumnType.of(TypeKind.ENUM).withLabels(List.of("0", "1"));
+    TableDefinition before = createTable(ID, AMOUNT.withType(type));
+    TableDefinition after =
+        createTable(ID, AMOUNT.withType(type.withLabels(List.of("0", "1", "2"))));
+    applyChange("t", before, createTable(ID));
+
+    assertThatThrownBy(() -> applyChange("t", createTable(ID), after))
+        .hasMessageContaining("accept.type.changes");
+    assertThat(applyChange("t", createTable(ID), before)).containsExactly("t");
+  }
+
   /** Returns the stale globs after table t has got the rows of {@code rowSource}. */
   private List<String> applyChange(
       String rowSource, TableDefinition before, TableDefinition after) {
