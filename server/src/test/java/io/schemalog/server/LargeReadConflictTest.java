@@ -78,4 +78,25 @@ final class LargeReadConflictTest {
         .isInstanceOf(
             expectsConflict ? QueryResponse.RolledBack.class : QueryResponse.Written.class);
   }
+
+  @Test
+  void lockingReadAfterAnAbortedSnapshotRollsBackOnlyItsTransaction() {
+    server.applyDdl("CREATE TABLE document (id INT PRIMARY KEY, revision INT, body MEDIUMTEXT)");
+    writer.insertRows("item", 6000, "%1$d, -%1$d, 0");
+    for (int id = 0; id < 120; id++) {
+      writer.write("INSERT INTO document VALUES (%d, 0, '%s')".formatted(id, "x".repeat(100_000)));
+    }
+    reader.begin().queryRows("SELECT SUM(quantity) FROM item WHERE position < -1000");
+    for (int revision = 1; revision <= 3; revision++) {
+      new RouterFixture(server).begin().queryRows("SELECT id FROM purchase");
+      for (int id = 0; id < 120; id++) {
+        writer.write("UPDATE document SET revision = %d WHERE id = %d".formatted(revision, id));
+      }
+    }
+
+    assertThat(reader.call("SELECT quantity FROM item WHERE id = 1 FOR UPDATE"))
+        .isInstanceOf(QueryResponse.RolledBack.class);
+    assertThat(writer.call("UPDATE item SET quantity = 1 WHERE id = 1"))
+        .isInstanceOf(QueryResponse.Written.class);
+  }
 }

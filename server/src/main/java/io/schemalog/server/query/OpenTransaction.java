@@ -302,9 +302,6 @@ final class OpenTransaction {
       WriteSet newWrites) {
     sizeBytes += byteCount;
     registry.addBytes(byteCount);
-    if (snapshot != null && result instanceof ExecutionResult.Rows rows) {
-      snapshot.recordColumns(layout, rows, storageKeys);
-    }
     if (storageKeys != null) {
       registry.getLocks().acquireAll(storageKeys, this);
     } else {

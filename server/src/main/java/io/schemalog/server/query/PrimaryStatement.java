@@ -286,6 +286,11 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       } else if (transaction != null) {
         memory.reserve(byteCount);
         transaction.reserveReadKeys();
+        ReadSnapshot snapshot = transaction.getSnapshot();
+        if (snapshot != null) {
+          // Reads the snapshot, which throws if it was aborted.
+          snapshot.recordColumns(table.getLayout(), (ExecutionResult.Rows) result, keys);
+        }
       }
     } catch (SqlException e) {
       memory.release(memory.getSizeBytes() - earlierBytes);
