@@ -13,7 +13,7 @@
 **Cost.** Four more bytes in a result.
 
 **A regression.** An independent tester (a model) showed that a table which replaced a once swapped one was taken for the name's first table, and got 9001 during that rollout. Such a table now has no second identity.
-At first that also applied after a cut-over, where another tester showed that it hid a swap. DDL on `orders:N` has no rollout, so its tables still get that refusal; it is a known issue.
+At first that also applied after a cut-over, where another tester showed that it hid a swap. DDL on `orders:N` has no rollout, so its tables still get that refusal, until [generations](swap-in-a-reload-cycle.md).
 
 **Left.** From the second swap of a reload cycle on, both tables have the same first name. Ranking them by age was considered and rejected: the live table's rank changes when a shard drops the other,
-which would refuse its reads during every such drop. It is a known issue.
+which would refuse its reads during every such drop. [Generations](swap-in-a-reload-cycle.md) fixed it.

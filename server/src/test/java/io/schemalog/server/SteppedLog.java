@@ -23,6 +23,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   long prunedThroughIndex;
   long millisWithoutLeader;
   long leaseAgeMillis;
+  long proposalMillis;
   Rebuild rebuild;
   boolean hasRebuildingFollower;
   boolean acknowledgesSuspension = true;
@@ -131,7 +132,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   @Override
   public long propose(byte[] payload) {
     assertThat(canPropose()).isTrue();
-    entries.add(new LogEntry(term, lastIndex() + 1, 0, payload));
+    entries.add(new LogEntry(term, lastIndex() + 1, proposalMillis, payload));
     return lastIndex();
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.query.TableIdentity;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -64,6 +65,125 @@ final class TableIdentityTest {
     applyDdl(first, SWAP, "swap");
 
     assertThat(hasConflict("live")).isTrue();
+  }
+
+  @Test
+  void eachSwapOfAReloadCycleConflicts() {
+    for (int cycle = 0; cycle < 4; cycle++) {
+      reloadShadow(first, "first" + cycle);
+      assertThat(hasConflict("live")).isFalse();
+      applyDdl(first, SWAP, "swap" + cycle);
+      assertThat(hasConflict("live")).isTrue();
+
+      reloadShadow(second, "second" + cycle);
+      assertThat(hasConflict("live")).isTrue();
+      assertThat(hasConflict("shadow")).isTrue();
+      applyDdl(second, SWAP, "swap" + cycle);
+      assertThat(hasConflict("live")).isFalse();
+      assertThat(hasConflict("shadow")).isFalse();
+    }
+  }
+
+  @Test
+  void undoneReloadOnOneShardChangesNoIdentity() {
+    applyDdlToBoth(SWAP, null);
+    reloadShadow(first, null);
+    applyDdl(first, SWAP, null);
+    applyDdl(first, SWAP, null);
+
+    for (int cycle = 0; cycle < 3; cycle++) {
+      checkCommonReload(null);
+    }
+  }
+
+  @Test
+  void commonRolloutIdentifiesTablesAfterAnExtraReloadOnOneShard() {
+    applyDdlToBoth(SWAP, "swap");
+    reloadShadow(first, "extra");
+    applyDdl(first, SWAP, "extra");
+
+    for (int cycle = 0; cycle < 3; cycle++) {
+      reloadShadow(first, "reload" + cycle);
+      reloadShadow(second, "reload" + cycle);
+      applyDdlToBoth(SWAP, "swap" + cycle);
+      assertThat(hasConflict("live")).isFalse();
+    }
+  }
+
+  @Test
+  void tablesThatOneRolloutCreatedUnderOneNameDiffer() {
+    checkCommonReload("migration");
+    checkCommonReload("migration");
+  }
+
+  @Test
+  void replacementWithoutARolloutIsNoSwap() {
+    applyDdlToBoth("CREATE TABLE event LIKE live", null);
+    applyDdlToBoth("RENAME TABLE event TO swap, shadow TO event, swap TO shadow", "swap");
+
+    applyDdl(first, "RENAME TABLE event TO archive", null);
+    applyDdl(first, "CREATE TABLE event LIKE archive", null);
+
+    assertThat(hasConflict("event")).isFalse();
+  }
+
+  @Test
+  void newTableConflictsWithOneWhoseCreationIsEvicted() {
+    evictHistory(first);
+    evictHistory(second);
+    reloadShadow(first, "reload");
+    reloadShadow(second, "reload");
+
+    applyDdl(first, SWAP, "swap");
+    assertThat(hasConflict("live")).isTrue();
+    assertThat(hasConflict("shadow")).isTrue();
+
+    applyDdl(second, SWAP, "swap");
+    assertThat(hasConflict("live")).isFalse();
+    assertThat(hasConflict("shadow")).isFalse();
+  }
+
+  @Test
+  void swapThatOneShardHasEvictedIsNoConflict() {
+    applyDdlToBoth(SWAP, "swap");
+
+    evictHistory(second);
+
+    assertThat(hasConflict("live")).isFalse();
+    assertThat(hasConflict("shadow")).isFalse();
+  }
+
+  private static void evictHistory(ServerFixture server) {
+    server.log.proposalMillis += 1000;
+    for (int count = 0; count < 50; count++) {
+      applyDdl(
+          server,
+          "CREATE TABLE padding (id INT /* " + "x".repeat(50_000) + " */ PRIMARY KEY)",
+          null);
+      applyDdl(server, "DROP TABLE padding", null);
+      server.call(new ControlRequest.Prune(server.state.getAppliedPosition()));
+    }
+    assertThat(server.state.getTimeline().findLastEvicted()).isNotNull();
+    server.log.proposalMillis += 1000;
+  }
+
+  private void checkCommonReload(String rolloutId) {
+    reloadShadow(first, rolloutId);
+    reloadShadow(second, rolloutId);
+    applyDdl(first, SWAP, rolloutId);
+    assertThat(hasConflict("live")).isTrue();
+    applyDdl(second, SWAP, rolloutId);
+    assertThat(hasConflict("live")).isFalse();
+  }
+
+  private static void reloadShadow(ServerFixture server, String rolloutId) {
+    applyDdl(server, "DROP TABLE shadow", rolloutId);
+    applyDdl(server, "CREATE TABLE shadow LIKE live", rolloutId);
+  }
+
+  private void applyDdlToBoth(String ddl, String rolloutId) {
+    applyDdl(first, ddl, rolloutId);
+    applyDdl(second, ddl, rolloutId);
   }
 
   private boolean hasConflict(String table) {

@@ -1,5 +1,6 @@
 package io.schemalog.agent.state;
 
+import static io.schemalog.agent.state.TableGenerations.computeNextGeneration;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableVersion;
@@ -11,7 +12,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -25,15 +25,50 @@ public final class TableIdentities {
 
   private record VersionKey(String name, long index) {}
 
-  /** {@code formerNames} is newest first. {@code creation} is the table's first version. */
-  private record Origin(int hash, VersionKey creation, List<String> formerNames) {
+  /**
+   * What the history has of a table's past.
+   *
+   * @param creation the first version, or the oldest known one if {@code isTraced} is false
+   * @param millis the time of the creation, or an upper bound if {@code isTraced} is false
+   * @param formerNames newest first
+   */
+  private record Origin(
+      int hash,
+      int generationHash,
+      VersionKey creation,
+      boolean isTraced,
+      boolean hasRollout,
+      long millis,
+      List<String> formerNames) {
     int getNameHash() {
       return creation.name.hashCode();
+    }
+
+    List<Integer> listHashes() {
+      return List.of(hash, getNameHash(), generationHash);
+    }
+
+    /** An untraced table's own first name is unknown, so no name distinguishes it from another. */
+    Stream<Integer> getDistinguishingHashes(Origin other) {
+      if (!isTraced) {
+        return other.hasRollout ? Stream.of(other.hash) : Stream.empty();
+      }
+      return other.listHashes().stream().filter(otherHash -> !listHashes().contains(otherHash));
+    }
+
+    TableIdentity toIdentity(int nameHash, List<Integer> exchangedOrigins) {
+      return new TableIdentity(
+          hash,
+          nameHash,
+          generationHash,
+          isTraced ? 0 : Math.max(1, millis),
+          exchangedOrigins,
+          isTraced && !exchangedOrigins.isEmpty() ? millis : 0);
     }
   }
 
   private final ShardState state;
-  private final Map<VersionKey, Optional<Origin>> origins = new HashMap<>();
+  private final Map<VersionKey, Origin> origins = new HashMap<>();
   private final Map<String, TableIdentity> identities = new HashMap<>();
   private long identitiesIndex;
 
@@ -48,7 +83,7 @@ public final class TableIdentities {
       return null;
     }
     if (origin.formerNames.isEmpty() && state.getHistory().countRemovals(table) == 0) {
-      return new TableIdentity(origin.hash, origin.getNameHash(), List.of());
+      return origin.toIdentity(origin.getNameHash(), List.of());
     }
     if (identitiesIndex != state.getSchemaIndex() || identities.size() > MAX_CACHED_COUNT) {
       identities.clear();
@@ -59,14 +94,13 @@ public final class TableIdentities {
 
   private TableIdentity computeIdentity(String table, Origin origin) {
     // Names that lead back to this table form a cycle. Those of a cut-over do not.
-    return new TableIdentity(
-        origin.hash,
+    return origin.toIdentity(
         replacesSwappedTable(origin.creation) ? origin.hash : origin.getNameHash(),
         listSuccessors(table).stream()
             .filter(name -> listSuccessors(name).contains(table))
             .map(name -> requireNonNull(findOrigin(name)))
-            .flatMap(exchanged -> Stream.of(exchanged.hash, exchanged.getNameHash()))
-            .filter(hash -> hash != origin.hash && hash != origin.getNameHash())
+            .flatMap(origin::getDistinguishingHashes)
+            .distinct()
             .toList());
   }
 
@@ -76,7 +110,7 @@ public final class TableIdentities {
     return history.getVersions(creation.name, MAX_VERSION_COUNT).stream()
         .filter(version -> version.index() < creation.index)
         .findFirst()
-        .flatMap(version ->
+        .map(version ->
             traceOrigin(history, new VersionKey(creation.name, version.index()), version.tableId()))
         .stream()
         .flatMap(replaced -> replaced.formerNames.stream())
@@ -106,66 +140,75 @@ public final class TableIdentities {
     if (origins.size() > MAX_CACHED_COUNT) {
       origins.clear();
     }
-    return origins
-        .computeIfAbsent(
-            new VersionKey(table, version.index()),
-            key -> traceOrigin(history, key, version.tableId()))
-        .orElse(null);
+    return origins.computeIfAbsent(
+        new VersionKey(table, version.index()),
+        key -> traceOrigin(history, key, version.tableId()));
   }
 
-  private Optional<Origin> traceOrigin(
-      SchemaHistory history, VersionKey current, long currentTableId) {
+  private Origin traceOrigin(SchemaHistory history, VersionKey current, long currentTableId) {
     long tableId = currentTableId;
     Set<String> formerNames = new LinkedHashSet<>();
     VersionKey key = current;
+    long latestCreationMillis = 0;
     for (int count = 0; count < MAX_VERSION_COUNT; count++) {
       TimedChange change = state.getTimeline().findChange(history, key.index);
       if (change == null) {
+        latestCreationMillis = state.getTimeline().getCompleteSinceMillis();
         break;
       }
-      VersionKey previous = findPreviousVersion(change, tableId);
-      TableVersion truncated = previous == null ? findReplacedVersion(change, key.name) : null;
-      if (truncated != null) {
-        tableId = truncated.tableId();
-        previous = new VersionKey(key.name, truncated.index());
+      TimedChange.Table source = change.findSource(tableId);
+      if (source == null) {
+        // TRUNCATE gives a table a new id, but it remains the same table as on other shards.
+        source = requireNonNull(change.findTable(key.name));
       }
+      TableVersion previous = source.before();
       if (previous == null) {
-        formerNames.remove(current.name);
-        return Optional.of(
-            new Origin(
-                computeHash(change.origin().rolloutId() + "/" + key.name),
-                key,
-                List.copyOf(formerNames)));
+        return createOrigin(history, key, change, List.copyOf(formerNames));
       }
-      formerNames.add(previous.name);
-      key = previous;
+      if (!source.name().equals(current.name)) {
+        formerNames.add(source.name());
+      }
+      tableId = previous.tableId();
+      key = new VersionKey(source.name(), previous.index());
+      latestCreationMillis = change.timeMillis();
     }
-    return Optional.empty();
+    int hash = key.name.hashCode();
+    return new Origin(
+        hash, hash, key, false, false, latestCreationMillis, List.copyOf(formerNames));
+  }
+
+  private Origin createOrigin(
+      SchemaHistory history, VersionKey key, TimedChange creation, List<String> formerNames) {
+    Timeline timeline = state.getTimeline();
+    String rolloutId = creation.origin().rolloutId();
+    List<TimedChange> earlier =
+        timeline
+            .getChangesBefore(history, key.name, key.index)
+            .limit(MAX_VERSION_COUNT)
+            .toList()
+            .reversed();
+    boolean isComplete = timeline.findLastEvicted() == null && earlier.size() < MAX_VERSION_COUNT;
+    int generationHash =
+        computeHash(
+            "/"
+                + key.name
+                + "/"
+                + (isComplete ? computeNextGeneration(key.name, earlier) : "?" + rolloutId));
+    int hash = generationHash;
+    if (rolloutId != null) {
+      List<TimedChange> ofRollout =
+          earlier.stream().filter(change -> rolloutId.equals(change.origin().rolloutId())).toList();
+      hash =
+          computeHash(
+              rolloutId + "/" + key.name + "/" + computeNextGeneration(key.name, ofRollout));
+    }
+    return new Origin(
+        hash, generationHash, key, true, rolloutId != null, creation.timeMillis(), formerNames);
   }
 
   private static int computeHash(String text) {
     CRC32C hash = new CRC32C();
     hash.update(text.getBytes(StandardCharsets.UTF_8));
     return (int) hash.getValue();
-  }
-
-  /** TRUNCATE gives a table a new id, but it remains the same table as on other shards. */
-  private static @Nullable TableVersion findReplacedVersion(TimedChange change, String name) {
-    for (TimedChange.Table table : change.tables()) {
-      if (table.name().equals(name)) {
-        return table.before();
-      }
-    }
-    return null;
-  }
-
-  private static @Nullable VersionKey findPreviousVersion(TimedChange change, long tableId) {
-    for (TimedChange.Table table : change.tables()) {
-      TableVersion before = table.before();
-      if (before != null && before.tableId() == tableId) {
-        return new VersionKey(table.name(), before.index());
-      }
-    }
-    return null;
   }
 }

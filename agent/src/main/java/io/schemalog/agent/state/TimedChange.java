@@ -38,6 +38,16 @@ public record TimedChange(
     return tables.stream().filter(table -> table.name().equals(name)).findFirst().orElse(null);
   }
 
+  /** Returns the effect on the name that the table {@code tableId} had before this change. */
+  @Nullable Table findSource(long tableId) {
+    for (Table table : tables) {
+      if (table.before != null && table.before.tableId() == tableId) {
+        return table;
+      }
+    }
+    return null;
+  }
+
   void encode(DefinitionDictionary dictionary, ByteWriter writer) {
     position.encode(writer);
     writer.writeVarLong(timeMillis);

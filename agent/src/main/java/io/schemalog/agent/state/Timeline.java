@@ -187,6 +187,25 @@ public final class Timeline {
     return retained == null ? pruned.byIndex().get(index) : addTime(retained);
   }
 
+  /** Returns the pruned and the retained changes of a name before {@code index}, newest first. */
+  Stream<TimedChange> getChangesBefore(SchemaHistory history, String table, long index) {
+    return Stream.concat(
+            history.getChangeIndexes(table).filter(retained -> retained > floorIndex),
+            pruned
+                .byTable()
+                .getOrDefault(table, TreePMap.empty())
+                .descendingMap()
+                .keySet()
+                .stream())
+        .filter(changeIndex -> changeIndex < index)
+        .map(changeIndex -> requireNonNull(findChange(history, changeIndex)));
+  }
+
+  /** Returns a time that no evicted change is later than. */
+  long getCompleteSinceMillis() {
+    return completeSinceMillis;
+  }
+
   /** Returns the pruned and the retained changes after {@code index}, oldest first. */
   public Iterable<TimedChange> getChangesAfter(SchemaHistory history, long index) {
     return () ->

@@ -18,7 +18,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.HashTreePMap;
 import org.pcollections.PMap;
@@ -127,6 +129,16 @@ public final class SchemaHistory {
       }
     }
     return versions;
+  }
+
+  /** Returns the indexes of the retained changes of a name, including removals, newest first. */
+  public Stream<Long> getChangeIndexes(String table) {
+    return Stream.iterate(
+            state.revisions().get(table),
+            Objects::nonNull,
+            revision -> requireNonNull(revision).previous)
+        .map(revision -> requireNonNull(revision).index)
+        .filter(state.changes()::containsKey);
   }
 
   /** Returns how often, in the retained history, the name was dropped or renamed away. */

@@ -110,7 +110,7 @@ final class ReadGatherer {
    */
   private void requireNoSwap() {
     for (TableIdentity table : tables) {
-      if (tables.stream().anyMatch(table::conflictsWith)) {
+      if (!table.exchangedOrigins().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
         throw RoutingErrors.createTableSwapped(query.getTableName());
       }
     }

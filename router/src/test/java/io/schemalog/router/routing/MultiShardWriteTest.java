@@ -139,8 +139,8 @@ class MultiShardWriteTest {
 
   @Test
   void refusesASwappedTableBeforeAnyShardRunsIt() {
-    first.identity = new TableIdentity(1, -1, List.of());
-    second.identity = new TableIdentity(2, -2, List.of(1));
+    first.identity = new TableIdentity(1, -1, 1, 0, List.of(), 0);
+    second.identity = new TableIdentity(2, -2, 2, 0, List.of(1), 0);
 
     assertFailed(fixture.execute(Target.DEFAULT, UPDATE), SqlError.SCHEMA_MISMATCH);
     assertThat(first.requests).isEmpty();
@@ -154,14 +154,14 @@ class MultiShardWriteTest {
 
   @Test
   void renameOfAnotherTableCanCompleteASwap() {
-    first.identity = new TableIdentity(1, -1, List.of());
-    second.identity = new TableIdentity(2, -2, List.of());
+    first.identity = new TableIdentity(1, -1, 1, 0, List.of(), 0);
+    second.identity = new TableIdentity(2, -2, 2, 0, List.of(), 0);
     fixture.apply(1, "CREATE TABLE hold LIKE item");
     fixture.execute(Target.DEFAULT, UPDATE);
     first.respondWithWritten(1);
     second.respondWithWritten(1);
 
-    second.identity = new TableIdentity(2, -2, List.of(1));
+    second.identity = new TableIdentity(2, -2, 2, 0, List.of(1), 0);
     fixture.apply(1, "RENAME TABLE hold TO spare");
 
     assertFailed(fixture.execute(Target.DEFAULT, UPDATE), SqlError.SCHEMA_MISMATCH);
