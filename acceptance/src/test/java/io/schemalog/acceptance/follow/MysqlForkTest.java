@@ -171,6 +171,21 @@ final class MysqlForkTest extends FollowedShardFixture {
   }
 
   @Test
+  void stoppedReplicaIsASecondPrimaryOnlyAfterAnotherWrite() throws Exception {
+    replica.execute("SET GLOBAL read_only = OFF", "CREATE DATABASE reports");
+    shard.startCluster();
+    runSnapshot("item").requireSuccess();
+    shard.run("cluster", "down").requireSuccess();
+    replica.execute("STOP REPLICA");
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+
+    replica.execute("INSERT shop.item VALUES (1, 'second primary')");
+    assertThat(shard.waitUntilStopped()).contains("two primaries");
+  }
+
+  @Test
   void secondPrimaryThatWroteDuringAnOutageStopsTheShard() throws Exception {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();

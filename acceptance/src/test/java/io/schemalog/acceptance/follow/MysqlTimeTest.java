@@ -170,6 +170,19 @@ final class MysqlTimeTest extends FollowedShardFixture {
   }
 
   @Test
+  void pendingTimeContinuesWithANewLeader() throws Exception {
+    shard.startCluster();
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    long commitMicros = Instant.now().minusSeconds(3_600).toEpochMilli() * 1_000;
+    shard.execute("SET original_commit_timestamp = " + commitMicros, "ALTER TABLE item DROP name");
+    shard.run("cluster", "down").requireSuccess();
+    shard.run("cluster", "up").requireSuccess();
+
+    assertThat(shard.waitForStatus(status -> status.pendingDdl() != null).pendingMillis())
+        .isBetween(3_500_000L, 4_500_000L);
+  }
+
+  @Test
   void definitionIsRefusedWhileOnlyTheFormerPrimaryIsFollowed() throws Exception {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();

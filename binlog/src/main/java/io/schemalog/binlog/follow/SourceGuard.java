@@ -97,18 +97,20 @@ final class SourceGuard {
    * sent it, so two servers then have it.
    *
    * @param ddl shown as pending, or null
+   * @param ageNanos how long {@code gtid} is known to have waited already
    */
-  void awaitMajority(Gtid gtid, @Nullable String ddl)
+  void awaitMajority(Gtid gtid, @Nullable String ddl, long ageNanos)
       throws IOException, UnfollowableException, InterruptedException {
     if (switchoverEnd != null || ddl != null || !replicated.contains(gtid)) {
-      awaitMajority(executed -> executed.contains(gtid), ddl);
+      boolean hasWaited = ageNanos > 0 && !checkSource().isOnReplica(source, gtid);
+      awaitMajority(executed -> executed.contains(gtid), ddl, hasWaited ? ageNanos : 0);
     }
   }
 
-  void awaitMajority(Predicate<GtidSet> test, @Nullable String ddl)
+  void awaitMajority(Predicate<GtidSet> test, @Nullable String ddl, long ageNanos)
       throws IOException, UnfollowableException, InterruptedException {
     Deadline fastPollEnd = Deadline.after(FAST_POLL_DURATION);
-    context.progress().setPending(new TailerProgress.Pending(System.nanoTime(), ddl));
+    context.progress().setPending(new TailerProgress.Pending(System.nanoTime() - ageNanos, ddl));
     try {
       while (true) {
         Topology topology = checkSource();

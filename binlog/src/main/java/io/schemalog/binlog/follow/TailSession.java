@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,6 +67,14 @@ final class TailSession {
 
   private boolean skipsEvents;
 
+  /**
+   * What the server had executed at the connection, so that no poll may have observed its commit.
+   */
+  private GtidSet initialSet = GtidSet.EMPTY;
+
+  /** The server's clock minus {@link System#nanoTime}. */
+  private long clockOffsetNanos;
+
   TailSession(TailerContext context, int source) {
     this.context = context;
     this.source = source;
@@ -86,6 +95,10 @@ final class TailSession {
       ResumeCheck.checkRequirements(session, shard, source);
       translator.inspectServer();
       GtidSet executed = session.queryExecutedSet();
+      initialSet = executed;
+      clockOffsetNanos =
+          Long.parseLong(session.queryValue("SELECT UNIX_TIMESTAMP(NOW(6)) * 1000000000 DIV 1"))
+              - System.nanoTime();
       GtidSet purged = session.queryPurgedSet();
       anchor = ResumeCheck.checkSets(start, session.queryExecutedAndOwnedSet(), purged, address);
       guard.checkSource();
@@ -203,7 +216,7 @@ final class TailSession {
   private void appendDeferredRecords()
       throws IOException, UnfollowableException, InterruptedException {
     for (SourceRecord record : deferredRecords) {
-      guard.awaitMajority(record.gtid(), null);
+      guard.awaitMajority(record.gtid(), null, /* ageNanos= */ 0);
       context.appender().append(new LogRecord.Followed(record));
     }
     deferredRecords.clear();
@@ -226,7 +239,8 @@ final class TailSession {
               + transaction.gtid()
               + "; prune, or raise server_heap");
     }
-    guard.awaitMajority(transaction.gtid(), change == null ? null : change.ddl());
+    guard.awaitMajority(
+        transaction.gtid(), change == null ? null : change.ddl(), computeAgeNanos(transaction));
     checkOrigin(transaction.gtid());
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
       context.appender().append(new LogRecord.Followed(record));
@@ -234,6 +248,15 @@ final class TailSession {
         context.appender().awaitApplied();
       }
     }
+  }
+
+  /** Returns 0 for a transaction after the connection, whose age {@link PendingAge} measures. */
+  private long computeAgeNanos(SourceTransaction transaction) {
+    return transaction.commitMicros() > 0 && initialSet.contains(transaction.gtid())
+        ? System.nanoTime()
+            + clockOffsetNanos
+            - TimeUnit.MICROSECONDS.toNanos(transaction.commitMicros())
+        : 0;
   }
 
   /**

@@ -232,7 +232,8 @@ public final class Tailer implements AutoCloseable {
             .withFirstAnchors(
                 new AnchorCheck(context, source, guard).readAnchors(definitions.state()));
     guard.markVerified();
-    guard.awaitMajority(executed -> executed.containsAll(definitions.state().executed()), null);
+    guard.awaitMajority(
+        executed -> executed.containsAll(definitions.state().executed()), null, /* ageNanos= */ 0);
     SchemaChange change = definitions.change();
     boolean hasEffect = context.history().get().check(change) instanceof ChangeCheck.Applicable;
     ByteWriter state = new ByteWriter();

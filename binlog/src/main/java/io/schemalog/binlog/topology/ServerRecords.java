@@ -1,6 +1,7 @@
 package io.schemalog.binlog.topology;
 
 import io.schemalog.agent.state.SystemRecords;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.SystemRecord;
@@ -15,6 +16,7 @@ public final class ServerRecords {
   public static final String KEY = "mysql/servers";
 
   private final Map<String, ServerRecord> records = new TreeMap<>();
+  private final Map<String, GtidSet> errantSets = new TreeMap<>();
 
   /** Adds the records that a leader has logged. */
   public synchronized void loadRecords(SystemRecords applied) {
@@ -24,7 +26,19 @@ public final class ServerRecords {
       for (int count = reader.readLength(); count > 0; count--) {
         records.put(reader.readString(), ServerRecord.decode(reader));
       }
+      for (int count = reader.remaining() == 0 ? 0 : reader.readLength(); count > 0; count--) {
+        errantSets.put(reader.readString(), GtidSet.parse(reader.readString()));
+      }
     }
+  }
+
+  /** Returns the value of {@link Topology.Observation#errantSet}. */
+  synchronized GtidSet getErrantSet(String uuid) {
+    return errantSets.getOrDefault(uuid, GtidSet.EMPTY);
+  }
+
+  synchronized void setErrantSet(String uuid, GtidSet set) {
+    errantSets.compute(uuid, (_, _) -> set.isEmpty() ? null : set);
   }
 
   public synchronized ServerRecord getRecord(String uuid) {
@@ -46,6 +60,7 @@ public final class ServerRecords {
 
   /** Removes the servers other than {@code uuids}, except those that need a rebuild. */
   public synchronized void retainServers(Collection<String> uuids) {
+    errantSets.keySet().retainAll(uuids);
     records
         .entrySet()
         .removeIf(
@@ -59,6 +74,12 @@ public final class ServerRecords {
         (entry, _) -> {
           writer.writeString(entry.getKey());
           entry.getValue().encode(writer);
+        });
+    writer.writeList(
+        errantSets.entrySet(),
+        (entry, _) -> {
+          writer.writeString(entry.getKey());
+          writer.writeString(entry.getValue().toString());
         });
     return writer.finish();
   }

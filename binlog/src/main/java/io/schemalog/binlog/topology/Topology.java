@@ -3,6 +3,7 @@ package io.schemalog.binlog.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.control.SourceStatus;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ public record Topology(List<Observation> servers) {
    * @param connectionNumber changes whenever the server may have been replaced or restarted
    * @param tookWrites whether it has committed transactions of its own while another server was
    *     followed, for longer than a switchover takes
+   * @param errantSet the transactions of its own that it had while it last replicated
    * @param record covers every transaction in {@code state}
    * @param problem why it does not answer, or what must be changed on it
    */
@@ -39,6 +41,7 @@ public record Topology(List<Observation> servers) {
       long polledMillis,
       long connectionNumber,
       boolean tookWrites,
+      GtidSet errantSet,
       ServerRecord record,
       @Nullable String problem) {}
 
@@ -81,6 +84,15 @@ public record Topology(List<Observation> servers) {
     return null;
   }
 
+  /** Returns whether a usable replica has executed {@code gtid}, compared or not. */
+  public boolean isOnReplica(int source, Gtid gtid) {
+    return IntStream.range(0, servers.size())
+        .filter(server -> server != source)
+        .mapToObj(this::findState)
+        .anyMatch(
+            state -> state != null && state.isUsableReplica() && state.executed().contains(gtid));
+  }
+
   /**
    * Describes a second primary that has taken writes beside {@code primary}, or returns null.
    *
@@ -93,7 +105,7 @@ public record Topology(List<Observation> servers) {
       if (!diverged.isEmpty()
           && (isSecondPrimaryStop(stopReason)
               || servers.get(server).tookWrites()
-              || actsAsPrimary(server)
+              || (actsAsPrimary(server) && !servers.get(server).errantSet().containsAll(diverged))
               || hasReplicas(server))) {
         return SECOND_PRIMARY_PREFIX
             + "%s has committed %s, which %s lacks; make one of them read-only"

@@ -56,7 +56,15 @@ public final class TopologyMonitor implements AutoCloseable {
     List<Observation> unknown = new ArrayList<>();
     for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
       unknown.add(
-          new Observation(shard.getAddress(server), null, 0, 0, false, ServerRecord.EMPTY, null));
+          new Observation(
+              shard.getAddress(server),
+              null,
+              0,
+              0,
+              false,
+              GtidSet.EMPTY,
+              ServerRecord.EMPTY,
+              null));
       pollers.add(new Poller(server));
     }
     topology = new Topology(unknown);
@@ -193,6 +201,7 @@ public final class TopologyMonitor implements AutoCloseable {
                     0,
                     connectionNumber,
                     false,
+                    GtidSet.EMPTY,
                     ServerRecord.EMPTY,
                     describeFailure(e)));
             Thread.sleep(ROLE_INTERVAL);
@@ -247,6 +256,7 @@ public final class TopologyMonitor implements AutoCloseable {
                   polledMillis,
                   connectionNumber,
                   tookWrites,
+                  records.getErrantSet(state.uuid()),
                   records.getRecord(state.uuid()),
                   problem));
           if (previous == null) {
@@ -275,6 +285,9 @@ public final class TopologyMonitor implements AutoCloseable {
           switchoverEnd = Deadline.after(SWITCHOVER_DURATION);
         }
         tookWrites = switchoverEnd.hasPassed();
+      }
+      if (server != source && state.sourceUuid() != null && !tookWrites) {
+        records.setErrantSet(state.uuid(), state.getOwnTransactions());
       }
     }
 
