@@ -6,8 +6,9 @@ Found by an independent tester (a model). The snapshot waited although both repl
 
 **Fix.** The first use logs a truncation, which the snapshot looks for among the replica's own transactions.
 
-**Left.** Once that is purged, only opening the table would tell, and that commits the errant GTID. The known issue
-`flushed_memory_table_blocks_snapshots` now shows this case. Its script searched only the last 500 characters of the reader's errors, and was marked racy
-for that; it now searches all, and is not.
+If the replica has purged transactions of its own and the file of its start, that is inconclusive. Row counts then decide
+(`mysql-memory-table-emptied-without-event.md`). A query of `information_schema.tables` gives them without committing the errant GTID, whereas `SHOW CREATE TABLE`,
+`PREPARE`, `EXPLAIN`, `HANDLER` and a read-only transaction all committed it.
 
-**Test.** `MysqlSnapshotTest.memoryTableThatWasUsedAfterARestartIsReadAfterAFlush`. **Cost.** A search of up to 5 s where the snapshot was refused.
+**Test.** `MysqlSnapshotTest.memoryTableThatWasUsedAfterARestartIsReadAfterAFlush`, `memoryTableIsReadAfterAFlushAndAPurge`.
+**Cost.** A search of up to 5 s where the snapshot was refused. If it is inconclusive and the table was in fact unused, the replica never logs its truncation.

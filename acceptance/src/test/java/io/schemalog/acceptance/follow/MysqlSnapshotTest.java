@@ -169,6 +169,41 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
   }
 
   @Test
+  @Timeout(180)
+  void memoryTableIsReadAfterAFlushAndAPurge() throws Exception {
+    shard.execute("CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY");
+    shard.mysql.waitForReplicas();
+    replica.restart();
+    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
+    shard.execute("INSERT cart VALUES (1)", "FLUSH TABLES");
+    shard.mysql.waitForReplicas();
+    purgeBinaryLog(replica);
+    shard.startCluster();
+    otherReplica.kill();
+
+    try (ChangeStreamReader reader = openSnapshot("cart")) {
+      assertThat(countSnapshotRows(reader, "cart")).isOne();
+    }
+  }
+
+  @Test
+  void memoryTableThatARestartHasEmptiedWithoutAnEventIsNotRead() throws Exception {
+    shard.startCluster();
+    shard.execute(
+        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY", "INSERT cart VALUES (1)");
+    shard.mysql.waitForReplicas();
+    replica.restart();
+    replica.execute("SHOW TABLE STATUS FROM shop");
+
+    // Each snapshot starts with a random server.
+    for (int count = 0; count < 20; count++) {
+      try (ChangeStreamReader reader = openSnapshot("cart")) {
+        assertThat(countSnapshotRows(reader, "cart")).isOne();
+      }
+    }
+  }
+
+  @Test
   void tablesAreNotLockedWhileAReceivedTransactionIsOpen() throws Exception {
     shard.execute("CREATE TABLE payment (id INT PRIMARY KEY)", "INSERT payment VALUES (1)");
     shard.mysql.waitForReplicas();

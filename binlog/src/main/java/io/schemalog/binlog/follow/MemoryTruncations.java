@@ -39,9 +39,10 @@ public final class MemoryTruncations {
   }
 
   /**
-   * Removes from {@code tables} each one whose truncation since the server's start is in its log.
+   * Removes from {@code tables} each one whose truncation since the server's start is in its log,
+   * or may be purged.
    */
-  public static void removeTruncatedTables(
+  public static void retainUntruncatedTables(
       MysqlConnector connector, String database, Set<String> tables) throws SQLException {
     Deadline deadline = Deadline.after(SEARCH_TIMEOUT);
     ServerFacts facts = new ServerFacts(connector);
@@ -67,6 +68,15 @@ public final class MemoryTruncations {
               tables.remove(truncation.group(2).replace("``", "`"));
             }
           }
+        }
+      }
+      if (!hasReachedStart && !server.getOwnTransactions().intersect(server.purged()).isEmpty()) {
+        var oldestFile =
+            BinlogDump.readFileHeader(
+                new MysqlSession(connector), BinlogFiles.queryFiles(session).names().getFirst());
+        if (!oldestFile.isFirstAfterStart()
+            && oldestFile.epochSecond() >= session.queryStartSecond()) {
+          tables.clear();
         }
       }
     } catch (IOException | UncheckedIOException | UnfollowableException failure) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.agent.stream.SnapshotRefusedException;
-import io.schemalog.binlog.follow.MemoryTruncations;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
@@ -21,9 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +51,6 @@ public final class MysqlSnapshot implements AutoCloseable {
     void checkTables(List<String> tables, GtidSet executed) throws SQLException;
   }
 
-  private final MysqlConnector connector;
   private final MysqlSession session;
   private final DefinitionCheck check;
   private final MysqlSession probeSession;
@@ -84,7 +80,6 @@ public final class MysqlSnapshot implements AutoCloseable {
       session.abort();
       throw failure;
     }
-    this.connector = connector;
     this.memory = memory;
     this.check = check;
     this.database = database;
@@ -207,9 +202,6 @@ public final class MysqlSnapshot implements AutoCloseable {
         untransactional.add(row.getFirst());
       }
     }
-    if (!untransactional.isEmpty()) {
-      checkMemoryTables(lockSession);
-    }
     // A prepared XA transaction keeps its metadata locks, and such transactions may always overlap.
     boolean hasPreparedXa = !lockSession.queryRows("XA RECOVER CONVERT XID").isEmpty();
     GtidSet unlockedSet = null;
@@ -246,31 +238,6 @@ public final class MysqlSnapshot implements AutoCloseable {
       throws SQLException {
     if (!names.isEmpty()) {
       ReadLocks.lockTables(lockSession, names.stream().map(this::qualify).toList());
-    }
-  }
-
-  /** Throws if opening a table may cause one of the {@link MemoryTruncations}. */
-  private void checkMemoryTables(MysqlSession lockSession) throws SQLException {
-    NavigableSet<String> unopened = new TreeSet<>();
-    for (List<String> row :
-        lockSession.queryRows(
-            "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND engine = 'MEMORY' AND UNIX_TIMESTAMP(create_time) <= "
-                + lockSession.queryStartSecond(),
-            database)) {
-      unopened.add(row.getFirst());
-    }
-    unopened.retainAll(tables.keySet());
-    if (!unopened.isEmpty()) {
-      lockSession
-          .queryRows("SHOW OPEN TABLES FROM " + quoteIdentifier(database))
-          .forEach(row -> unopened.remove(row.get(1)));
-    }
-    if (!unopened.isEmpty()) {
-      MemoryTruncations.removeTruncatedTables(connector, database, unopened);
-    }
-    if (!unopened.isEmpty()) {
-      throw new SQLException(
-          "its restart may have emptied the MEMORY table `" + unopened.first() + "`");
     }
   }
 

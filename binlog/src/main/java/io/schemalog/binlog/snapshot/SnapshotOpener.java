@@ -40,6 +40,7 @@ public final class SnapshotOpener {
   /** A reader leaves a member that has sent it nothing for 15 s. */
   private static final Duration QUERY_TIMEOUT = Duration.ofSeconds(15);
 
+  private static final Duration SOURCE_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration LOG_TIMEOUT = Duration.ofSeconds(5);
   private static final long POLL_INTERVAL_MILLIS = 2;
 
@@ -98,8 +99,11 @@ public final class SnapshotOpener {
       MysqlConnector connector, TableFilter filter, BlockingQueue<AppliedEntry> entries)
       throws SQLException, InterruptedException {
     AppliedEntry start = latest;
-    checkTrusted(waitForReplica(connector, start.source()));
+    ServerState replica = waitForReplica(connector, start.source());
+    checkTrusted(replica);
     Map<String, TableDefinition> tables = selectTables(start.history(), filter);
+    new MemoryTableCheck(connector, () -> findSource(replica).connect(), shard.getDatabase())
+        .checkTables(tables.keySet());
     MysqlSnapshot rows =
         MysqlSnapshot.open(
             connector,
@@ -148,6 +152,26 @@ public final class SnapshotOpener {
       // The settings must also have held for the transactions that were awaited.
       return checkReplica(session, logged);
     }
+  }
+
+  private MysqlConnector findSource(ServerState replica) throws SQLException {
+    SQLException error =
+        new SQLException(
+            "its source does not answer, with which its MEMORY tables must be compared");
+    for (int server = 0; server < NodeName.MEMBER_COUNT; server++) {
+      MysqlConnector connector = shard.getConnector(server, SOURCE_TIMEOUT);
+      try (MysqlSession session = new MysqlSession(connector)) {
+        ServerState state = ServerState.query(session);
+        if (replica.sourceUuid() == null
+            ? state.actsAsPrimary()
+            : state.uuid().equals(replica.sourceUuid())) {
+          return connector;
+        }
+      } catch (SQLException failure) {
+        error.addSuppressed(failure);
+      }
+    }
+    throw error;
   }
 
   private void checkTrusted(ServerState server) throws SQLException {
