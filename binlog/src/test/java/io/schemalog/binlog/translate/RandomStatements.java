@@ -46,8 +46,7 @@ final class RandomStatements {
                           + table
                           + " ",
                       ""));
-      // mysqld 8.4.2 can end with a segmentation fault if it converts a table and adds a VARCHAR at
-      // once.
+      // createConversionWithTextColumn generates these, without the form that crashes mysqld.
       return sql.contains("CONVERT TO") && sql.matches("(?s).*ADD .*CHAR\\(.*")
           ? createStatement(catalog)
           : sql;
@@ -68,6 +67,19 @@ final class RandomStatements {
         + values.pick(TABLES)
         + " ROW_FORMAT = "
         + values.pick("COMPACT", "REDUNDANT", "DYNAMIC");
+  }
+
+  /** Omits a unique VARCHAR(20000), at which mysqld 8.4.2 can end with a segmentation fault. */
+  String createConversionWithTextColumn() {
+    String column = createColumn();
+    if (!column.contains("CHAR(") || column.matches("VARCHAR\\(20000\\).* UNIQUE")) {
+      return createConversionWithTextColumn();
+    }
+    return values
+        .pick(
+            "ALTER TABLE %s CONVERT TO %s, ADD c%d %s",
+            "ALTER TABLE %s ADD c%3$d %4$s, CONVERT TO %2$s")
+        .formatted(values.pick(TABLES), values.createCharset(), random.nextInt(20), column);
   }
 
   private String createSetting() {

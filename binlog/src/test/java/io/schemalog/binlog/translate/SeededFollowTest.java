@@ -7,6 +7,8 @@ import io.schemalog.catalog.history.SchemaHistory;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,6 +26,31 @@ final class SeededFollowTest {
   @CsvSource({"1, false", "1, true", "5, true"})
   void historyAndMirrorEqualMysqlAfterEachStatement(
       int batchSize, boolean changesRowFormats, FollowedDatabase database) throws Exception {
+    runSeeds(
+        batchSize,
+        (statements, step) ->
+            changesRowFormats && step % 20 == 0
+                ? statements.createRowFormatChange()
+                : statements.createStatement(database.history.catalog()),
+        database);
+  }
+
+  @Test
+  void historyAndMirrorEqualMysqlAfterConversionsThatAddText(FollowedDatabase database) {
+    runSeeds(
+        1,
+        (statements, step) ->
+            step % 10 == 0
+                ? statements.createConversionWithTextColumn()
+                : statements.createStatement(database.history.catalog()),
+        database);
+  }
+
+  /** {@code generator} returns the statement of a step. */
+  private static void runSeeds(
+      int batchSize,
+      BiFunction<RandomStatements, Integer, String> generator,
+      FollowedDatabase database) {
     int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
     int seedCount = Integer.getInteger("binlog.seeds", 6);
     List<String> failures = new ArrayList<>();
@@ -31,7 +58,7 @@ final class SeededFollowTest {
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       List<String> executed = new ArrayList<>();
       try {
-        runSeed(seed, batchSize, changesRowFormats, database, executed);
+        runSeed(seed, batchSize, generator, database, executed);
       } catch (Exception | AssertionError failure) {
         failures.add(
             "Seed %d:\n%s\nFailure: %s\n".formatted(seed, String.join(";\n", executed), failure));
@@ -65,7 +92,7 @@ final class SeededFollowTest {
   static void runSeed(
       int seed,
       int batchSize,
-      boolean changesRowFormats,
+      BiFunction<RandomStatements, Integer, String> generator,
       FollowedDatabase database,
       List<String> executed)
       throws Exception {
@@ -74,10 +101,7 @@ final class SeededFollowTest {
     database.execute("SET explicit_defaults_for_timestamp = " + (seed % 3 != 0));
     RandomStatements statements = new RandomStatements(seed);
     for (int step = 1; step <= STEP_COUNT; step++) {
-      String sql =
-          changesRowFormats && step % 20 == 0
-              ? statements.createRowFormatChange()
-              : statements.createStatement(database.history.catalog());
+      String sql = generator.apply(statements, step);
       try {
         database.execute(sql);
       } catch (SQLException _) {
