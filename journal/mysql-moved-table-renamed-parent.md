@@ -7,6 +7,6 @@ Found by an independent tester (a model). The leader lagged. The new test also s
 **Fix.** `EarlierParents` undoes the later renames in the binary log.
 
 **Left.** A later `MODIFY` or `DROP` cannot be undone: neither the binary log nor the server has the former definition, and the account cannot read the
-source of a `LIKE`. See the known issue `unlogged_definition_is_replaced`.
+source of a `LIKE`. See `mysql-unknown-definition.md`.
 
 **Test.** `LaggingDdlTest.movedTableHasTheParentOfItsPosition`. **Cost.** A second `SHOW CREATE TABLE` for such a table.

@@ -16,12 +16,17 @@ public final class MergeTables {
   }
 
   public static boolean isMyIsamTable(TableDefinition table) {
-    return hasEngine(table, "ENGINE=MYISAM");
+    return hasEngine(table, "ENGINE=MYISAM")
+        || hasEngine(table, "ENGINE=" + UnknownDefinitions.ENGINE);
   }
 
-  /** Returns whether the rows of {@code table} are those of other tables, or of another server. */
+  /**
+   * Returns whether the rows of {@code table} may be those of other tables, or of another server.
+   */
   public static boolean hasExternalRows(TableDefinition table) {
-    return isMergeTable(table) || hasEngine(table, "ENGINE=FEDERATED");
+    return isMergeTable(table)
+        || hasEngine(table, "ENGINE=FEDERATED")
+        || UnknownDefinitions.isPlaceholder(table);
   }
 
   /** Returns whether {@code table} can be a member of the MERGE table {@code merge}. */

@@ -21,7 +21,7 @@ public final class UnloggedChangeException extends StreamRefusedException {
   static UnloggedChangeException forCascade(String table) {
     return new UnloggedChangeException(
         table,
-        "it has a cascading foreign key, or may share its rows through a MERGE or FEDERATED table, and MySQL logs no events for the changes that those make",
+        "it has a cascading foreign key or an unknown definition, or may share its rows through a MERGE or FEDERATED table, and MySQL logs no events for the changes that those make",
         "select other tables");
   }
 

@@ -15,6 +15,7 @@ import io.schemalog.sql.parser.TableName;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -100,6 +101,23 @@ final class ForeignKeyReferences {
                   definition,
                   List.of())));
     }
+  }
+
+  /**
+   * Returns whether {@code alteration} of {@code parent} renames a column that a foreign key
+   * references.
+   */
+  static boolean renamesParentColumn(
+      TableName parent, TableTrace.Alteration alteration, SchemaHistory history) {
+    TableTrace trace = new TableTrace(parent.name(), Set.of(), List.of(alteration));
+    return history.catalog().toSortedMap().values().stream()
+        .flatMap(table -> table.constraints().stream())
+        .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+        .map(constraint -> ForeignKeySpec.parse(constraint.sql()))
+        .filter(key -> key.parent().equals(parent))
+        .flatMap(key -> key.parentColumns().stream())
+        .anyMatch(
+            name -> !name.equals(trace.findColumnName(name, /* requiresDefinition= */ false)));
   }
 
   /** MySQL does not show whether it created an index for a foreign key, or the user did. */

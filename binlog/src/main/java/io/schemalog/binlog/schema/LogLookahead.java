@@ -129,6 +129,12 @@ public final class LogLookahead {
         table, trace -> trace, (name, trace) -> ShownTable.read(server, database, name, trace));
   }
 
+  /** Returns whether the server's definition of {@code table} is, or shows, the followed one. */
+  public boolean isDefinitionReadable(String table) {
+    ShownTable shown = readTable(table);
+    return shown != null && shown.undoAlterations() != null;
+  }
+
   /**
    * Like {@link #readTable}, and the result reflects exactly the renames in {@link #listRenames}.
    */

@@ -6,11 +6,14 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.Collations;
@@ -136,6 +139,13 @@ public final class LoggedDdl {
       return changes;
     }
     DdlStatement parsed = DdlParser.parseStatement(cursor);
+    checkUnknownTable(parsed, history, settings);
+    if (parsed instanceof AlterTable alter && isUnknownTable(alter.table(), history)) {
+      addUnloggedChanges(alter.table(), alter.clauses(), history, changes);
+      changes.removeIf(change -> change.name().equals(names.mapName(alter.table()).name()));
+      importedNames.add(names.mapName(alter.newName()).name());
+      parsed = new AlterTable(alter.table(), alter.newName(), List.of());
+    }
     DdlStatement statement = selectTracked(parsed, history, settings);
     if (statement != null) {
       Map<String, TableVersion> tables = new HashMap<>();
@@ -190,10 +200,11 @@ public final class LoggedDdl {
     changes.replaceAll(change -> CutOverPartitions.markCutOver(change, history, lookahead));
     importedNames.removeIf(TableNames::isForeignName);
 
+    DdlStatement resolved = parsed;
     ForeignKeyReferences.updateReferences(
         changes,
         history,
-        parent -> mapMovedParent(names.mapParent(parent), parsed),
+        parent -> mapMovedParent(names.mapParent(parent), resolved),
         names::findForeignName,
         /* movesParents= */ !importedNames.isEmpty());
     importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
@@ -242,7 +253,8 @@ public final class LoggedDdl {
         if (TableNames.isForeignName(table.name())
             || (create.ifNotExists() && history.findCurrent(table.name()) != null)) {
           yield null;
-        } else if (!names.isTrackedDatabase(create.source().database())) {
+        } else if (!names.isTrackedDatabase(create.source().database())
+            || isUnknownTable(create.source(), history)) {
           importedNames.add(table.name());
           yield null;
         }
@@ -341,6 +353,35 @@ public final class LoggedDdl {
     return current;
   }
 
+  private boolean isUnknownTable(TableName table, SchemaHistory history) {
+    return UnknownDefinitions.isPlaceholder(history.catalog().find(names.mapName(table).name()));
+  }
+
+  /** Throws if the effect of {@code statement} on other tables depends on an unknown definition. */
+  private void checkUnknownTable(
+      DdlStatement statement, SchemaHistory history, UnloggedSettings settings) {
+    if (statement instanceof TruncateTable(TableName table)
+        && isUnknownTable(table, history)
+        && !settings.isAtomic()
+        && history.catalog().toSortedMap().values().stream().anyMatch(MergeTables::isMyIsamTable)) {
+      throw createImportError(table.name());
+    } else if (statement instanceof AlterTable alter
+        && isUnknownTable(alter.table(), history)
+        && ForeignKeyReferences.renamesParentColumn(
+            names.mapName(alter.table()),
+            new TableTrace.Alteration(alter.clauses(), rules),
+            history)) {
+      throw createImportError(alter.table().name());
+    }
+  }
+
+  private static SqlException createImportError(String table) {
+    return DdlErrors.create(
+        SqlError.NOT_SUPPORTED,
+        "table '%s' comes from another database, and it or a parent was redefined or dropped before its definition could be read",
+        table);
+  }
+
   /** A table from another database has the definition that the server shows. A view is omitted. */
   private void addImportedTable(
       String name, SchemaHistory history, LogLookahead lookahead, List<TableChange> changes) {
@@ -351,12 +392,13 @@ public final class LoggedDdl {
     TableDefinition definition = shown == null ? null : shown.undoAlterations();
     if (definition != null) {
       definition = EarlierParents.undoRenames(definition, lookahead.listRenames());
+    } else if (shown != null
+        || (lookahead.traceTable(name).name() == null && lookahead.isComplete())) {
+      // The statement that has replaced the definition also ends this version.
+      definition = UnknownDefinitions.PLACEHOLDER;
     }
     if (definition == null) {
-      throw DdlErrors.create(
-          SqlError.NOT_SUPPORTED,
-          "table '%s' comes from another database, and it or a parent was redefined or dropped before its definition could be read",
-          name);
+      throw createImportError(name);
     }
     TableVersion replaced = history.findCurrent(name);
     changes.removeIf(change -> change.name().equals(name));

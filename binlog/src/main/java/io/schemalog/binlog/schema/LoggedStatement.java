@@ -184,7 +184,11 @@ public final class LoggedStatement {
                     history,
                     attempt != null,
                     bounds.areSmallBefore(gtid),
-                    new UnloggedSettings(session, lookahead, origin));
+                    new UnloggedSettings(
+                        session,
+                        lookahead,
+                        origin,
+                        event.hasXid() || (isGenerated && sql.contains(" START TRANSACTION"))));
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }

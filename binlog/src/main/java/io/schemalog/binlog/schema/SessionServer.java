@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
@@ -140,6 +141,7 @@ record SessionServer(
   @Override
   public boolean hasEngine(String name) {
     return gtid.isEmpty()
+        || name.equals(UnknownDefinitions.ENGINE)
         || !server
             .queryRows(
                 "SELECT 1 FROM information_schema.engines WHERE engine = ? AND support <> 'NO' AND NOT FIND_IN_SET(engine, REPLACE(@@disabled_storage_engines, ' ', ''))",

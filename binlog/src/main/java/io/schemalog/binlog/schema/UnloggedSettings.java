@@ -7,6 +7,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.ddl.syntax.TableClause;
@@ -47,9 +48,15 @@ final class UnloggedSettings {
   private final LoggedSession session;
   private final LogLookahead lookahead;
   private final TextOrigin origin;
+  private final boolean isAtomic;
   private final Map<String, Optional<ShownTable>> shownTables = new HashMap<>();
 
-  UnloggedSettings(LoggedSession session, LogLookahead lookahead, TextOrigin origin) {
+  /**
+   * {@code isAtomic} is whether MySQL logged the statement as atomic DDL, which only InnoDB has.
+   */
+  UnloggedSettings(
+      LoggedSession session, LogLookahead lookahead, TextOrigin origin, boolean isAtomic) {
+    this.isAtomic = isAtomic;
     this.session = session;
     this.lookahead = lookahead;
     this.origin = origin;
@@ -85,9 +92,21 @@ final class UnloggedSettings {
       options.removeIf(option -> shown.trace().hasClause(option.getClass()::isInstance));
     }
     if (options.stream().noneMatch(TableClause.SetEngine.class::isInstance)) {
-      options.add(new TableClause.SetEngine(session.server().getDefaultEngine()));
+      options.add(new TableClause.SetEngine(inferEngine()));
     }
     return Stream.concat(clauses.stream(), options.stream()).toList();
+  }
+
+  private String inferEngine() {
+    if (isAtomic) {
+      return "InnoDB";
+    }
+    String engine = session.server().getDefaultEngine();
+    return engine.equals("InnoDB") ? UnknownDefinitions.ENGINE : engine;
+  }
+
+  boolean isAtomic() {
+    return isAtomic;
   }
 
   TableChange.Create completeCreate(TableChange.Create change) {

@@ -25,6 +25,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.Gtid;
 import java.io.Closeable;
@@ -277,16 +278,16 @@ public final class BinlogTranslator implements Closeable {
         rowReader.clearCache();
       }
     }
-    if (statement.mayRenameTables()) {
-      current.movedTables = listMovedTables(current);
+    if (statement.isDdl() && !current.hasBegun) {
+      current.movedTables = listMovedTables(current, statement.mayRenameTables());
     }
   }
 
   /**
-   * A rename creates the tables that it takes from another database. Only then does it have two
-   * records.
+   * Returns the created tables that can have rows without events: a rename takes them from another
+   * database, or their definition is or was unknown. Only with these does DDL have two records.
    */
-  private List<String> listMovedTables(Group current) {
+  private List<String> listMovedTables(Group current, boolean mayRename) {
     if (isPartlyLogged(current.header.gtid())) {
       Map<String, TableVersion> versions =
           new TreeMap<>(history.get().getVersionsAt(history.get().knownIndex()));
@@ -297,7 +298,12 @@ public final class BinlogTranslator implements Closeable {
     return current.change == null
         ? List.of()
         : current.change.tables().stream()
-            .filter(TableChange.Create.class::isInstance)
+            .filter(change ->
+                change instanceof TableChange.Create create
+                    && (mayRename
+                        || UnknownDefinitions.isPlaceholder(create.definition())
+                        || UnknownDefinitions.isPlaceholder(
+                            history.get().catalog().find(create.name()))))
             .map(TableChange::name)
             .toList();
   }
@@ -410,6 +416,10 @@ public final class BinlogTranslator implements Closeable {
         }
       }
     }
-    return history.get().catalog().find(table);
+    TableDefinition definition = history.get().catalog().find(table);
+    // A failover can have lost the statement that was to end the placeholder.
+    return UnknownDefinitions.isPlaceholder(definition) && lookahead.isDefinitionReadable(table)
+        ? null
+        : definition;
   }
 }

@@ -8,6 +8,7 @@ import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowBatch;
@@ -33,7 +34,7 @@ final class RowEventReader {
   private static final int MAX_CACHED_MAPS = 20_000;
   private static final int TABLE_ID_LENGTH = 6;
 
-  /** {@code decoder} is null for a table in another database. */
+  /** {@code decoder} is null for a table in another database, or with an unknown definition. */
   private record MappedTable(
       byte[] body,
       String name,
@@ -171,6 +172,8 @@ final class RowEventReader {
       TableDefinition definition = definitions.apply(table);
       if (definition == null) {
         throw new UnfollowableException("the history lacks it, as after DDL with sql_log_bin=0");
+      } else if (UnknownDefinitions.isPlaceholder(definition)) {
+        return new MappedTable(bytes, table, columnCount, false, null);
       }
       return new MappedTable(
           bytes,

@@ -10,6 +10,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.protocol.change.Gtid;
@@ -119,7 +120,12 @@ final class UnloggedWrites {
    */
   static SchemaChange markMovedTables(Gtid gtid, List<String> tables, SchemaHistory history) {
     Map<String, String> causes = new TreeMap<>();
-    tables.forEach(table -> causes.put(table, "a rename from another database"));
+    tables.forEach(table ->
+        causes.put(
+            table,
+            UnknownDefinitions.isPlaceholder(history.catalog().find(table))
+                ? "an unknown definition from another database"
+                : "a rename from another database"));
     return addMarkers("rows " + gtid.toChangeId(), null, causes, history);
   }
 

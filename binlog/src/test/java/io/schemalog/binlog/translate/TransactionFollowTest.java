@@ -314,7 +314,7 @@ final class TransactionFollowTest {
           SET binlog_format = STATEMENT; UPDATE t SET b = 2 | binlog_format must be ROW
           SET binlog_row_image = MINIMAL; UPDATE t SET b = 2 | table `t`: a row image lacks column 2
           SET binlog_format = STATEMENT; CREATE TEMPORARY TABLE t (x INT) | binlog_format is not ROW
-          CREATE TABLE other.u (x INT); RENAME TABLE other.u TO u; ALTER TABLE u MODIFY x TEXT | comes from another database
+          CREATE TABLE other.p (x INT KEY); CREATE TABLE other.u (x INT, FOREIGN KEY (x) REFERENCES p (x)); RENAME TABLE other.u TO u; SET foreign_key_checks = 0; DROP TABLE other.p | comes from another database
           SET sql_log_bin = 0; ALTER TABLE t RENAME COLUMN b TO c; SET sql_log_bin = 1; DELETE FROM t | column 2 is `c` int in MySQL and `b` int
           SET sql_log_bin = 0; ALTER TABLE t MODIFY b INT UNSIGNED; SET sql_log_bin = 1; DELETE FROM t | `b` int unsigned in MySQL
           SET sql_log_bin = 0; ALTER TABLE t ADD c INT; SET sql_log_bin = 1; DELETE FROM t | and absent in the history

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
@@ -90,6 +91,11 @@ public final class SchemaCommand {
                 + "' does not exist"
                 + (shard == null ? "" : " on shard " + shard)
                 + (at == null ? "" : " at " + at));
+      } else if (UnknownDefinitions.isPlaceholder(version.definition())) {
+        throw new CommandException(
+            ExitStatus.POSITION_PRUNED,
+            "the definition that table '%s' got at %s is unknown: it came from another database, and MySQL replaced it before it was read"
+                .formatted(table, version.position()));
       }
       System.out.println(
           "-- saved at "
