@@ -13,5 +13,4 @@ If the copy's statements are pruned, any bounded partitioning that MySQL shows c
 
 **Cost.** The task also fails if every row had a partition.
 
-**Still open.** A tester (a model) showed that sinks keep the rows that a `WHERE` condition omits from the copy. The row log has neither the condition nor the original's row count.
-No fix was tried: counting needs two full scans of tables of which one may be dropped already, and refusing every cut-over would stop everyday use.
+A copy that a `WHERE` condition limits is [counted](kafka-partial-copy.md).

@@ -13,4 +13,4 @@ Found by an independent tester (a model).
 **Cost.** `ENUM` to `VARCHAR` now stops the task until the sink's column is altered.
 
 **Later finds** of a tester (a model), shown by `DdlEffectsTest`. A dropped column returned with other labels; the offset now keeps their hash code. A sink's `JSON` column normalized
-the text of a later `TEXT`; that change fails the task too. A sink's short `VARCHAR` still cuts trailing spaces after a widening: refusing every such widening would stop everyday DDL.
+the text of a later `TEXT`; that change fails the task too. A sink's short `VARCHAR` [cut trailing spaces](kafka-trailing-spaces.md).

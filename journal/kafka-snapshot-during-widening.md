@@ -14,5 +14,5 @@ Comparing all pairs was rejected, since every task would need every shard. A cha
 **Cost.** One list of fingerprints for each shard at the first start. A reference shard that is down delays it by 10 s.
 
 **Later finds** of a tester (a model). A start during an outage skipped the comparison, since the reference's timeout ran, and was cached, while no shard answered. It now starts once the
-shard itself answers, and is not cached; only the tester's script showed that. With a start time, the definitions at that time are compared (`ShardComparisonTest`).
-Shards that add one column with different scales while the connector runs are still not compared; no fix was tried.
+shard itself answers, and is not cached (`ShardComparisonTest`). With a start time, the definitions at that time are compared (`ShardComparisonTest`).
+Shards that add one column with different scales while the connector runs are [compared through their offsets](kafka-shards-add-different-types.md).

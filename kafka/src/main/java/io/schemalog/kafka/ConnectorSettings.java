@@ -39,6 +39,7 @@ final class ConnectorSettings extends AbstractConfig {
   static final String ACCEPT_DDL_CHANGES = "accept.ddl.changes";
   static final String ACCEPT_TYPE_CHANGES = "accept.type.changes";
   static final String ACCEPT_INVALID_DATES = "accept.invalid.dates";
+  static final String ACCEPT_PARTIAL_COPIES = "accept.partial.copies";
   static final String KEY_INCLUDES_SHARD = "key.includes.shard";
   static final String TOMBSTONES = "tombstones.on.delete";
   static final String HEARTBEAT_INTERVAL = "heartbeat.interval.ms";
@@ -122,6 +123,13 @@ final class ConnectorSettings extends AbstractConfig {
               Importance.LOW,
               "Globs of tables whose invalid dates become null, or 1970-01-01 in a NOT NULL column.")
           .define(
+              ACCEPT_PARTIAL_COPIES,
+              ConfigDef.Type.LIST,
+              "",
+              GLOB_VALIDATOR,
+              Importance.LOW,
+              "Globs of tables from whose sinks the rows that a cut-over omits are deleted by other means.")
+          .define(
               KEY_INCLUDES_SHARD,
               ConfigDef.Type.BOOLEAN,
               null,
@@ -181,7 +189,9 @@ final class ConnectorSettings extends AbstractConfig {
         createMatcher(getList(ACCEPT_DDL_CHANGES)),
         createMatcher(getList(ACCEPT_TYPE_CHANGES)),
         // Stand-in servers store no invalid date, so their date fields can keep a default.
-        table -> !isMysql || acceptsInvalidDates.test(table));
+        table -> !isMysql || acceptsInvalidDates.test(table),
+        // Rows that MySQL deletes without events would count as omitted.
+        createMatcher(getList(ACCEPT_PARTIAL_COPIES)).or(createMatcher(getList(ACCEPT_UNLOGGED))));
   }
 
   OffsetMigration.Target createMigrationTarget(RecordOptions options) {

@@ -70,7 +70,8 @@ public final class SchemalogSourceTask extends SourceTask {
     List<Integer> allShards = IntStream.range(0, directory.config().shardCount()).boxed().toList();
     Map<Integer, ShardOffset> offsets = storedOffsets.readInitialOffsets(allShards);
     RecordOptions options = settings.createRecordOptions(directory.config(), offsets.values());
-    recordFactory = new RecordFactory(options, taskId);
+    RecordFactory records = new RecordFactory(options, taskId);
+    recordFactory = records;
     NettyEventLoop started = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
     loop = started;
     loop.setFailureHandler(cause -> loopFailure = cause);
@@ -81,6 +82,7 @@ public final class SchemalogSourceTask extends SourceTask {
             .withNewNames(target.takesNewNames())
             .withAcceptedGlobs(target.acceptedGlobs(), null)
             .withSelection(TableSelection.of(target.globs()));
+    ShardTypeCheck typeCheck = new ShardTypeCheck(options);
     ShardComparison comparison =
         new ShardComparison(
             started,
@@ -88,7 +90,7 @@ public final class SchemalogSourceTask extends SourceTask {
             new TableFilter(target.globs()).withNewNames(target.takesNewNames()),
             offsets,
             settings.getStart(),
-            new ShardTypeCheck(options));
+            typeCheck);
     for (int shard : shards) {
       runs.put(
           shard,
@@ -103,7 +105,9 @@ public final class SchemalogSourceTask extends SourceTask {
                       shard,
                       () -> settings.createReaderOptions(shards.size()),
                       offset,
-                      offset == null ? initial : offset.topics(),
+                      records.reconcileTypes(
+                          typeCheck.addUnsharedTypes(
+                              shard, offset == null ? initial : offset.topics())),
                       Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL)))));
     }
     storedOffsets.watchShards(shards, allShards);
@@ -172,7 +176,10 @@ public final class SchemalogSourceTask extends SourceTask {
       return;
     }
     var fills = requireNonNull(storedOffsets).getFills();
-    runs.values().forEach(run -> run.updateTopics(state -> records.reconcileFills(state, fills)));
+    records.addSentTypes(requireNonNull(storedOffsets).getSentTypes());
+    for (ShardRun run : runs.values()) {
+      run.updateTopics(state -> records.reconcileTypes(records.reconcileFills(state, fills)));
+    }
     List<Integer> shards =
         runs.keySet().stream()
             .filter(shard -> requireNonNull(runs.get(shard)).isAwaitingCommit())

@@ -2,6 +2,7 @@ package io.schemalog.kafka;
 
 import io.schemalog.kafka.record.RecordFactory;
 import io.schemalog.kafka.shard.ColumnFills;
+import io.schemalog.kafka.shard.SentTypes;
 import io.schemalog.kafka.shard.ShardOffset;
 import java.time.Duration;
 import java.util.Collection;
@@ -34,6 +35,7 @@ final class StoredOffsets implements AutoCloseable {
   private static final Duration FILL_INTERVAL = Duration.ofSeconds(2);
 
   private volatile Set<ColumnFills.Fill> fills = Set.of();
+  private volatile Set<SentTypes.Entry> sentTypes = Set.of();
   private final OffsetStorageReader reader;
   private final String taskId;
   private final Map<Integer, String> knownWriters = new ConcurrentHashMap<>();
@@ -50,7 +52,10 @@ final class StoredOffsets implements AutoCloseable {
 
   /** Like {@link #readOffsets}, for the offsets at which the task starts. */
   Map<Integer, ShardOffset> readInitialOffsets(Collection<Integer> shards) {
-    return readOffsets(shards, (shard, stored) -> knownWriters.put(shard, getWriter(stored)));
+    var offsets =
+        readOffsets(shards, (shard, stored) -> knownWriters.put(shard, getWriter(stored)));
+    collectColumns(offsets.values());
+    return offsets;
   }
 
   /** Returns the committed offsets of those of {@code shards} that have one. */
@@ -60,22 +65,28 @@ final class StoredOffsets implements AutoCloseable {
 
   private Map<Integer, ShardOffset> readOffsets(
       Collection<Integer> shards, BiConsumer<Integer, Map<String, Object>> visitor) {
+    Map<Integer, ShardOffset> offsets = new HashMap<>();
+    visitOffsets(
+        shards,
+        visitor.andThen((shard, stored) -> offsets.put(shard, ShardOffset.parse(shard, stored))));
+    return offsets;
+  }
+
+  private void visitOffsets(
+      Collection<Integer> shards, BiConsumer<Integer, Map<String, Object>> visitor) {
     Map<Map<String, String>, Map<String, Object>> stored =
         reader.offsets(shards.stream().map(RecordFactory::createPartition).toList());
-    Map<Integer, ShardOffset> offsets = new HashMap<>();
     for (int shard : shards) {
       Map<String, Object> offset = stored.get(RecordFactory.createPartition(shard));
       if (offset != null) {
-        offsets.put(shard, ShardOffset.parse(shard, offset));
         visitor.accept(shard, offset);
       }
     }
-    return offsets;
   }
 
   void watchShards(List<Integer> taskShards, List<Integer> allShards) {
     scheduleRead(WATCH_INTERVAL, () -> checkWriters(taskShards));
-    scheduleRead(FILL_INTERVAL, () -> readFills(allShards));
+    scheduleRead(FILL_INTERVAL, () -> collectColumns(readOffsets(allShards).values()));
   }
 
   private void scheduleRead(Duration interval, Runnable read) {
@@ -95,9 +106,18 @@ final class StoredOffsets implements AutoCloseable {
     return fills;
   }
 
-  private void readFills(List<Integer> shards) {
+  /** Returns the sent types in the offsets of all shards, as last read. */
+  Set<SentTypes.Entry> getSentTypes() {
+    return sentTypes;
+  }
+
+  private void collectColumns(Collection<ShardOffset> offsets) {
+    sentTypes =
+        offsets.stream()
+            .flatMap(offset -> offset.topics().sentTypes().entries().stream())
+            .collect(Collectors.toUnmodifiableSet());
     fills =
-        readOffsets(shards).values().stream()
+        offsets.stream()
             .flatMap(offset -> offset.topics().fills().entries().stream())
             .collect(Collectors.toUnmodifiableSet());
   }
@@ -108,7 +128,7 @@ final class StoredOffsets implements AutoCloseable {
   }
 
   void checkWriters(List<Integer> shards) {
-    readOffsets(
+    visitOffsets(
         shards,
         (shard, stored) -> {
           String writer = getWriter(stored);

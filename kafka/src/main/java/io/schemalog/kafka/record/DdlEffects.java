@@ -8,6 +8,7 @@ import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.record.SinkColumns.Precision;
 import io.schemalog.kafka.shard.ColumnFills;
+import io.schemalog.kafka.shard.SentTypes;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.stream.ChangeEvent;
@@ -43,6 +44,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     long index = change.position().index();
     List<String> staleTables = new ArrayList<>();
     List<String> unsentTables = new ArrayList<>();
+    List<SentTypes.Entry> sentTypes = new ArrayList<>();
     for (ChangeEvent.ChangedTable logged : change.tables()) {
       String name = logged.name();
       TopicState.Removal removal = findRemoval(logged, initial, index);
@@ -53,6 +55,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         boolean isAccepted = options.acceptsDdlChange().test(name);
         if (!isAccepted) {
           checkTypes(change, table, after, initial);
+          sentTypes.addAll(listSentTypes(table, after, removal != null, initial));
         }
         boolean hasSentDeletes = change.position().equals(initial.findEmptyPosition(name));
         Effect effect = hasSentDeletes ? Effect.NONE : findEffect(change, logged, initial);
@@ -73,7 +76,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         if (table.rowSource() == null
             && !after.primaryKeyOrdinals().isEmpty()
             && !isAccepted
-            && !isFirstDefinitions(change)) {
+            && !TopicState.isFirstDefinitions(change)) {
           state = state.withEmptyTable(name, change.position());
         } else if (effect != Effect.NONE) {
           state = state.withEmptyTable(name, null);
@@ -81,13 +84,10 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       }
       state = rememberNames(table, state, index);
     }
-    return state.withSelection(
-        state.selection().withStaleTables(staleTables).withUnsentGlobs(unsentTables));
-  }
-
-  /** Their tables may have rows, which a sink can hold from a dump. */
-  private static boolean isFirstDefinitions(ChangeEvent.SchemaChanged change) {
-    return change.changeId().startsWith("definitions@");
+    return state
+        .withSentTypes(sentTypes)
+        .withSelection(
+            state.selection().withStaleTables(staleTables).withUnsentGlobs(unsentTables));
   }
 
   static List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
@@ -138,6 +138,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     return state
         .withRemoval(getRemovalName(column), new TopicState.Removal(name.index(), ""))
         .withFormerType(new ColumnFills.Fill(digestName(column), type, table))
+        .withSentTypes(SinkTypes.describeLength(table, column))
         .withFill(createFill(table, column));
   }
 
@@ -172,6 +173,31 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     return state;
   }
 
+  /** Returns the types of the new columns of {@code table}, and the lengths that others lose. */
+  private List<SentTypes.Entry> listSentTypes(
+      ChangeEvent.ChangedTable table,
+      TableDefinition after,
+      boolean hasFormerName,
+      TopicState state) {
+    String name = table.name();
+    TableDefinition before = table.before();
+    List<SentTypes.Entry> entries = new ArrayList<>();
+    if (CutOver.isToolTable(name) || (before == null && hasFormerName)) {
+      return entries;
+    }
+    for (Column column : after.columns()) {
+      Column old = before == null ? null : findColumn(before, column.name());
+      if (old == null && state.formerTypes().listValues(name, digestName(column)).isEmpty()) {
+        entries.addAll(SinkTypes.describeColumn(name, column));
+      } else if (old != null
+          && !Objects.equals(TextLimit.findLimit(old), TextLimit.findLimit(column))) {
+        SinkTypes.describeLength(name, old)
+            .forEach(entry -> entries.add(entry.withAccepted(options.skipsTypeChecks(name))));
+      }
+    }
+    return entries;
+  }
+
   private void checkTypes(
       ChangeEvent.SchemaChanged change,
       ChangeEvent.ChangedTable table,
@@ -182,7 +208,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         findRemoval(table, state, change.position().index()) != null
             ? state.findFormerDefinition(name)
             : table.before();
-    if (before == null || CutOver.isToolTable(name) || options.acceptsTypeChange().test(name)) {
+    if (before == null || options.skipsTypeChecks(name)) {
       return;
     }
     for (Column column : after.columns()) {
@@ -191,8 +217,8 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
       if (old != null
           ? SinkColumns.altersValues(old, column)
           : state.formerTypes().listValues(name, digestName(column)).stream()
-              .anyMatch(
-                  former -> SinkColumns.roundsValues(Precision.parse(former), column.type()))) {
+              .anyMatch(former ->
+                  SinkColumns.roundsValues(Precision.parse(former), Precision.of(column.type())))) {
         throw new ConnectException(
             ("The statement at position %s makes column %s of table %s a %s, so a sink that keeps the former type would round its values or replace labels: %s."
                     + " Alter the column in the sinks, and restart the task with the table in accept.type.changes.")

@@ -8,6 +8,7 @@ import static java.util.stream.Collectors.joining;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.shard.ColumnFills;
+import io.schemalog.kafka.shard.SentTypes;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.kafka.shard.TopicState;
@@ -15,6 +16,7 @@ import io.schemalog.protocol.stream.FormerName;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.TableOperation;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -76,6 +78,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   private final String topicPrefix;
   private final String database;
   private final String taskId;
+  private final SinkTypes sinkTypes;
   private final Map<Integer, Long> rowCountsByShard = new HashMap<>();
   private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
   private List<SourceRecord> records = new ArrayList<>();
@@ -90,6 +93,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   public RecordFactory(RecordOptions options, String taskId) {
     this.taskId = taskId;
     this.options = options;
+    sinkTypes = new SinkTypes(options);
     topicPrefix = options.topicPrefix();
     database = options.database();
   }
@@ -121,7 +125,8 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   @Override
   public TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
-    return new DdlEffects(options, this::getSchema).applyChange(change, state);
+    TopicState next = new DdlEffects(options, this::getSchema).applyChange(change, state);
+    return next.sentTypes().equals(state.sentTypes()) ? next : reconcileTypes(next);
   }
 
   @Override
@@ -134,9 +139,32 @@ public final class RecordFactory implements ShardPoller.Listener {
     return DdlEffects.listReplacedTables(change, state);
   }
 
+  @Override
+  public boolean checksCopies(String table) {
+    return options.isSelected().test(table)
+        && !CutOver.isToolTable(table)
+        && !options.acceptsDdlChange().test(table)
+        && !options.acceptsPartialCopy().test(table);
+  }
+
+  @Override
+  public boolean isCutOver(ChangeEvent.ChangedTable table) {
+    return CutOver.isCutOver(table);
+  }
+
   /** Returns {@code state} once other shards have added columns with {@code fills}. */
   public TopicState reconcileFills(TopicState state, Set<ColumnFills.Fill> fills) {
     return state.reconcileFills(fills, options.acceptsDdlChange());
+  }
+
+  /** Makes the sent {@code types} of any shards known to later checks. */
+  public void addSentTypes(Collection<SentTypes.Entry> types) {
+    sinkTypes.addEntries(types);
+  }
+
+  /** See {@link SinkTypes#reconcileTypes}. */
+  public TopicState reconcileTypes(TopicState state) {
+    return sinkTypes.reconcileTypes(state);
   }
 
   @Override
@@ -153,6 +181,7 @@ public final class RecordFactory implements ShardPoller.Listener {
         && !options.isSelected().test(row.table())) {
       return; // A stale table's name can be a glob of others, or have left the selection.
     }
+    sinkTypes.checkRow(row);
     TableSchema table = getSchema(row.table(), row.definition());
     Struct before = row.before() == null ? null : table.convertRow(row.before());
     Struct after = row.after() == null ? null : table.convertRow(row.after());

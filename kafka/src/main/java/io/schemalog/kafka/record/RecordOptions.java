@@ -10,6 +10,7 @@ import java.util.function.Predicate;
  * @param acceptsDdlChange whether its sinks themselves apply what DDL does to existing rows
  * @param acceptsTypeChange whether its sinks hold the values of a column's new type exactly
  * @param replacesInvalidDates whether any date that no calendar has may become null or 1970-01-01
+ * @param acceptsPartialCopy whether a cut-over may have fewer rows than its sinks
  */
 public record RecordOptions(
     String topicPrefix,
@@ -20,4 +21,11 @@ public record RecordOptions(
     Predicate<String> acceptsKeyChange,
     Predicate<String> acceptsDdlChange,
     Predicate<String> acceptsTypeChange,
-    Predicate<String> replacesInvalidDates) {}
+    Predicate<String> replacesInvalidDates,
+    Predicate<String> acceptsPartialCopy) {
+  boolean skipsTypeChecks(String table) {
+    return CutOver.isToolTable(table)
+        || acceptsTypeChange.test(table)
+        || acceptsDdlChange.test(table);
+  }
+}

@@ -46,7 +46,7 @@ final class SinkColumns {
    * Returns whether a column of type {@code old} stores some value of {@code type} as another,
    * without an error. A value that is merely too long or too large fails the sink.
    */
-  static boolean roundsValues(Precision old, ColumnType type) {
+  static boolean roundsValues(Precision old, Precision type) {
     boolean isExact =
         switch (type.family()) {
           case INTEGER, DECIMAL, YEAR, BIT -> true;
@@ -60,7 +60,7 @@ final class SinkColumns {
           type.family() == old.family()
               ? type.scale() > old.scale()
               : type.family() != TypeKind.Family.DATE;
-      case ENUM, SET -> !old.equals(Precision.of(type));
+      case ENUM, SET -> !old.equals(type);
       case BIT, STRING, BYTES -> false;
     };
   }
@@ -71,20 +71,29 @@ final class SinkColumns {
    */
   static boolean altersValues(Column old, Column column) {
     return old.type().labels().isEmpty()
-        ? roundsValues(Precision.of(old.type()), column.type()) || dropsTrailingSpaces(old, column)
+        ? roundsValues(Precision.of(old.type()), Precision.of(column.type()))
+            || dropsTrailingSpaces(old, column)
         : replacesLabels(old.type(), column.type());
   }
 
   /**
    * MySQL takes an unknown label for one in another case, or a number for an index or a bit mask.
+   * It also sorts the labels of a SET value by those of the column.
    */
-  private static boolean replacesLabels(ColumnType old, ColumnType type) {
+  static boolean replacesLabels(ColumnType old, ColumnType type) {
     List<String> labels = old.labels();
     if (type.labels().isEmpty()) {
       return true;
     }
     double maxNumber = old.kind() == TypeKind.SET ? Math.pow(2, labels.size()) - 1 : labels.size();
     Set<String> knownLabels = Set.copyOf(labels);
+    if (type.kind() == TypeKind.SET
+        && !type.labels().stream()
+            .filter(knownLabels::contains)
+            .toList()
+            .equals(labels.stream().filter(type.labels()::contains).toList())) {
+      return true;
+    }
     return type.labels().stream()
         .filter(label -> !knownLabels.contains(label))
         .anyMatch(label ->
@@ -92,13 +101,11 @@ final class SinkColumns {
                 || (label.matches("\\s*\\+?\\d+") && Double.parseDouble(label) <= maxNumber));
   }
 
-  /** {@link ColumnSchema} makes a sink create a CHAR only for a column whose default it states. */
   private static boolean dropsTrailingSpaces(Column old, Column column) {
     return old.type().kind() == TypeKind.CHAR
         && column.type().kind() != TypeKind.CHAR
         && column.type().family() == TypeKind.Family.STRING
-        && !old.nullable()
-        && old.defaultValue() instanceof ColumnDefault.Literal;
+        && TextLimit.findLimit(old) != null;
   }
 
   /** Returns whether existing rows get NULL when {@code column} is added. */

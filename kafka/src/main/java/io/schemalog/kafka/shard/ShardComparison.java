@@ -30,6 +30,9 @@ public final class ShardComparison {
    */
   public interface Check {
     void checkVersions(String table, Version own, Version other);
+
+    /** Only one of {@code shard} and the shard that it is compared with has {@code table}. */
+    default void onUnsharedTable(int shard, String table, TableDefinition definition) {}
   }
 
   /** A table's definition on {@code shard}. */
@@ -100,8 +103,13 @@ public final class ShardComparison {
                         shard,
                         new StreamMessage.ListTables(new TableFilter(globs), index),
                         StreamMessage.TableList.class))
-                .thenApply(own -> own.map(StreamMessage.TableList::fingerprints).orElse(Map.of()))
-                .thenCompose(own -> checkTables(new Tables(shard, own), reference)));
+                .thenCompose(own ->
+                    own.isEmpty() || reference.isEmpty()
+                        ? CompletableFuture.allOf()
+                        : checkTables(
+                            new Tables(shard, own.get().fingerprints()),
+                            reference.get(),
+                            new TableFilter(globs))));
   }
 
   /** Returns the index of a start time, and otherwise one after the end of the log. */
@@ -119,7 +127,7 @@ public final class ShardComparison {
     return result.isDone() && result.join().isEmpty();
   }
 
-  private CompletableFuture<Tables> findReference(List<Integer> candidates) {
+  private CompletableFuture<Optional<Tables>> findReference(List<Integer> candidates) {
     references.values().removeIf(ShardComparison::hasTimedOut);
     return references
         .computeIfAbsent(candidates.getFirst(), this::listSentTables)
@@ -127,8 +135,7 @@ public final class ShardComparison {
             tables ->
                 tables.isEmpty() && candidates.size() > 1
                     ? findReference(candidates.subList(1, candidates.size()))
-                    : CompletableFuture.completedFuture(
-                        tables.orElse(new Tables(candidates.getFirst(), Map.of()))),
+                    : CompletableFuture.completedFuture(tables),
             loop);
   }
 
@@ -145,9 +152,11 @@ public final class ShardComparison {
         .thenApply(response -> response.map(list -> new Tables(shard, list.fingerprints())));
   }
 
-  private CompletableFuture<Void> checkTables(Tables own, Tables reference) {
-    CompletableFuture<Void> result = CompletableFuture.allOf();
+  private CompletableFuture<Void> checkTables(Tables own, Tables reference, TableFilter compared) {
     int shard = own.shard();
+    CompletableFuture<Void> result =
+        reportUnsharedTables(shard, own, reference, compared)
+            .thenCompose(_ -> reportUnsharedTables(shard, reference, own, compared));
     for (Map.Entry<String, Fingerprint> table : own.fingerprints().entrySet()) {
       Fingerprint other = reference.fingerprints().get(table.getKey());
       if (other != null && !other.equals(table.getValue())) {
@@ -163,6 +172,24 @@ public final class ShardComparison {
                               }
                             }),
                 loop);
+      }
+    }
+    return result;
+  }
+
+  /** Reports to the check of {@code shard} those of {@code tables} that {@code other} lacks. */
+  private CompletableFuture<Void> reportUnsharedTables(
+      int shard, Tables tables, Tables other, TableFilter compared) {
+    CompletableFuture<Void> result = CompletableFuture.allOf();
+    for (Map.Entry<String, Fingerprint> table : tables.fingerprints().entrySet()) {
+      String name = table.getKey();
+      if (compared.matches(name) && !other.fingerprints().containsKey(name)) {
+        result =
+            result
+                .thenComposeAsync(_ -> fetchVersion(tables.shard(), table.getValue()), loop)
+                .thenAccept(found ->
+                    found.ifPresent(
+                        version -> check.onUnsharedTable(shard, name, version.definition())));
       }
     }
     return result;

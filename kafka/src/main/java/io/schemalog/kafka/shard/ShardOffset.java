@@ -10,13 +10,18 @@ import java.util.Map;
  * @param checkpoint of that shard alone
  * @param needsSnapshot whether a snapshot is incomplete. Then {@code checkpoint} is its position.
  */
-public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot, TopicState topics) {
+public record ShardOffset(
+    Checkpoint checkpoint, boolean needsSnapshot, TopicState topics, RowCounts rowCounts) {
+  public ShardOffset(Checkpoint checkpoint, boolean needsSnapshot, TopicState topics) {
+    this(checkpoint, needsSnapshot, topics, RowCounts.EMPTY);
+  }
+
   public ShardOffset(Checkpoint checkpoint, boolean needsSnapshot) {
     this(checkpoint, needsSnapshot, TopicState.EMPTY);
   }
 
   public ShardOffset withTopics(TopicState state) {
-    return new ShardOffset(checkpoint, needsSnapshot, state);
+    return new ShardOffset(checkpoint, needsSnapshot, state, rowCounts);
   }
 
   public ShardOffset withSelection(TableSelection selection) {
@@ -33,6 +38,7 @@ public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot, TopicSta
     Map<String, Object> stored = new HashMap<>(topicsMap);
     stored.put("checkpoint", checkpoint.toJson());
     stored.put("snapshot", needsSnapshot);
+    stored.putAll(rowCounts.toMap(checkpoint));
     return stored;
   }
 
@@ -50,6 +56,7 @@ public record ShardOffset(Checkpoint checkpoint, boolean needsSnapshot, TopicSta
           "the offset of shard %d has a checkpoint of shards %s"
               .formatted(shard, checkpoint.shards().keySet()));
     }
-    return new ShardOffset(checkpoint, needsSnapshot, TopicState.parse(stored));
+    return new ShardOffset(
+        checkpoint, needsSnapshot, TopicState.parse(stored), RowCounts.parse(stored, checkpoint));
   }
 }

@@ -58,6 +58,16 @@ public final class ShardPoller implements AutoCloseable {
     default List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
       return List.of();
     }
+
+    /** Returns whether a cut-over of {@code table} must copy all its rows. */
+    default boolean checksCopies(String table) {
+      return false;
+    }
+
+    /** Returns whether {@code table} gets the rows of a migration tool's copy of it. */
+    default boolean isCutOver(ChangeEvent.ChangedTable table) {
+      return false;
+    }
   }
 
   private static final int MAX_REFRESH_LAG_ENTRIES = 10_000;
@@ -70,6 +80,7 @@ public final class ShardPoller implements AutoCloseable {
   private final ChangeStreamReader reader;
   private final AcknowledgementTracker tracker;
   private final Queue<ChangeEvent> pendingEvents = new ArrayDeque<>();
+  private final RowCounter rowCounter;
 
   private long eventCount;
   private ShardOffset offset;
@@ -79,6 +90,8 @@ public final class ShardPoller implements AutoCloseable {
   private @Nullable Replay replay;
   private @Nullable TableRefresh refresh;
   private @Nullable RowRetraction retraction;
+  private @Nullable CopyCheck copyCheck;
+  private boolean hasPolled;
 
   /** The log index of the last statement whose retraction has started. */
   private long retractedIndex;
@@ -120,11 +133,17 @@ public final class ShardPoller implements AutoCloseable {
     deliveredOffset =
         stored != null ? stored : new ShardOffset(reader.getCheckpoint(), false, topics);
     offset = deliveredOffset.withTopics(topics);
+    rowCounter = new RowCounter(offset.rowCounts());
     deliveredIndex = getPolledIndex();
   }
 
   /** Passes the events that have arrived to {@code listener}, without blocking. */
   public void poll(Listener listener) throws StreamRefusedException, InterruptedException {
+    if (!hasPolled) {
+      hasPolled = true;
+      rowCounter.retainTables(listener::checksCopies);
+    }
+    pollCopyCheck();
     if (refresh != null) {
       pollRefresh(refresh, listener);
       return;
@@ -134,6 +153,19 @@ public final class ShardPoller implements AutoCloseable {
     // A snapshot is at the end of the log, and would be held open until the reader got there.
     if (!staleGlobs.isEmpty() && !offset.needsSnapshot() && getPolledIndex() > 0 && isNearEnd()) {
       refresh = new TableRefresh(loop, cluster, shard, options, staleGlobs);
+    }
+  }
+
+  /** Runs beside the shard's changes, since it rereads as many rows as the table has. */
+  private void pollCopyCheck() throws StreamRefusedException, InterruptedException {
+    CopyCheck.Copy copy = rowCounter.findUncheckedCopy();
+    if (copyCheck == null && copy != null) {
+      copyCheck = new CopyCheck(loop, cluster, options.get(), copy);
+    }
+    if (copyCheck != null && copyCheck.pollCompletion()) {
+      copyCheck.close();
+      copyCheck = null;
+      rowCounter.removeCheckedCopy();
     }
   }
 
@@ -164,6 +196,8 @@ public final class ShardPoller implements AutoCloseable {
       if (running.pollRows(row -> listener.onEvent(row, offset, offset))) {
         running.close();
         refresh = null;
+        rowCounter.replaceCounts(running.getRowCounts(), listener::checksCopies);
+        advanceOffset();
         offset =
             offset.withSelection(
                 offset.topics().selection().withoutRefreshGlobs(running.getGlobs()));
@@ -197,6 +231,7 @@ public final class ShardPoller implements AutoCloseable {
       ChangeEvent event = pendingEvents.remove();
       ShardOffset previous = offset;
       tracker.acknowledge(++eventCount);
+      rowCounter.countEvent(event, listener);
       advanceOffset();
       switch (event) {
         case ChangeEvent.SnapshotStarted started -> startSnapshot(started.position());
@@ -240,6 +275,9 @@ public final class ShardPoller implements AutoCloseable {
     if (retraction != null) {
       retraction.close();
     }
+    if (copyCheck != null) {
+      copyCheck.close();
+    }
     if (replay != null) {
       replay.reader().close();
     }
@@ -281,8 +319,14 @@ public final class ShardPoller implements AutoCloseable {
 
   private void advanceOffset() {
     Checkpoint checkpoint = tracker.getCheckpoint();
-    if (checkpoint.findPosition(shard) != null) {
-      offset = new ShardOffset(checkpoint, false, offset.topics());
+    LogPosition position = checkpoint.findPosition(shard);
+    if (position != null) {
+      // Within a transaction, the checkpoint and its counts remain those before it.
+      RowCounts counts =
+          position.index() < rowCounter.getCountedIndex()
+              ? offset.rowCounts()
+              : rowCounter.encodeCounts();
+      offset = new ShardOffset(checkpoint, false, offset.topics(), counts);
     }
   }
 

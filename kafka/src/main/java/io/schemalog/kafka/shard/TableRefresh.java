@@ -10,7 +10,9 @@ import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -30,6 +32,7 @@ final class TableRefresh implements AutoCloseable {
   private final ReaderOptions options;
   private final List<String> globs;
   private final Queue<ChangeEvent> events = new ArrayDeque<>();
+  private final Map<String, Long> rowCounts = new HashMap<>();
   private ChangeStreamReader reader;
   private long snapshotIndex = NOT_STARTED;
   private Duration startTimeout = Duration.ofSeconds(2);
@@ -64,6 +67,11 @@ final class TableRefresh implements AutoCloseable {
     return startDeadline.hasPassed();
   }
 
+  /** Returns the number of rows that the latest attempt has passed on, by table. */
+  Map<String, Long> getRowCounts() {
+    return rowCounts;
+  }
+
   List<String> getGlobs() {
     return globs;
   }
@@ -84,6 +92,7 @@ final class TableRefresh implements AutoCloseable {
     }
     if (events.peek() instanceof ChangeEvent.SnapshotStarted) {
       snapshotIndex = events.remove().position().index();
+      rowCounts.clear();
       if (snapshotIndex < minimumIndex) {
         // Later changes have been delivered, so they wait longer for the next attempt.
         startTimeout =
@@ -112,6 +121,7 @@ final class TableRefresh implements AutoCloseable {
         return true;
       }
       if (event instanceof ChangeEvent.RowChanged row) {
+        rowCounts.merge(row.table(), 1L, Long::sum);
         listener.accept(row);
       }
     }

@@ -8,6 +8,7 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.stream.ChangeEvent;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -39,6 +40,7 @@ public record TopicState(
     List<String> removals,
     List<String> formerDefinitions,
     ColumnFills formerTypes,
+    SentTypes sentTypes,
     ColumnFills fills,
     List<TableMark> acceptances,
     List<TableMark> emptyTables) {
@@ -63,9 +65,15 @@ public record TopicState(
         List.of(),
         List.of(),
         ColumnFills.EMPTY,
+        SentTypes.EMPTY,
         ColumnFills.EMPTY,
         List.of(),
         List.of());
+  }
+
+  /** Their tables may have rows, which a sink can hold from a dump. */
+  public static boolean isFirstDefinitions(ChangeEvent.SchemaChanged change) {
+    return change.changeId().startsWith("definitions@");
   }
 
   public static String computeDigest(String text) {
@@ -80,6 +88,7 @@ public record TopicState(
         removals,
         formerDefinitions,
         formerTypes,
+        sentTypes,
         fills,
         acceptances,
         emptyTables);
@@ -94,6 +103,7 @@ public record TopicState(
         removals,
         formerDefinitions,
         formerTypes,
+        sentTypes,
         fills,
         acceptances,
         emptyTables.stream().filter(mark -> !refreshed.coversGlob(mark.glob())).toList());
@@ -113,6 +123,7 @@ public record TopicState(
         removals,
         formerDefinitions,
         formerTypes,
+        sentTypes,
         fills,
         acceptances,
         retainLast(updated, MAX_EMPTY_TABLE_COUNT));
@@ -141,6 +152,7 @@ public record TopicState(
         removals,
         formerDefinitions,
         formerTypes,
+        sentTypes,
         fills,
         updated,
         emptyTables);
@@ -154,9 +166,26 @@ public record TopicState(
         removals,
         formerDefinitions,
         formerTypes.withFill(type),
+        sentTypes,
         fills,
         acceptances,
         emptyTables);
+  }
+
+  public TopicState withSentTypes(Collection<SentTypes.Entry> added) {
+    return added.isEmpty()
+        ? this
+        : new TopicState(
+            hasShardInKey,
+            takesNewNames,
+            selection,
+            removals,
+            formerDefinitions,
+            formerTypes,
+            sentTypes.withEntries(added),
+            fills,
+            acceptances,
+            emptyTables);
   }
 
   public TopicState withFill(ColumnFills.Fill fill) {
@@ -167,6 +196,7 @@ public record TopicState(
         removals,
         formerDefinitions,
         formerTypes,
+        sentTypes,
         fills.withFill(fill),
         acceptances,
         emptyTables);
@@ -194,6 +224,7 @@ public record TopicState(
         putEntry(removals, name, value, MAX_REMOVAL_COUNT),
         formerDefinitions,
         formerTypes,
+        sentTypes,
         fills,
         acceptances,
         emptyTables);
@@ -225,6 +256,7 @@ public record TopicState(
         removals,
         updated,
         formerTypes,
+        sentTypes,
         fills,
         acceptances,
         emptyTables);
@@ -249,6 +281,7 @@ public record TopicState(
     stored.put("removed", String.join(",", removals));
     stored.put("former_definitions", String.join(",", formerDefinitions));
     stored.put("former_types", encodeFills(formerTypes));
+    stored.put("sent_types", sentTypes.format());
     stored.put("fills", encodeFills(fills));
     stored.put("accepted", encodeNames(acceptances.stream().map(TableMark::format).toList()));
     stored.put("empty", encodeNames(emptyTables.stream().map(TableMark::format).toList()));
@@ -267,6 +300,7 @@ public record TopicState(
         splitList(stored.get("removed")),
         splitList(stored.get("former_definitions")),
         decodeFills(stored.get("former_types")),
+        SentTypes.parse(Objects.toString(stored.get("sent_types"), "")),
         decodeFills(stored.get("fills")),
         decodeNames(stored.get("accepted")).stream().map(TableMark::parse).toList(),
         decodeNames(stored.get("empty")).stream().map(TableMark::parse).toList());

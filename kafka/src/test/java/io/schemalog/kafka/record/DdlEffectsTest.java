@@ -46,6 +46,7 @@ final class DdlEffectsTest {
           _ -> false,
           _ -> false,
           _ -> false,
+          _ -> false,
           _ -> false);
 
   private final RecordFactory factory = new RecordFactory(OPTIONS, "task");
@@ -266,6 +267,7 @@ final class DdlEffectsTest {
                 _ -> false,
                 _ -> true,
                 _ -> false,
+                _ -> false,
                 _ -> false),
             "task");
     var table = new ChangeEvent.ChangedTable("t", TABLE, TABLE, "spare");
@@ -319,6 +321,18 @@ final class DdlEffectsTest {
                 catchThrowable(
                     () -> new ShardTypeCheck(OPTIONS).checkVersions("t", second, first))))
         .allMatch(failure -> expected ? failure instanceof ConnectException : failure == null);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SET, b a, true", "SET, c b a, true", "SET, a c b, false", "ENUM, b a, false"})
+  void labelsThatASinkWouldReorderFail(TypeKind kind, String labels, boolean expected) {
+    ColumnType type = ColumnType.of(kind).withLabels(List.of("a", "b"));
+    TableDefinition before = createTable(ID, AMOUNT.withType(type));
+    TableDefinition after =
+        createTable(ID, AMOUNT.withType(type.withLabels(List.of(labels.split(" ")))));
+
+    assertThat(catchThrowable(() -> applyChange("t", before, after)))
+        .matches(failure -> expected ? failure instanceof ConnectException : failure == null);
   }
 
   @Test

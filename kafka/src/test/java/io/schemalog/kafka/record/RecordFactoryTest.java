@@ -47,6 +47,7 @@ final class RecordFactoryTest {
               "accepted"::equals,
               _ -> false,
               _ -> false,
+              _ -> false,
               _ -> false),
           "task");
 

@@ -1,22 +1,24 @@
 #!/usr/bin/env python3
-"""A cut-over from a copy of only some rows, as made by pt-online-schema-change --where, leaves the other rows in the topic.
+"""A cut-over from a copy of only some rows, as made by pt-online-schema-change --where, leaves the other rows in the topic if 0.4.0 has sent them.
 
 Needs mysqld 8.4 on PATH, and KAFKA_LIB: the directory kafka/test-runtime/target/lib.
-With --control all rows are copied.
+PREVIOUS_SCHEMALOG must name the launcher of 0.4.0. With --control the first worker also runs this release.
 """
 import json
+import os
 import time
+from pathlib import Path
 
-from mysql_shard import start_mysql_cluster
-from schemalog_env import Kafka, TopicReader, create_source_config, execute_sql, run_script, wait_until
+from schemalog_env import Cluster, Kafka, TopicReader, create_source_config, execute_sql, run_script, wait_until
 
 
 def check_bug(environment):
     kafka = Kafka(environment, environment.base_port + 100)
-    worker = kafka.start_worker(0)
+    home = environment.home if environment.is_control else Path(os.environ["PREVIOUS_SCHEMALOG"]).resolve().parent.parent
+    worker = kafka.start_worker(0, properties=f"plugin.path={home}/plugins")
     topic = TopicReader(kafka, r"market\.orders\.invoice")
-    cluster, servers = start_mysql_cluster(environment)
-    source = servers[0].connect("orders")
+    cluster = Cluster(environment, "--shards", 1)
+    source = cluster.connect()
     mirror = {}
 
     def read_mirror():
@@ -29,8 +31,12 @@ def check_bug(environment):
     execute_sql(source, "INSERT INTO invoice VALUES (1, 7), (200, 8)")
     worker.wait_until_healthy().put_connector("source", create_source_config(cluster))
     wait_until(lambda: len(read_mirror()) == 2, 90, "the snapshot is delivered")
+    wait_until(lambda: '"snapshot": false' in json.dumps(worker.try_call_api("GET", "/connectors/source/offsets")), 60, "the snapshot is committed")
+    worker.process.terminate()
+    worker.process.wait()
+    worker = kafka.start_worker(1).wait_until_healthy()
     execute_sql(source, "CREATE TABLE _invoice_new LIKE invoice")
-    execute_sql(source, f"INSERT IGNORE INTO _invoice_new SELECT * FROM invoice WHERE id > {0 if environment.is_control else 100}")
+    execute_sql(source, "INSERT INTO _invoice_new VALUES (200, 8)")
     execute_sql(source, "RENAME TABLE invoice TO _invoice_old, _invoice_new TO invoice")
     execute_sql(source, "INSERT INTO invoice VALUES (99, 99)")
     wait_until(lambda: 99 in dict(read_mirror()) or worker.list_failures("source"), 60, "row 99 is delivered or the task fails", 0.5)

@@ -1,0 +1,174 @@
+package io.schemalog.kafka.record;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.kafka.shard.SentTypes;
+import io.schemalog.kafka.shard.TopicState;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.Row;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.connect.errors.ConnectException;
+
+/**
+ * The {@link SentTypes} of all shards. A sink creates a column from the first record of any shard,
+ * and never alters it, so each type must hold the values of every shard. Not thread-safe.
+ */
+final class SinkTypes {
+  /** Beyond this, only the types that are still in an offset are learned again. */
+  private static final int MAX_COLUMN_COUNT = 100_000;
+
+  private record ColumnKey(String table, String column) {}
+
+  private record LimitedColumn(String name, TextLimit limit, SentTypes.Entry entry) {}
+
+  private record LimitedTable(TableDefinition definition, List<LimitedColumn> columns) {}
+
+  private final RecordOptions options;
+  private final Map<ColumnKey, Set<SentTypes.Entry>> entriesByColumn = new HashMap<>();
+  private final Map<String, LimitedTable> limitsByTable = new HashMap<>();
+
+  /** Accepted entries that no offset has yet. */
+  private final List<SentTypes.Entry> unsavedEntries = new ArrayList<>();
+
+  SinkTypes(RecordOptions options) {
+    this.options = options;
+  }
+
+  /** Returns the entries for a {@code column} that a sink may not have created yet. */
+  static List<SentTypes.Entry> describeColumn(String table, Column column) {
+    List<SentTypes.Entry> entries = new ArrayList<>(describeLength(table, column));
+    entries.add(createEntry(table, column, ValueType.of(column.type()).format()));
+    return entries;
+  }
+
+  /** Returns the entry for the {@link TextLimit} of {@code column}, if it has one. */
+  static List<SentTypes.Entry> describeLength(String table, Column column) {
+    TextLimit limit = TextLimit.findLimit(column);
+    return limit == null ? List.of() : List.of(createEntry(table, column, limit.format()));
+  }
+
+  void addEntries(Collection<SentTypes.Entry> entries) {
+    if (entriesByColumn.size() > MAX_COLUMN_COUNT) {
+      entriesByColumn.clear();
+      limitsByTable.clear();
+    }
+    for (SentTypes.Entry entry : entries) {
+      var key = new ColumnKey(entry.table(), entry.column());
+      if (entriesByColumn.computeIfAbsent(key, _ -> new HashSet<>()).add(entry)) {
+        limitsByTable.remove(entry.table());
+      }
+    }
+  }
+
+  /**
+   * Throws {@link ConnectException} if a type in {@code state} conflicts with that of another
+   * shard. Once the conflict is accepted, the rows that a sink may have rounded become stale.
+   */
+  TopicState reconcileTypes(TopicState state) {
+    addEntries(state.sentTypes().entries());
+    List<String> staleTables = new ArrayList<>();
+    for (SentTypes.Entry own : state.sentTypes().entries()) {
+      for (SentTypes.Entry other : getEntries(own.table(), own.column())) {
+        if (!own.isAccepted() && (roundsValues(own, other) || roundsValues(other, own))) {
+          requireAcceptance(own, other);
+          unsavedEntries.addAll(List.of(own.withAccepted(true), other.withAccepted(true)));
+          if (roundsValues(other, own) && !options.acceptsDdlChange().test(own.table())) {
+            staleTables.add(own.table());
+          }
+        }
+      }
+    }
+    if (unsavedEntries.isEmpty()) {
+      return state;
+    }
+    TopicState reconciled = state.withSentTypes(unsavedEntries);
+    unsavedEntries.clear();
+    return reconciled.withSelection(state.selection().withStaleTables(staleTables));
+  }
+
+  /** Throws {@link ConnectException} if a sink would cut a text of {@code row} without an error. */
+  void checkRow(ChangeEvent.RowChanged row) {
+    Row after = row.after();
+    if (after == null) {
+      return;
+    }
+    for (LimitedColumn column : listLimitedColumns(row.table(), after.definition())) {
+      TextLimit limit = column.limit();
+      if (!(after.get(column.name()) instanceof String value) || limit.holdsValue(value)) {
+        continue;
+      }
+      // A sink passes a value that it refuses only once its column has been widened.
+      if (!limit.refusesValue(value) && !options.skipsTypeChecks(row.table())) {
+        throw new ConnectException(
+            ("A row at position %s has trailing white space in column %s of table %s, which a sink that has created the column as %s(%d) would cut."
+                    + " Widen the column in the sinks, and restart the task with the table in accept.type.changes.")
+                .formatted(
+                    row.position(), column.name(), row.table(), limit.kind(), limit.length()));
+      }
+      unsavedEntries.add(column.entry().withAccepted(true));
+      addEntries(unsavedEntries);
+    }
+  }
+
+  private List<LimitedColumn> listLimitedColumns(String table, TableDefinition definition) {
+    LimitedTable cached = limitsByTable.get(table);
+    if (cached != null && cached.definition().equals(definition)) {
+      return cached.columns();
+    }
+    List<LimitedColumn> columns = new ArrayList<>();
+    for (Column column : definition.columns()) {
+      Set<SentTypes.Entry> entries = getEntries(table, foldName(column));
+      for (SentTypes.Entry entry : entries) {
+        TextLimit limit = TextLimit.parse(entry.type());
+        if (limit != null && !limit.holdsType(column.type()) && !isAccepted(entry)) {
+          columns.add(new LimitedColumn(column.name(), limit, entry));
+        }
+      }
+    }
+    limitsByTable.put(table, new LimitedTable(definition, columns));
+    return columns;
+  }
+
+  private void requireAcceptance(SentTypes.Entry own, SentTypes.Entry other) {
+    if (!options.skipsTypeChecks(own.table()) && !(isAccepted(own) && isAccepted(other))) {
+      throw new ConnectException(
+          ("Shards have created column %s of table %s as %s and as %s, so a sink that takes the type of its first record would round or replace values."
+                  + " Give the sinks a column that holds both, and restart the task with the table in accept.type.changes, which sends the affected rows again.")
+              .formatted(
+                  own.column(),
+                  own.table(),
+                  ValueType.parse(own.type()).describe(),
+                  ValueType.parse(other.type()).describe()));
+    }
+  }
+
+  private boolean isAccepted(SentTypes.Entry entry) {
+    return getEntries(entry.table(), entry.column()).contains(entry.withAccepted(true));
+  }
+
+  private Set<SentTypes.Entry> getEntries(String table, String column) {
+    return entriesByColumn.getOrDefault(new ColumnKey(table, column), Set.of());
+  }
+
+  private static boolean roundsValues(SentTypes.Entry sink, SentTypes.Entry source) {
+    return !sink.type().equals(source.type())
+        && TextLimit.parse(sink.type()) == null
+        && TextLimit.parse(source.type()) == null
+        && ValueType.parse(sink.type()).roundsValues(ValueType.parse(source.type()));
+  }
+
+  private static SentTypes.Entry createEntry(String table, Column column, String type) {
+    return new SentTypes.Entry(table, foldName(column), type, false);
+  }
+
+  private static String foldName(Column column) {
+    return column.name().toLowerCase(Locale.ROOT);
+  }
+}

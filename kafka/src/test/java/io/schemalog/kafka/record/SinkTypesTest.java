@@ -1,0 +1,215 @@
+package io.schemalog.kafka.record;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
+import io.schemalog.kafka.shard.ShardComparison;
+import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.TableSelection;
+import io.schemalog.kafka.shard.TopicState;
+import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.Row;
+import io.schemalog.stream.StartPoint;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class SinkTypesTest {
+  private static final Column ID = Column.of(1, "id", ColumnType.INT, false);
+  private static final List<IndexDefinition> KEY = List.of(IndexDefinition.primaryKey(1));
+  private static final TableDefinition ONLY_KEY = TableDefinition.of(List.of(ID), KEY);
+  private static final TableDefinition SCALE_2 = createDecimalTable(2);
+  private static final TableDefinition SCALE_4 = createDecimalTable(4);
+
+  private final Shard first = new Shard();
+  private final Shard second = new Shard();
+  private boolean acceptsTypeChange;
+
+  @Test
+  void columnOrTableThatAnotherShardHasCreatedWithAnotherScaleFails() {
+    first.applyChanges(ONLY_KEY, SCALE_2);
+
+    for (TableDefinition before : Arrays.asList(ONLY_KEY, null)) {
+      assertThatThrownBy(() -> second.applyChanges(before, SCALE_4))
+          .hasMessageContaining("as DECIMAL of scale 4 and as DECIMAL of scale 2");
+    }
+  }
+
+  @Test
+  void shardsAtDifferentPointsOfOneHistoryDoNotConflict() {
+    first.applyChanges(ONLY_KEY, SCALE_4, SCALE_2, ONLY_KEY, SCALE_2);
+    second.applyChanges(ONLY_KEY, SCALE_4);
+
+    assertThat(first.reconcileTypes()).isEqualTo(first.state);
+    assertThat(second.reconcileTypes()).isEqualTo(second.state);
+  }
+
+  @Test
+  void labelsConflictOnlyIfASinkWouldReplaceOne() {
+    first.applyChanges(ONLY_KEY, createEnumTable("a", "b c"));
+    second.applyChanges(ONLY_KEY, createEnumTable("a", "b c", "d"));
+
+    assertThatThrownBy(() -> new Shard().applyChanges(ONLY_KEY, createEnumTable("a", "b c", "1")))
+        .hasMessageContaining("as ENUM('a','b c','1') and as ENUM('a','b c'");
+  }
+
+  @Test
+  void concurrentConflictFailsLaterAndItsAcceptanceSendsTheRoundedRowsOnce() {
+    first.applyChanges(ONLY_KEY, SCALE_2);
+    TopicState uncommitted = first.state;
+    first.state = TopicState.EMPTY;
+    second.applyChanges(ONLY_KEY, SCALE_4);
+    first.state = uncommitted;
+    assertThatThrownBy(second::reconcileTypes).hasMessageContaining("accept.type.changes");
+
+    acceptsTypeChange = true;
+    assertThat(first.reconcileTypes().selection().staleTables()).isEmpty();
+    assertThat(second.reconcileTypes().selection().staleTables()).containsExactly("t");
+
+    second.state = second.reconcileTypes().withSelection(TableSelection.EMPTY);
+    acceptsTypeChange = false;
+    assertThat(first.reconcileTypes().selection().staleTables()).isEmpty();
+    assertThat(second.reconcileTypes()).isEqualTo(second.state);
+  }
+
+  @Test
+  void columnThatOnlyOneShardHasAtTheStartIsComparedWithALaterOne() {
+    var check = new ShardTypeCheck(createOptions());
+    check.checkVersions(
+        "t", new ShardComparison.Version(0, SCALE_2), new ShardComparison.Version(1, ONLY_KEY));
+    first.state = check.addUnsharedTypes(0, first.state);
+
+    assertThatThrownBy(() -> second.applyChanges(ONLY_KEY, SCALE_4))
+        .hasMessageContaining("accept.type.changes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ab ", "a   ", "ab\n", "😀😀\t "})
+  void widenedTextFailsOnlyAtAValueThatASinkWouldCut(String value) {
+    first.applyChanges(createTextTable(2), createTextTable(9));
+
+    first.sendRows("ab", "a ", "😀 ");
+    assertThatThrownBy(() -> first.sendRows(value)).hasMessageContaining("VARCHAR(2) would cut");
+  }
+
+  @Test
+  void refusedValueOrAcceptanceProvesThatTheSinksAreWidened() {
+    first.applyChanges(createTextTable(2), createTextTable(5));
+    first.sendRows("abc");
+    first.sendRows("ab  ");
+
+    first.applyChanges(createTextTable(5), createTextTable(9));
+    assertThatThrownBy(() -> first.sendRows("abcde ")).hasMessageContaining("VARCHAR(5)");
+    acceptsTypeChange = true;
+    first.sendRows("abcde ");
+    acceptsTypeChange = false;
+    first.sendRows("abcde ");
+  }
+
+  @Test
+  void lengthOfADroppedColumnOrOfAnotherShardApplies() {
+    first.applyChanges(
+        createTextTable(ColumnType.of(TypeKind.CHAR, 9, 0)), ONLY_KEY, createTextTable(9));
+    assertThatThrownBy(() -> first.sendRows("a ")).hasMessageContaining("as CHAR(9)");
+
+    first.state = TopicState.EMPTY;
+    first.applyChanges(ONLY_KEY, createTextTable(2));
+    second.applyChanges(ONLY_KEY, createTextTable(9));
+    assertThatThrownBy(() -> second.sendRows("ab ")).hasMessageContaining("as VARCHAR(2)");
+  }
+
+  /** A shard whose task restarts before each step, so that only its offset carries state. */
+  private final class Shard {
+    private TopicState state = TopicState.EMPTY;
+    private TableDefinition definition;
+    private long index;
+
+    /** Changes table t from each of {@code versions} to the next. */
+    void applyChanges(TableDefinition... versions) {
+      for (int next = 1; next < versions.length; next++) {
+        TableDefinition before = versions[next - 1];
+        definition = versions[next];
+        var table =
+            new ChangeEvent.ChangedTable("t", before, definition, before == null ? null : "t");
+        var change =
+            new ChangeEvent.SchemaChanged(
+                new LogPosition(0, 1, ++index), 5, "c", "DDL", null, List.of(table));
+        state = TopicState.parse(startTask().applyChange(change, state).toMap());
+      }
+    }
+
+    void sendRows(String... values) {
+      RecordFactory factory = startTask();
+      var position = new LogPosition(0, 1, ++index);
+      Map<Integer, StartPoint> shards = Map.of(0, new StartPoint.After(position));
+      var offset = new ShardOffset(new Checkpoint("c", new TreeMap<>(shards), Map.of()), false);
+      for (String value : values) {
+        Row row = Row.of(definition, Map.of("id", 1L, "v", value));
+        factory.onEvent(
+            new ChangeEvent.RowChanged(
+                position, 0, true, 5, "t", ChangeEvent.Operation.INSERT, null, row),
+            offset,
+            offset);
+      }
+      assertThat(factory.drainRecords()).hasSameSizeAs(values);
+      state = TopicState.parse(factory.reconcileTypes(state).toMap());
+    }
+
+    TopicState reconcileTypes() {
+      return startTask().reconcileTypes(state);
+    }
+  }
+
+  private RecordFactory startTask() {
+    var factory = new RecordFactory(createOptions(), "task");
+    factory.addSentTypes(first.state.sentTypes().entries());
+    factory.addSentTypes(second.state.sentTypes().entries());
+    return factory;
+  }
+
+  private RecordOptions createOptions() {
+    return new RecordOptions(
+        "market",
+        "orders",
+        true,
+        false,
+        _ -> true,
+        _ -> false,
+        _ -> false,
+        _ -> acceptsTypeChange,
+        _ -> false,
+        _ -> false);
+  }
+
+  private static TableDefinition createDecimalTable(int scale) {
+    return TableDefinition.of(
+        List.of(ID, Column.of(2, "v", ColumnType.of(TypeKind.DECIMAL, 12, scale), true)), KEY);
+  }
+
+  private static TableDefinition createEnumTable(String... labels) {
+    ColumnType type = ColumnType.of(TypeKind.ENUM).withLabels(List.of(labels));
+    return TableDefinition.of(List.of(ID, Column.of(2, "v", type, true)), KEY);
+  }
+
+  private static TableDefinition createTextTable(int length) {
+    return createTextTable(ColumnType.varchar(length));
+  }
+
+  private static TableDefinition createTextTable(ColumnType type) {
+    return TableDefinition.of(
+        List.of(ID, Column.of(2, "v", type, false).withDefault(new ColumnDefault.Literal(""))),
+        KEY);
+  }
+}
