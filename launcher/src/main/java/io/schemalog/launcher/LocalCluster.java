@@ -138,10 +138,12 @@ public final class LocalCluster {
   /** Records the packed processes of this machine, so that moving a server regroups none. */
   public void recordProcesses() {
     if (directory.config().settings().isPacked()) {
+      // A server that has moved away leaves its pid file, which says nothing about its new host.
+      boolean hasRecord = groups.hasRecord();
       groups.recordGroups(
           directory.config().servers().stream()
               .map(NodeConfig::name)
-              .filter(runFiles::hasPidFile)
+              .filter(name -> hasRecord ? findProcess(name).isPresent() : runFiles.hasPidFile(name))
               .toList());
     }
   }
@@ -162,24 +164,32 @@ public final class LocalCluster {
     try (var _ = ClusterLock.lockDirectory(directory.path())) {
       directory.reloadConfig();
       List<NodeName> nodes = runsWholeProcess ? groups.getNodesOfNamedProcess(node) : List.of(node);
+      // 'cluster replace' starts a server that has moved here in a process of its own.
+      List<NodeName> moved =
+          nodes.stream().allMatch(this::isHosted)
+              ? List.of()
+              : nodes.stream()
+                  .filter(name -> isHosted(name) && nodes.containsAll(findNodesOfProcess(name)))
+                  .toList();
+      // A start that is refused must neither stop nor record anything.
+      nodes.stream().filter(name -> !moved.contains(name)).forEach(this::requireStartable);
       groups.recordGroups(nodes);
-      if (!nodes.stream().allMatch(this::isHosted)) {
-        // 'cluster replace' starts a server that has moved here in a process of its own.
-        nodes.stream()
-            .filter(name -> isHosted(name) && nodes.containsAll(findNodesOfProcess(name)))
-            .forEach(this::stopProcess);
-      }
+      moved.forEach(this::stopProcess);
+      moved.forEach(this::requireStartable);
       process = startInForeground(nodes);
     }
     return process.waitFor();
   }
 
+  private void requireStartable(NodeName node) {
+    if (findProcess(node).isPresent()) {
+      throw new LaunchException(node + " is already running");
+    }
+    requirePortsFree(node);
+  }
+
   private Process startInForeground(List<NodeName> nodes) throws IOException {
     for (NodeName node : nodes) {
-      if (findProcess(node).isPresent()) {
-        throw new LaunchException(node + " is already running");
-      }
-      requirePortsFree(node);
       runFiles.setStopped(node, false);
     }
     ProcessBuilder builder =

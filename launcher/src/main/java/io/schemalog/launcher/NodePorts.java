@@ -34,6 +34,13 @@ public final class NodePorts {
     }
   }
 
+  /**
+   * Like {@link #isLocal}, but false for a name that does not resolve, as that of a lost machine.
+   */
+  static boolean isKnownLocal(String host) {
+    return !new InetSocketAddress(host, 0).isUnresolved() && isLocal(host);
+  }
+
   /** Throws {@link LaunchException} unless {@code node} belongs on this machine. */
   public static void requireLocal(NodeConfig node) {
     Address first = node.address();

@@ -70,7 +70,7 @@ final class ProcessGroups {
   List<NodeName> getNodesOfNamedProcess(NodeName name) {
     List<List<NodeName>> recorded =
         readGroups().stream()
-            .filter(group -> group.servers().contains(name) && NodePorts.isLocal(group.host()))
+            .filter(group -> group.servers().contains(name) && NodePorts.isKnownLocal(group.host()))
             .map(this::listRemainingServers)
             .filter(servers -> !servers.isEmpty())
             .toList();
@@ -79,15 +79,24 @@ final class ProcessGroups {
         : recorded.getFirst();
   }
 
-  /** Records the processes of the hosts of {@code nodes}. The caller holds the directory's lock. */
+  boolean hasRecord() {
+    return !readGroups().isEmpty();
+  }
+
+  /**
+   * Records the processes of the hosts of {@code nodes}. Other machines are omitted, since only
+   * they know their groups. The caller holds the directory's lock.
+   */
   void recordGroups(List<NodeName> nodes) {
     List<Group> recorded = readGroups();
     Set<String> hosts =
         Stream.concat(recorded.stream().map(Group::host), nodes.stream().map(this::getHost))
+            .distinct()
+            .filter(NodePorts::isKnownLocal)
             .collect(toSet());
     List<Group> groups =
         computeGroups().stream().filter(group -> hosts.contains(group.host())).toList();
-    if (!groups.equals(recorded)) {
+    if (!hosts.isEmpty() && !groups.equals(recorded)) {
       try {
         PrivateFiles.write(file, groups.stream().map(this::formatGroup).collect(joining()));
       } catch (IOException e) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,6 +45,27 @@ final class ProcessGroupsTest {
     moveServer(added, new Address(host, 14000));
     units.add(new ProcessGroups(directory).getProcessName(added));
     assertThat(listStartedServers(units)).containsExactlyInAnyOrderElementsOf(listServers(host));
+  }
+
+  @Test
+  void fileOmitsTheProcessesOfOtherMachines() {
+    String remoteHost = "192.0.2.1";
+    directory =
+        ClusterInitializer.create(
+            path,
+            new ClusterLayout(
+                2,
+                1,
+                List.of("127.0.0.1", "127.0.0.2", remoteHost),
+                13300,
+                Settings.DEFAULTS.with("servers_per_process", "2")));
+
+    new ProcessGroups(directory).recordGroups(NodeName.serversOf(0));
+
+    assertThat(path.resolve("processes"))
+        .content()
+        .contains("127.0.0.1")
+        .doesNotContain(remoteHost);
   }
 
   private List<NodeName> listStartedServers(Set<NodeName> units) {

@@ -113,6 +113,13 @@ final class OperatorCommandTest {
           .requireSuccess();
       nodes.stopProcess(first);
 
+      try (ServerSocket occupied = new ServerSocket()) {
+        occupied.bind(cluster.getDirectory().config().getNode(first).address().resolve());
+        assertThat(cluster.runCommand("server", first.toString(), "--whole-process").errors())
+            .contains("cannot listen");
+        assertThat(nodes.findProcess(moved)).as("the server after a refused takeover").isPresent();
+      }
+
       Process unit =
           new ProcessBuilder(
                   JavaCommand.createSchemalogCommand(
