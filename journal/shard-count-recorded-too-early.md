@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** It is recorded once handshakes with both peers have compared it, and not if `data` has a directory of the next shard, as when all three read one incomplete file.
 
-**Limit.** If all three first start with the same wrong count, and no directory contradicts it, they record it. The error names the file to delete.
+**Limit.** If all three [upgraded servers](shard-count-from-creation.md) first start with the same wrong count, and no directory contradicts it, they record it. The error names the file to delete.
 
 **Test.** `ShardCountTest.firstStartAfterAnUpgradeDoesNotRecordTheCountOfAnIncompleteFile`.
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /** An empty file that records the shard count by which a server's rows were placed. */
 record ShardCountMarker(ClusterDirectory directory, Disk disk) {
-  private static final String PREFIX = "shards-";
+  private static final String PREFIX = ClusterDirectory.SHARD_COUNT_PREFIX;
 
   /** Closes the disk and throws if the marker has another count than the cluster file. */
   void checkShardCount() {
@@ -24,8 +24,8 @@ record ShardCountMarker(ClusterDirectory directory, Disk disk) {
   }
 
   /**
-   * Creates the marker, once both peers have the same count. They may read the same incomplete
-   * file, which the directory of a further shard reveals.
+   * Creates the marker of an upgraded or empty server, once both peers have the same count. They
+   * may read the same incomplete file, which the directory of a further shard reveals.
    */
   void recordShardCount() {
     int shardCount = directory.config().shardCount();

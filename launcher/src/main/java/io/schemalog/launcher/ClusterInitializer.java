@@ -2,6 +2,7 @@ package io.schemalog.launcher;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.codec.file.FileOwners;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -47,12 +48,22 @@ public final class ClusterInitializer {
         writeMysqlLogin(directory, mysql);
       }
       for (NodeConfig server : config.servers()) {
+        writeShardCount(ClusterDirectory.getDataDirectory(directory, server.name()), config);
         writeCreationMarker(directory, server.name());
       }
       return finishCreation(directory, config);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot create a cluster in " + path + ": " + e, e);
     }
+  }
+
+  /**
+   * Makes a server refuse a cluster file with another shard count. The caller syncs the directory.
+   */
+  public static void writeShardCount(Path dataDirectory, ClusterConfig config) throws IOException {
+    FileOwners.createFileIfAbsent(
+        PrivateFiles.createDirectories(dataDirectory)
+            .resolve(ClusterDirectory.SHARD_COUNT_PREFIX + config.shardCount()));
   }
 
   /** Without its marker, a server waits to recover from peers that have no log either. */

@@ -37,6 +37,7 @@ public final class ServerDirectories {
                   .map(entry -> entry.getFileName().toString())
                   .anyMatch(name ->
                       !name.equals(ClusterDirectory.CREATION_MARKER_NAME)
+                          && !name.startsWith(ClusterDirectory.SHARD_COUNT_PREFIX)
                           && !name.startsWith(PrivateFiles.TEMPORARY_PREFIX)
                           && !name.endsWith(".lock")
                           && !name.equals("lost+found")

@@ -31,6 +31,9 @@ public final class ClusterDirectory {
   public static final String APPLICATION_USER = "app";
   public static final String CREATION_MARKER_NAME = "new-log";
 
+  /** With the shard count, names an empty file in each server's data directory. */
+  public static final String SHARD_COUNT_PREFIX = "shards-";
+
   private final Path path;
   private final Map<Credential, String> secrets = new EnumMap<>(Credential.class);
   private final boolean usesTls;
@@ -177,7 +180,7 @@ public final class ClusterDirectory {
     return getDataDirectory(path, node);
   }
 
-  private static Path getDataDirectory(Path directory, NodeName node) {
+  public static Path getDataDirectory(Path directory, NodeName node) {
     return directory.resolve("data").resolve(node.toString());
   }
 
