@@ -6,6 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The checkpoint covers what was written to the pipe, which is what the option asks for.
 
-**No fix.** Waiting until the pipe is empty would not help: `head -n 3` reads all ten lines and exits with 0, exactly as `cat` does. Only the consumer knows what it has stored, and `--exec` lets it say so. Removing the option would break documented use.
+**Failed attempt.** A prototype wrote one line at a time, and acknowledged it only when `FIONREAD` showed an empty pipe. That was right for `head -n 3`. But `sed -n 1,3p` read all ten lines, stored three and exited with 0.
+
+**No fix is possible.** The writer observes exactly the same from `cat`, which stores all ten. Only the consumer knows what it has stored, and `--exec` lets it say so. Removing the option would break documented use.
 
 **Test.** The known issue `ack_on_write_skips_unstored_events`.

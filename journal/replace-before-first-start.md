@@ -10,7 +10,7 @@ Found by an independent tester (a model).
 
 **Rejected.** Letting the replacement vote for two marked peers. Two machines that were set up again from the `cluster init` directory, after a loss of all data, have the same files. An empty shard would then hide the loss.
 
-**Limit.** With a peer down, the command cannot recognize the case. It must be repeated once both run.
+**No fix is possible while a peer is down.** That peer may hold the shard's only log, so the command can neither assume a new shard nor refuse: the recovery from a loss of all data replaces servers while their peers are down. When the peers start, all three directories are identical to those in the rejected case, where three empty disks must not start a log. Only the operator knows which case it is, and repeats the command with `--new-shard`.
 
 **Test.** `ClusterFilesTest.replacementBeforeTheFirstStartNeedsConfirmation`.
 

@@ -8,6 +8,6 @@ Found by a developer (a model) who reviewed an earlier fix.
 
 **Fix.** Their terms advance its reference too.
 
-**Limit.** A router that is cut off for about 200 such restarts still exits, and loses nothing.
+A later fix covers [a router that is cut off meanwhile](unobserved-restarts.md).
 
 **Test.** `RestoredShardTest.followsAShardThroughManyRestartsInWhichNoServerRecovers`. There is no cost.

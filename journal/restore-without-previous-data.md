@@ -10,7 +10,7 @@ Found by a developer (a model) who reviewed an earlier fix.
 
 **Rejected.** Comparing the entries' timestamps with the restore's time needs synchronized clocks, and fails after pruning.
 
-**Limit.** A step of the restored machine's own clock, between the restore and the start, changes the age. If it steps forward by more than the peers had run, or back by more than the age, only the replaced data's term identifies them. Peers of 0.4.0 send no uptime.
+Later fixes cover [a step of the clock](restore-with-stepping-clock.md) and [peers of 0.4.0](restore-beside-previous-release.md).
 
 **Test.** `SeveralMachinesTest.peersThatRanThroughARestoreExitAlthoughThePreviousDataIsLost`.
 

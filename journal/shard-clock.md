@@ -27,4 +27,4 @@ Two small exchanges for each server every 5 s, and two more clock readings for e
 ## Why two wrong clocks stay wrong
 
 Two clocks that jump 2 h ahead look exactly like two that were 2 h behind and have been corrected, and likewise for the jump back. The true times of the entries in between are
-recorded nowhere. A refusal while the log's time is ahead of the clock would cover only those 2 h, and was not tried.
+recorded nowhere. [Times after the correction](times-after-clock-correction.md) are found.

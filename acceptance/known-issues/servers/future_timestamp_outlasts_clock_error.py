@@ -1,9 +1,10 @@
 #!/usr/bin/env python3
-"""One entry from a primary whose clock was ahead gives wrong answers by time, long after all clocks are right.
+"""After a restart, answers by time are wrong for the period in which the log was ahead of the corrected clocks.
 
 usage: future_timestamp_outlasts_clock_error.py SCHEMALOG_PATH BASE_PORT [--control]
 Needs faketime. Two servers run with their clocks 2 h ahead, which outvotes the third. One is primary for a moment, and both restart with the right clock.
 Leader.propose stamps each entry with max(clock, previous timestamp), so all entries of the next 2 h carry that future time.
+The servers know the true times of these entries only until they restart.
 --control: only one clock is wrong.
 """
 import datetime
@@ -50,10 +51,12 @@ def check_times(cluster, is_control):
     middle = format_current_time()
     execute(connection, "INSERT INTO invoice VALUES (2, 0)")
     time.sleep(2)
+    cluster.run_command("cluster", "down")
+    cluster.run_command("cluster", "up")
     shown = cluster.run_command("schema", "show", "--table", "invoice", "--shard", 0, "--at", middle, check=False)
     name = next((name for name in ("old_name", "new_name") if name in shown.stdout), shown.stderr.strip())
     actual = name, read_ids(cluster, middle), read_ids(cluster, "now")
-    print("with right clocks: INSERT 1; RENAME COLUMN old_name TO new_name; 2 s later the time T; INSERT 2")
+    print("with right clocks: INSERT 1; RENAME COLUMN old_name TO new_name; 2 s later the time T; INSERT 2; restart")
     print("expected: (`schema show --at T`, `stream --from T`, `stream --from now`) = ('new_name', [2], [])")
     print(f"actual:   {actual}; `schema show` exits with {shown.returncode}")
     return (name == "new_name" or shown.returncode == 3) and actual[1:] == ([2], [])

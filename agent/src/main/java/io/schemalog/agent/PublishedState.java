@@ -53,6 +53,11 @@ record PublishedState(
   }
 
   @Override
+  public long getLastJumpTerm() {
+    return context.log().getLastJumpTerm();
+  }
+
+  @Override
   public Heartbeat getHeartbeat() {
     ReplicatedLog log = context.log();
     return new Heartbeat(

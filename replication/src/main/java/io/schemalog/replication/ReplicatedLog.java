@@ -122,6 +122,15 @@ public interface ReplicatedLog {
     return 0;
   }
 
+  default TimeLookup createTimeLookup(long timeMillis) {
+    return new TimeLookup(reader(), timeMillis, 0, 0);
+  }
+
+  /** Returns a term since which no restore has raised {@link #term}. */
+  default long getLastJumpTerm() {
+    return term();
+  }
+
   /** Returns for how long written entries have waited without any sync ending. */
   long getSyncStallMillis();
 

@@ -15,6 +15,11 @@ public interface PublisherHost {
 
   Heartbeat getHeartbeat();
 
+  /** Returns a term since which no restore has raised the server's term. */
+  default long getLastJumpTerm() {
+    return getHeartbeat().term();
+  }
+
   /**
    * Runs a read barrier. Passes true once this server is confirmed as the primary and has applied
    * everything committed before the call, or false if it is not the primary.

@@ -14,6 +14,7 @@ import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
+import io.schemalog.tracker.TrackerMessage.ElectedTerms;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
@@ -86,8 +87,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   public void onOpen(Connection<TrackerMessage> opened) {
     connection = opened;
     openSessions.add(this);
-    lastHeartbeat = host.getHeartbeat();
-    opened.send(lastHeartbeat);
+    writeHeartbeat(opened, host.getHeartbeat());
   }
 
   @Override
@@ -102,7 +102,8 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
         expectedAcknowledgements.clear();
         subscription = null;
       }
-      case Heartbeat _, Update _, CompactDelta _, Fetched _, Confirmed _ -> source.close();
+      case Heartbeat _, ElectedTerms _, Update _, CompactDelta _, Fetched _, Confirmed _ ->
+          source.close();
     }
     if (!source.isWritable()) {
       source.setReading(false);
@@ -159,9 +160,19 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       skippedHeartbeatCount++;
     } else if (requireNonNull(connection).isWritable()) {
       skippedHeartbeatCount = 0;
-      lastHeartbeat = heartbeat;
-      connection.send(heartbeat);
+      writeHeartbeat(connection, heartbeat);
     }
+  }
+
+  private void writeHeartbeat(Connection<TrackerMessage> subscriber, Heartbeat heartbeat) {
+    long distantTerm = heartbeat.term() - ShardSubscription.MIN_RESTORE_TERM_GAP;
+    if ((lastHeartbeat == null ? 0 : lastHeartbeat.term()) <= distantTerm
+        && host.getLastJumpTerm() <= distantTerm
+        && subscriber.getPeerRevision() >= 2) {
+      subscriber.send(new ElectedTerms(host.getLastJumpTerm(), heartbeat.term()));
+    }
+    lastHeartbeat = heartbeat;
+    subscriber.send(heartbeat);
   }
 
   void close() {

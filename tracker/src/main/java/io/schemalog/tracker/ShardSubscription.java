@@ -10,6 +10,7 @@ import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
+import io.schemalog.tracker.TrackerMessage.ElectedTerms;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
@@ -38,7 +39,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private static final int MAX_SMALL_DELTA_SIZE = 4;
 
   /** A restore raises the term by at least this much, and an election by at most 1,000. */
-  private static final long MIN_RESTORE_TERM_GAP = 100_000;
+  static final long MIN_RESTORE_TERM_GAP = 100_000;
 
   private final int shard;
   private final SubscriptionMode mode;
@@ -201,6 +202,11 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       case CompactDelta delta -> onCompactDelta(link, delta);
       case Fetched reply -> fetcher.onFetched(reply);
       case Confirmed reply -> pending.onConfirmed(link, reply);
+      case ElectedTerms terms -> {
+        if (highestTerm > 0 && highestTerm >= terms.firstTerm()) {
+          highestTerm = Math.max(highestTerm, terms.lastTerm());
+        }
+      }
       case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _, LimitHeartbeats _ ->
           LOG.warn(
               "{} sent an unexpected {}",

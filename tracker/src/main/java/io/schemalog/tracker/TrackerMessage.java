@@ -18,6 +18,7 @@ public sealed interface TrackerMessage
         CompactDelta,
         TrackerMessage.DeclineCompact,
         TrackerMessage.LimitHeartbeats,
+        TrackerMessage.ElectedTerms,
         TrackerMessage.Subscribe,
         TrackerMessage.Update,
         TrackerMessage.Fetch,
@@ -39,6 +40,7 @@ public sealed interface TrackerMessage
               .add(9, CompactDelta.class, CompactDelta::encode, CompactDelta::decode)
               .add(10, DeclineCompact.class, (_, _) -> {}, _ -> new DeclineCompact())
               .add(11, LimitHeartbeats.class, LimitHeartbeats::encode, LimitHeartbeats::decode)
+              .add(113, ElectedTerms.class, ElectedTerms::encode, ElectedTerms::decode)
               .build());
 
   /**
@@ -64,6 +66,21 @@ public sealed interface TrackerMessage
    * restarts from its index, with full deltas for a while.
    */
   record DeclineCompact() implements TrackerMessage {}
+
+  /**
+   * States that elections alone have raised the server's term from {@code firstTerm} to {@code
+   * lastTerm}. Precedes a heartbeat that could be taken for a restore. From revision 2.
+   */
+  record ElectedTerms(long firstTerm, long lastTerm) implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      writer.writeVarLong(firstTerm);
+      writer.writeVarLong(lastTerm);
+    }
+
+    private static ElectedTerms decode(ByteReader reader) {
+      return new ElectedTerms(reader.readVarLong(), reader.readVarLong());
+    }
+  }
 
   /** Lets the server omit up to {@code skipCount} heartbeats in a row that report no change. */
   record LimitHeartbeats(int skipCount) implements TrackerMessage {

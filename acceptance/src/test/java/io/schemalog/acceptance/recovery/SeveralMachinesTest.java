@@ -5,7 +5,10 @@ import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
@@ -235,12 +238,45 @@ final class SeveralMachinesTest {
     } else {
       restoreAndStartAll();
     }
+    restoreFirstMachineOntoEmptyDisk();
+
+    assertPeersExitAndCanBeRebuilt();
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.RELEASE_0_4_0)
+  void peersOfThePreviousReleaseThatRanThroughARestoreExit() throws Exception {
+    machines.killAll();
+    HOSTS.forEach(host -> runRestore(host).requireSuccess());
+    HOSTS.subList(1, 3).forEach(machines::usePreviousRelease);
+    machines.startAndWait();
+    restoreFirstMachineOntoEmptyDisk();
+
+    assertPeersExitAndCanBeRebuilt();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  @RequiresTool(ExternalTool.FAKETIME)
+  void peersThatRanThroughARestoreExitAlthoughItsClockWasWrong(int offsetHours) throws Exception {
+    restoreAndStartAll();
+    machines.setClockOffset(HOSTS.getFirst(), Duration.ofHours(offsetHours));
+    restoreFirstMachineOntoEmptyDisk();
+    machines.setClockOffset(HOSTS.getFirst(), Duration.ZERO);
+
+    assertPeersExitAndCanBeRebuilt();
+  }
+
+  private void restoreFirstMachineOntoEmptyDisk() throws Exception {
     machines.execute("INSERT INTO item VALUES (2)");
     String host = HOSTS.getFirst();
     machines.getNodes(host).killAll();
     FileTrees.delete(machines.getPath(host).resolve("data"));
     runRestoreWithUnreachablePeers(host);
-    machines.runCommand(host, "cluster start shard0-a").requireSuccess();
+  }
+
+  private void assertPeersExitAndCanBeRebuilt() throws SQLException {
+    machines.runCommand(HOSTS.getFirst(), "cluster start shard0-a").requireSuccess();
 
     for (NodeName peer : NodeName.serversOf(0).subList(1, 3)) {
       LocalCluster nodes = machines.getNodes(HOSTS.get(peer.member()));
@@ -249,6 +285,40 @@ final class SeveralMachinesTest {
     }
     machines.startAndWait();
     assertHasRowsOfBackup();
+  }
+
+  @Test
+  void startFromCopiesOfAllDirectoriesContinuesInANewTermRange() {
+    machines.killAll();
+    replaceDataWithCopy(HOSTS.getFirst());
+    machines.startAndWait();
+    assertThat(readTerm()).isLessThan(10_000);
+
+    machines.killAll();
+    HOSTS.forEach(this::replaceDataWithCopy);
+    machines.startAndWait();
+    long term = readTerm();
+    assertThat(term).isGreaterThan(1_000_000);
+
+    machines.killAll();
+    machines.startAndWait();
+    assertThat(readTerm()).isBetween(term, term + 10_000);
+  }
+
+  private void replaceDataWithCopy(String host) {
+    Path data = machines.getPath(host).resolve("data");
+    Path copy = root.resolve("copy");
+    FileTrees.copy(data, copy);
+    FileTrees.delete(data);
+    FileTrees.copy(copy, data);
+    FileTrees.delete(copy);
+  }
+
+  private long readTerm() {
+    Path backup = root.resolve("latest");
+    String position = machines.runCommand(HOSTS.getFirst(), "backup " + backup).requireSuccess();
+    FileTrees.delete(backup);
+    return LogPosition.parse(position.strip()).term();
   }
 
   private void runRestoreWithUnreachablePeers(String host) throws IOException {

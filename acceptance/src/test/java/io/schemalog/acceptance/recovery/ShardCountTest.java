@@ -1,9 +1,13 @@
 package io.schemalog.acceptance.recovery;
 
+import static io.schemalog.acceptance.CommandResult.runSchemalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.FileTrees;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import java.nio.file.Files;
@@ -11,6 +15,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster file that lacks the last shard is valid by itself. */
 final class ShardCountTest {
@@ -61,6 +67,43 @@ final class ShardCountTest {
 
       cluster.runCommand("cluster", "up").requireSuccess();
       assertThat(markers).allMatch(Files::exists);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void serversRefuseAnIncompleteFileAtTheirFirstStart(boolean isRestored, @TempDir Path root)
+      throws Exception {
+    Path path = root.resolve("cluster");
+    String clusterOption = "--cluster=" + path;
+    String portOption = "--base-port=" + FreePorts.reservePorts(15);
+    if (isRestored) {
+      String backup = root.resolve("backup").toString();
+      try (TestCluster original = TestCluster.start(2, 1)) {
+        original.runCommand("backup", backup).requireSuccess();
+      }
+      runSchemalog("restore", backup, clusterOption, portOption).requireSuccess();
+    } else {
+      runSchemalog(
+              "cluster",
+              "init",
+              "--hosts=127.0.0.1",
+              "--shards=2",
+              "--routers=1",
+              clusterOption,
+              portOption)
+          .requireSuccess();
+    }
+    NodeName.serversOf(1)
+        .forEach(server -> FileTrees.delete(ClusterDirectory.getDataDirectory(path, server)));
+    Path file = ClusterDirectory.getClusterFile(path);
+    Files.writeString(file, Files.readString(file).replaceAll("(?m)^  shard1-.*\\n", ""));
+
+    try {
+      assertThat(runSchemalog("cluster", "up", clusterOption).errors())
+          .contains("belongs to a cluster of 2 shards");
+    } finally {
+      new LocalCluster(ClusterDirectory.open(path)).killAll();
     }
   }
 }

@@ -1,24 +1,30 @@
 package io.schemalog.acceptance.recovery;
 
-import static io.schemalog.acceptance.CommandResult.runSchemalog;
+import static java.util.Objects.requireNonNull;
 
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LocalCluster;
+import io.schemalog.launcher.PrivateFiles;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Futures;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One shard on three loopback hosts, each with its own copy of a {@code cluster init} directory.
@@ -28,6 +34,7 @@ final class TestMachines implements AutoCloseable {
 
   private final Path root;
   private final List<String> machines = new ArrayList<>();
+  private final Map<String, List<String>> launchersByMachine = new HashMap<>();
 
   TestMachines(Path root) {
     this.root = root;
@@ -52,7 +59,40 @@ final class TestMachines implements AutoCloseable {
 
   /** Runs {@code command}, whose arguments are separated by spaces, in the machine's directory. */
   CommandResult runCommand(String machine, String command) {
-    return runSchemalog((command + " --cluster " + getPath(machine)).split(" ", -1));
+    List<String> words =
+        new ArrayList<>(
+            launchersByMachine.getOrDefault(machine, JavaCommand.createSchemalogCommand()));
+    words.addAll(List.of((command + " --cluster " + getPath(machine)).split(" ", -1)));
+    return CommandResult.run(words);
+  }
+
+  void usePreviousRelease(String machine) {
+    launchersByMachine.put(machine, List.of(requireNonNull(System.getenv("PREVIOUS_SCHEMALOG"))));
+  }
+
+  /** Steps the wall clock of all processes that the machine has started since the first call. */
+  void setClockOffset(String machine, Duration offset) throws IOException {
+    Path file = root.resolve(machine + ".clock");
+    PrivateFiles.write(file, "%+d".formatted(offset.toSeconds()));
+    // Without FAKETIME, the library that faketime preloads reads the file.
+    List<String> launcher =
+        new ArrayList<>(
+            List.of(
+                "faketime",
+                "-m",
+                "-f",
+                "+0",
+                "env",
+                "-u",
+                "FAKETIME",
+                "-u",
+                "FAKETIME_SHARED",
+                "FAKETIME_TIMESTAMP_FILE=" + file,
+                "FAKETIME_NO_CACHE=1",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0"));
+    launcher.addAll(JavaCommand.createSchemalogCommand());
+    launchersByMachine.put(machine, launcher);
   }
 
   /** Ignores the exit statuses, since a server may be fenced while its command runs. */

@@ -18,6 +18,7 @@ import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
+import io.schemalog.replication.TimeLookup;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;
@@ -341,9 +342,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
         () -> {
           TimeCoverage coverage = backend.findTimeCoverage();
           if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
+            TimeLookup logLookup = context.log().createTimeLookup(lookup.timeMillis() + 1);
             queryInBackground(
-                queries -> queries.getDefinitionAtTime(lookup, coverage, context.log().reader()),
-                responder);
+                queries -> queries.getDefinitionAtTime(lookup, coverage, logLookup), responder);
           } else if (lookup.timeMillis() > coverage.throughMillis()
               && waitCount < MAX_COVERAGE_WAITS) {
             context

@@ -20,6 +20,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
+import io.schemalog.replication.TimeLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -97,7 +98,14 @@ record HistoryQueries(
   ControlResponse getDefinitionAtTime(
       ControlRequest.GetDefinitionAtTime request,
       @Nullable TimeCoverage coverage,
-      LogReader reader) {
+      TimeLookup logLookup) {
+    LogReader reader = logLookup.reader();
+    long committedIndex;
+    try {
+      committedIndex = logLookup.findCorrectedIndex();
+    } catch (LogReadException _) {
+      return new ControlResponse.PositionPruned(pruneFloor);
+    }
     long savingTimeIndex = coverage == null ? 0 : coverage.savingTimeIndex();
     if (coverage != null
         && coverage.attachedIndex() > 0
@@ -105,18 +113,40 @@ record HistoryQueries(
         && request.timeMillis() < readEntryTime(reader, coverage.attachedIndex())) {
       return new ControlResponse.PositionPruned(pruneFloor);
     }
-    return switch (timeline.findVersion(
-        history,
-        request.table(),
-        request.timeMillis(),
-        index -> readEntryTime(reader, index),
-        savingTimeIndex)) {
+    LogPosition lastEvicted = timeline.findLastEvicted();
+    VersionLookup lookup =
+        committedIndex > (lastEvicted == null ? 0 : lastEvicted.index())
+            ? findVersionSince(committedIndex, request)
+            : timeline.findVersion(
+                history,
+                request.table(),
+                request.timeMillis(),
+                index -> readEntryTime(reader, index),
+                savingTimeIndex);
+    return switch (lookup) {
       case VersionLookup.Found(TableVersion version) ->
           new ControlResponse.Tables(appliedPosition, Map.of(request.table(), version));
       case VersionLookup.Absent _ -> new ControlResponse.Tables(appliedPosition, Map.of());
       case VersionLookup.Pruned _, VersionLookup.NotYetKnown _ ->
           new ControlResponse.PositionPruned(pruneFloor);
     };
+  }
+
+  /** The changes through {@code committedIndex} precede the time, whatever their timestamps. */
+  private VersionLookup findVersionSince(
+      long committedIndex, ControlRequest.GetDefinitionAtTime request) {
+    for (TimedChange change : timeline.getChangesAfter(history, committedIndex)) {
+      for (TimedChange.Table table : change.tables()) {
+        if (table.name().equals(request.table()) && change.timeMillis() > request.timeMillis()) {
+          return toLookup(table.before());
+        }
+      }
+    }
+    return toLookup(history.findCurrent(request.table()));
+  }
+
+  private static VersionLookup toLookup(@Nullable TableVersion version) {
+    return version == null ? new VersionLookup.Absent() : new VersionLookup.Found(version);
   }
 
   private static long readEntryTime(LogReader reader, long index) {

@@ -14,6 +14,9 @@ import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage.ClockReply;
 import io.schemalog.replication.message.PeerMessage.ClockRequest;
+import io.schemalog.replication.message.PeerMessage.ClockStepNotice;
+import io.schemalog.replication.message.PeerMessage.Hello;
+import io.schemalog.replication.message.PeerMessage.NotRestored;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -76,7 +79,13 @@ final class PeerConnections {
     }
   }
 
-  void requestClockSamples() {
+  /** Renews the samples in both directions, since the clocks need not step at the same instant. */
+  void onClockStep() {
+    requestClockSamples();
+    peers.forEach(peer -> peer.send(member.createEnvelope(new ClockStepNotice())));
+  }
+
+  private void requestClockSamples() {
     peers.forEach(Peer::requestClockSample);
   }
 
@@ -132,8 +141,21 @@ final class PeerConnections {
     }
 
     void send(Envelope envelope) {
-      if (connections.isEmpty()
-          || connections.getLast().getPeerRevision() < envelope.message().getRequiredRevision()) {
+      if (connections.isEmpty()) {
+        return;
+      }
+      if (connections.getLast().getPeerRevision() < envelope.message().getRequiredRevision()) {
+        if (envelope.message() instanceof NotRestored notice && notice.isCertain()) {
+          // Release 0.4.0 exits when it hears of its replacement, and stores nothing of the
+          // message.
+          send(
+              new Envelope(
+                  envelope.logId(),
+                  envelope.sender(),
+                  envelope.incarnation(),
+                  envelope.generations().incrementMember(name.member()),
+                  new Hello()));
+        }
         return;
       }
       connections.getLast().send(envelope);
@@ -174,6 +196,7 @@ final class PeerConnections {
             send(
                 member.createEnvelope(
                     new ClockReply(request.requestMillis(), System.currentTimeMillis())));
+        case ClockStepNotice _ -> requestClockSample();
         case ClockReply reply ->
             clock.addSample(name.member(), reply.requestMillis(), reply.wallClockMillis());
         default -> {

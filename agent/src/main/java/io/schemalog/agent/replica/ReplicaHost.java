@@ -57,7 +57,7 @@ public final class ReplicaHost {
       new ShardClock(
           System::currentTimeMillis,
           () -> Math.floorDiv(System.nanoTime(), 1_000_000),
-          this::requestClockSamples);
+          this::onClockStep);
   private EventLoop.@Nullable Timer timer;
 
   /**
@@ -87,8 +87,8 @@ public final class ReplicaHost {
     connections = new PeerConnections(loop, name, config, member, clock);
   }
 
-  private void requestClockSamples() {
-    loop.execute(connections::requestClockSamples);
+  private void onClockStep() {
+    loop.execute(connections::onClockStep);
   }
 
   /** Returns a log's id. The cluster id is random, and each shard's log is created only once. */

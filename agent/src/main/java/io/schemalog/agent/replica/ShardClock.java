@@ -29,12 +29,15 @@ final class ShardClock {
 
   /**
    * A forward step of this server's clock, which {@code awaitedPeers} have yet to confirm or
-   * refute.
+   * refute. A further step changes {@code lastStepMillis}, and does not extend the timeout.
    */
   private record Step(
-      long monotonicMillis, long formerCorrectionMillis, Set<Integer> awaitedPeers) {}
+      long monotonicMillis,
+      long lastStepMillis,
+      long formerCorrectionMillis,
+      Set<Integer> awaitedPeers) {}
 
-  /** The bounds of a peer's wall clock minus this server's monotonic clock. */
+  /** The bounds of a wall clock minus this server's monotonic clock. */
   private record Offset(long minMillis, long maxMillis) {}
 
   private final LongSupplier wallClockMillis;
@@ -43,6 +46,7 @@ final class ShardClock {
   private final Map<Integer, Offset> offsetsByPeer = new HashMap<>();
   private Offset plausibleOffset = new Offset(Long.MIN_VALUE, Long.MAX_VALUE);
   private long reportedCorrectionMillis;
+  private Offset lastOwnOffset = plausibleOffset;
   private @Nullable Step step;
 
   /** {@code stepListener} should request samples, since the peers' clocks may have stepped too. */
@@ -66,7 +70,7 @@ final class ShardClock {
         new Offset(
             peerWallMillis - getMonotonicMillis() - TOLERANCE_MILLIS,
             peerWallMillis - requestMillis + TOLERANCE_MILLIS));
-    if (step != null && requestMillis >= step.monotonicMillis()) {
+    if (step != null && requestMillis >= step.lastStepMillis()) {
       step.awaitedPeers().remove(peer);
     }
     if (offsetsByPeer.size() > 1) {
@@ -98,16 +102,24 @@ final class ShardClock {
     long correctionMillis =
         (Math.max(maxOffsetMillis, plausibleOffset.minMillis()) - maxOffsetMillis)
             + (Math.min(minOffsetMillis, plausibleOffset.maxMillis()) - minOffsetMillis);
+    // A second step and the samples that confirm the first can cancel in the correction.
+    boolean hasSteppedForward = minOffsetMillis - MIN_STEP_MILLIS > lastOwnOffset.maxMillis();
+    boolean hasSteppedBack = maxOffsetMillis + MIN_STEP_MILLIS < lastOwnOffset.minMillis();
+    lastOwnOffset = new Offset(minOffsetMillis, maxOffsetMillis);
+    if (step != null && hasSteppedForward) {
+      step = createStep(step.monotonicMillis(), beforeMillis, step.formerCorrectionMillis());
+    }
     if (step != null
         && (step.awaitedPeers().isEmpty()
             || correctionMillis >= step.formerCorrectionMillis() - MIN_STEP_MILLIS
             || beforeMillis - step.monotonicMillis() > UNCONFIRMED_STEP_INTERVAL_MILLIS)) {
       step = null;
     }
-    if (Math.abs(correctionMillis - reportedCorrectionMillis) > MIN_STEP_MILLIS) {
+    if (hasSteppedForward
+        || hasSteppedBack
+        || Math.abs(correctionMillis - reportedCorrectionMillis) > MIN_STEP_MILLIS) {
       if (step == null && correctionMillis < reportedCorrectionMillis) {
-        step =
-            new Step(beforeMillis, reportedCorrectionMillis, new HashSet<>(offsetsByPeer.keySet()));
+        step = createStep(beforeMillis, beforeMillis, reportedCorrectionMillis);
       }
       reportedCorrectionMillis = correctionMillis;
       if (Math.abs(correctionMillis) > WARNING_MILLIS) {
@@ -117,5 +129,13 @@ final class ShardClock {
       stepListener.run();
     }
     return correctionMillis;
+  }
+
+  private Step createStep(long firstStepMillis, long lastStepMillis, long formerCorrectionMillis) {
+    return new Step(
+        firstStepMillis,
+        lastStepMillis,
+        formerCorrectionMillis,
+        new HashSet<>(offsetsByPeer.keySet()));
   }
 }

@@ -26,6 +26,7 @@ import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.replication.LogReader;
+import io.schemalog.replication.TimeLookup;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -244,13 +245,16 @@ final class StreamSession {
     } else if (coverage != null && coverage.attachedIndex() == 0) {
       decline("the shard does not follow MySQL yet");
     } else {
+      TimeLookup lookup = context.log().createTimeLookup(timeMillis);
       context
           .reads()
           .submit(
               channel,
               () ->
                   new Result(
-                      Math.min(end.index(), log.findLastIndexBefore(timeMillis)),
+                      Math.min(
+                          end.index(),
+                          usesCommitTimes ? lookup.findIndex() : lookup.findIndexByPresentClock()),
                       context.readMark(end, floor)),
               result -> {
                 if (coverage != null && usesCommitTimes && !isPruned(result.startIndex())) {

@@ -51,6 +51,36 @@ final class ShardClockTest {
     assertThat(clock.isUncertain()).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource({"1000", "30000", "60000"})
+  void samplesOfTheFirstStepDoNotRefuteTheSecond(long secondStepMillis) {
+    stepOwnClock();
+    long requestMillis = nowMillis;
+    nowMillis += 3;
+    clock.addSample(1, requestMillis, ORIGIN_MILLIS + requestMillis + errorMillis);
+    clock.addSample(2, requestMillis, ORIGIN_MILLIS + requestMillis + errorMillis);
+    errorMillis += secondStepMillis;
+
+    assertThat(clock.isUncertain()).isTrue();
+    assertThat(stepCount).isEqualTo(2);
+    clock.addSample(1, nowMillis, ORIGIN_MILLIS + nowMillis + errorMillis);
+    assertThat(clock.isUncertain()).isFalse();
+    assertThat(clock.getCorrectionMillis()).isZero();
+  }
+
+  @Test
+  void stepThatChangesOnlyThePeersMedianIsReported() {
+    errorMillis = 7_200_000;
+    clock.addSample(1, 0, ORIGIN_MILLIS);
+    clock.addSample(2, 0, ORIGIN_MILLIS + errorMillis);
+    assertThat(clock.getCorrectionMillis()).isZero();
+
+    errorMillis = 0;
+
+    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(stepCount).isOne();
+  }
+
   private void stepOwnClock() {
     clock.addSample(1, 0, ORIGIN_MILLIS);
     clock.addSample(2, 0, ORIGIN_MILLIS);

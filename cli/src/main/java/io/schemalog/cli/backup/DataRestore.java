@@ -16,6 +16,7 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.replication.storage.MachineTime;
 import io.schemalog.replication.storage.RestoreMarker;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -26,16 +27,13 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /** Replaces the servers' data in a stopped, locked cluster. An interrupted run can be repeated. */
-record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Instant startTime) {
+record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, MachineTime startTime) {
   private static final int MAX_CONCURRENT_SERVERS = 8;
-
-  private static final Instant TERM_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Returns whether a server has ever started in the target. */
   boolean hasExistingData() throws IOException {
@@ -150,7 +148,7 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Inst
       if (Files.exists(directory)) {
         FileTrees.delete(directory);
       }
-      PrivateFiles.createDirectories(directory);
+      ClusterInitializer.writeShardCount(directory, config);
       for (String name : manifest.listShardFiles(server.shard())) {
         Path file = FileOwners.createFileIfAbsent(directory.resolve(Path.of(name).getFileName()));
         try (FileOutputStream output = new FileOutputStream(file.toFile())) {
@@ -169,21 +167,9 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Inst
         new RestoreMarker(
             position.index(),
             position.term(),
-            computeTerm(position),
+            RestoreMarker.computeStartTerm(position.term(), Instant.now(), new SecureRandom()),
             ReplicaHost.readUsedTerm(target.getDataDirectory(server)),
-            startTime.toEpochMilli()));
-  }
-
-  /**
-   * Returns a term that the original cluster never had, so that no lost position is used again,
-   * also for a reader that stores no checksum. The clock, in microseconds so that it soon passes
-   * the backup's term, orders two restores. The random part separates them if the clock is wrong.
-   */
-  private static long computeTerm(LogPosition position) {
-    return Math.max(
-            position.term() + RestoreMarker.TERM_GAP,
-            ChronoUnit.MICROS.between(TERM_EPOCH, Instant.now()))
-        + new SecureRandom().nextLong(RestoreMarker.TERM_GAP);
+            startTime));
   }
 
   private Path getDataPath() {

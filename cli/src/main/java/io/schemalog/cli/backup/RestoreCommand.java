@@ -18,12 +18,12 @@ import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.replication.storage.MachineTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,7 @@ public final class RestoreCommand implements Runnable {
         createDirectory(source);
       }
       try (var _ = cluster.lock()) {
-        Instant startTime = Instant.now();
+        MachineTime startTime = MachineTime.readClocks();
         restoreServers(
             manifest, source, isNew ? cluster.open() : openStoppedDirectory(source), startTime);
       }
@@ -83,7 +83,7 @@ public final class RestoreCommand implements Runnable {
   }
 
   private void restoreServers(
-      Manifest manifest, ClusterDirectory source, ClusterDirectory target, Instant startTime)
+      Manifest manifest, ClusterDirectory source, ClusterDirectory target, MachineTime startTime)
       throws IOException {
     DataRestore data = new DataRestore(source.path(), manifest, target, startTime);
     ClusterConfig config = createConfig(source.config(), target.config(), data.hasExistingData());

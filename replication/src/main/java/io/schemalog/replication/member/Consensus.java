@@ -8,7 +8,7 @@ import io.schemalog.replication.Role;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
-import io.schemalog.replication.message.PeerMessage.Append;
+import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
@@ -21,6 +21,7 @@ import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.RestoreMarker;
 import io.schemalog.replication.storage.SegmentLog;
+import java.time.Instant;
 import java.util.BitSet;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -43,14 +44,11 @@ final class Consensus implements RaftHost, Peers {
   /** The peers that have sent {@link NotRestored}. */
   private final BitSet restoredPeers = new BitSet();
 
-  /** The incarnation of each peer that was already running when this member was restored, or 0. */
-  private final long[] unrestoredIncarnations = new long[MEMBER_COUNT];
+  /** The peers that have sent {@link CopyNotice}. */
+  private final BitSet copiedPeers = new BitSet();
 
+  private final UnrestoredPeers unrestoredPeers = new UnrestoredPeers();
   private final long startMillis;
-
-  /** Whether a peer has started and recovered since this member was restored. */
-  private boolean hasPeerRecoveredSinceRestore;
-
   private RaftNode raft;
   private boolean replayLimited;
   private ReplicatedLog.Rebuild rebuild = new ReplicatedLog.Rebuild(() -> false, () -> {});
@@ -100,6 +98,9 @@ final class Consensus implements RaftHost, Peers {
     }
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
       memberFile.deleteCreationFlag();
+    }
+    if (!raft.isRecovering()) {
+      memberFile.clearCopyFlag();
     }
     if (raft.leaderMember() != NO_MEMBER) {
       memberFile.deleteRestoreMarker();
@@ -237,7 +238,7 @@ final class Consensus implements RaftHost, Peers {
   public boolean mayDiscardTerm(long term, long peerTerm) {
     RestoreMarker marker = memberFile.findRestoreMarker();
     return marker != null
-        && hasPeerRecoveredSinceRestore
+        && unrestoredPeers.hasPeerRecoveredSinceRestore()
         && term == marker.startTerm()
         && peerTerm >= marker.lastTerm() + RestoreMarker.TERM_GAP;
   }
@@ -259,8 +260,8 @@ final class Consensus implements RaftHost, Peers {
   void receive(int sender, long incarnation, RaftMessage message) {
     RestoreMarker marker = memberFile.findRestoreMarker();
     if (marker != null
-        && (incarnation == unrestoredIncarnations[sender]
-            || (message instanceof Append append && marker.isDiscarded(append.term())))) {
+        && unrestoredPeers.checkSender(marker, sender, incarnation, message, !raft.isProbing())) {
+      LOG.warn("Member {} ran through the restore of this member, and is told to exit", sender);
       // Any other reply would let this peer, which ran through the restore, win a later term.
       send(sender, new NotRestored(incarnation, /* isCertain= */ true));
     } else {
@@ -270,25 +271,40 @@ final class Consensus implements RaftHost, Peers {
         // Every restore fences generation 0.
         send(sender, new Uptime(monotonicMillis() - startMillis));
       }
+      if (message instanceof PeerMessage.Probe && memberFile.isCopy()) {
+        send(sender, new CopyNotice());
+      }
       raft.receive(sender, incarnation, message);
     }
   }
 
-  /** Compares two durations, so the members' wall clocks need not agree. */
   void onUptime(int sender, long incarnation, Uptime uptime) {
     RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker == null) {
-      return;
+    if (marker != null) {
+      unrestoredPeers.addUptime(
+          sender,
+          incarnation,
+          uptime.millis(),
+          monotonicMillis() - startMillis,
+          marker.time(),
+          environment.readMachineTime());
     }
-    long restoreAgeMillis =
-        wallClockMillis() - environment.getClockCorrectionMillis() - marker.timeMillis();
-    // This member started after its restore, unless the wall clock has been set back since.
-    boolean isAgePlausible = restoreAgeMillis >= monotonicMillis() - startMillis;
-    if (isAgePlausible && uptime.millis() > restoreAgeMillis) {
-      unrestoredIncarnations[sender] = incarnation;
-    } else {
-      hasPeerRecoveredSinceRestore = true;
-    }
+  }
+
+  void onCopyNotice(int sender) {
+    copiedPeers.set(sender);
+  }
+
+  @Override
+  public long computeTermAfterCopy(long term) {
+    return memberFile.isCopy() && copiedPeers.cardinality() == MEMBER_COUNT - 1
+        ? RestoreMarker.computeStartTerm(
+            term, Instant.ofEpochMilli(wallClockMillis()), environment.random())
+        : ReplicatedLog.NO_TERM;
+  }
+
+  long getLastJumpTerm() {
+    return memberFile.getLastJumpTerm();
   }
 
   /** One uncertain notice may come from an old or late disk, which must not stop the other two. */

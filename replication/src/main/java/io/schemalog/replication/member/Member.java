@@ -7,6 +7,7 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
+import io.schemalog.replication.TimeLookup;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.BackfillReply;
@@ -14,6 +15,7 @@ import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.ClockMessage;
+import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
@@ -51,6 +53,7 @@ public final class Member implements ReplicatedLog {
   private final Scrubber scrubber;
   private final PrimaryRequests requests;
   private final LogTailReader tailReader;
+  private final CommitTimes commitTimes;
   private final ProgressTimer syncProgress = new ProgressTimer();
   private final ProgressTimer commitProgress = new ProgressTimer();
   private @Nullable StateMachine stateMachine;
@@ -86,6 +89,7 @@ public final class Member implements ReplicatedLog {
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
     requests = new PrimaryRequests(runtime);
     tailReader = new LogTailReader(log);
+    commitTimes = new CommitTimes(environment::wallClockMillis, environment::monotonicMillis);
   }
 
   public void start(StateMachine newStateMachine) {
@@ -306,6 +310,17 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
+  public TimeLookup createTimeLookup(long timeMillis) {
+    return new TimeLookup(
+        reader(), timeMillis, commitTimes.findIndexBefore(timeMillis), consensus.wallClockMillis());
+  }
+
+  @Override
+  public long getLastJumpTerm() {
+    return consensus.getLastJumpTerm();
+  }
+
+  @Override
   public long lagMillis() {
     RaftNode raft = consensus.raft();
     boolean behind = applier.appliedIndex() < raft.leaderCommitIndex();
@@ -350,6 +365,7 @@ public final class Member implements ReplicatedLog {
       case BackfillReply reply -> backfill.onReply(sender, reply);
       case NotRestored notice -> consensus.onNotRestored(sender, notice);
       case Uptime uptime -> consensus.onUptime(sender, envelope.incarnation(), uptime);
+      case CopyNotice _ -> consensus.onCopyNotice(sender);
       case Hello _, ClockMessage _ -> {}
     }
     // Other handlers of this event loop iteration must not see a role that has just ended.
@@ -365,6 +381,7 @@ public final class Member implements ReplicatedLog {
     RaftNode raft = consensus.raft();
     consensus.advance();
     startSync(raft.asLeader());
+    commitTimes.addSample(raft.commitIndex(), log.lastTimestampMillis());
     updateRole(stateMachine);
     long deadlineMillis = MemberRuntime.NO_DEADLINE;
     if (!checkpointer.isRestorePending()) {

@@ -1,6 +1,7 @@
 package io.schemalog.replication.member;
 
 import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.storage.MachineTime;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -21,6 +22,11 @@ public interface MemberEnvironment {
    */
   default boolean isClockUncertain() {
     return false;
+  }
+
+  /** Reads the machine's own clocks, without {@link #getClockCorrectionMillis}. */
+  default MachineTime readMachineTime() {
+    return MachineTime.readClocks();
   }
 
   /** Returns a generator whose sequence differs after every start. Used on the event loop. */

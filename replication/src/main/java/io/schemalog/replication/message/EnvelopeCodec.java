@@ -18,8 +18,10 @@ import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.ClockReply;
 import io.schemalog.replication.message.PeerMessage.ClockRequest;
+import io.schemalog.replication.message.PeerMessage.ClockStepNotice;
 import io.schemalog.replication.message.PeerMessage.ContactProbe;
 import io.schemalog.replication.message.PeerMessage.ContactReply;
+import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
 import io.schemalog.replication.message.PeerMessage.NotRestored;
@@ -226,6 +228,8 @@ final class EnvelopeCodec implements Codec<Envelope> {
                       readNumber(reader),
                       readNumber(reader),
                       reader.readBoolean()))
+          .add(111, CopyNotice.class, (_, _) -> {}, _ -> new CopyNotice())
+          .add(112, ClockStepNotice.class, (_, _) -> {}, _ -> new ClockStepNotice())
           .add(72, RebuildNotice.class, (_, _) -> {}, _ -> new RebuildNotice())
           .add(
               92,

@@ -19,6 +19,7 @@ public sealed interface PeerMessage {
   default int getRequiredRevision() {
     return this instanceof NotRestored
             || this instanceof Uptime
+            || this instanceof CopyNotice
             || this instanceof BackfillRequest
             || this instanceof BackfillReply
             || this instanceof ApplyLagNotice
@@ -40,6 +41,9 @@ public sealed interface PeerMessage {
   record ClockRequest(long requestMillis) implements ClockMessage {}
 
   record ClockReply(long requestMillis, long wallClockMillis) implements ClockMessage {}
+
+  /** Tells the recipient that its sample of the sender's clock may be outdated. */
+  record ClockStepNotice() implements ClockMessage {}
 
   /** A message of the consensus protocol. */
   sealed interface RaftMessage extends PeerMessage {}
@@ -155,6 +159,11 @@ public sealed interface PeerMessage {
 
   /** Precedes the {@link ProbeReply} of a recovered member whose generation is above 0. */
   record Uptime(long millis) implements PeerMessage {}
+
+  /**
+   * Precedes the {@link ProbeReply} of a member that has not recovered since its files were copied.
+   */
+  record CopyNotice() implements PeerMessage {}
 
   /**
    * Asks for the entries from {@code firstIndex} through {@code lastIndex}, which are of {@code

@@ -29,6 +29,9 @@ public interface RaftHost {
    */
   boolean mayDiscardTerm(long term, long peerTerm);
 
+  /** Returns a restore's term after {@code term} if all three disks are copies, and otherwise 0. */
+  long computeTermAfterCopy(long term);
+
   /** Precedes each vote of this member, which may let the log grow past a restored position. */
   void prepareVote();
 

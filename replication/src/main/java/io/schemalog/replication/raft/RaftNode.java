@@ -97,6 +97,10 @@ public final class RaftNode {
     return context.commitIndex;
   }
 
+  public boolean isProbing() {
+    return probing;
+  }
+
   public boolean isRecovering() {
     return context.recovering;
   }
@@ -384,7 +388,9 @@ public final class RaftNode {
         // A lost continuation of this log may have used the next terms. The incarnation is random.
         boolean skipsTerms = context.log.lastIndex() > 0 && !hasSkippedTerms;
         hasSkippedTerms = true;
-        adoptTerm(context.term + 1 + (skipsTerms ? context.incarnation % MAX_SKIPPED_TERMS : 0));
+        long nextTerm =
+            context.term + 1 + (skipsTerms ? context.incarnation % MAX_SKIPPED_TERMS : 0);
+        adoptTerm(Math.max(nextTerm, context.host.computeTermAfterCopy(context.term)));
         election.startVote();
       }
       case VOTE_WON -> {

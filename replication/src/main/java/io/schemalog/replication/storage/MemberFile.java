@@ -21,11 +21,20 @@ public final class MemberFile {
   private static final String TEMPORARY_NAME = "member.tmp";
   private static final int FORMAT_VERSION = 1;
   private static final int TERM_OFFSET = 2 + Long.BYTES;
+  private static final long UNKNOWN_IDENTITY = 0;
+
+  /** Matches no file, so that a copy is still recognized after a restart. */
+  private static final long COPY_IDENTITY = -1;
+
+  /** More than an election adds to the term. */
+  private static final long MIN_TERM_JUMP = RestoreMarker.TERM_GAP / 10;
 
   private final Disk disk;
   private final long logId;
   private final int member;
   private long term;
+  private long lastJumpTerm;
+  private boolean isCopy;
   private Generations generations;
   private boolean creationFlag;
   private @Nullable RestoreMarker restoreMarker;
@@ -76,7 +85,28 @@ public final class MemberFile {
     return creationFlag;
   }
 
+  /** Returns the term since which only elections have changed this member's term. */
+  public long getLastJumpTerm() {
+    return lastJumpTerm;
+  }
+
+  /** Returns whether the file is a copy of one that a member wrote, so that the log may be old. */
+  public boolean isCopy() {
+    return isCopy;
+  }
+
+  public void clearCopyFlag() {
+    if (isCopy) {
+      isCopy = false;
+      save();
+    }
+  }
+
   public void saveTerm(long newTerm) {
+    if (newTerm < term || newTerm - term >= MIN_TERM_JUMP) {
+      lastJumpTerm = newTerm;
+      isCopy = false;
+    }
     term = newTerm;
     save();
   }
@@ -121,6 +151,13 @@ public final class MemberFile {
               .formatted(stored.get(member), generations.get(member)));
     }
     generations = generations.merge(stored);
+    lastJumpTerm = term;
+    // Releases before 0.4.1 neither write nor read these fields.
+    if (reader.remaining() > 0) {
+      lastJumpTerm = reader.readLong();
+      long identity = reader.readLong();
+      isCopy = identity != UNKNOWN_IDENTITY && identity != disk.readFileIdentity(FILE_NAME);
+    }
   }
 
   private void save() {
@@ -130,8 +167,10 @@ public final class MemberFile {
     writer.writeByte(member);
     writer.writeLong(term);
     generations.encode(writer);
-    Checksums.seal(writer);
+    writer.writeLong(lastJumpTerm);
     try (DiskFile file = disk.createFile(TEMPORARY_NAME)) {
+      writer.writeLong(isCopy ? COPY_IDENTITY : disk.readFileIdentity(TEMPORARY_NAME));
+      Checksums.seal(writer);
       file.write(0, writer.array(), 0, writer.size());
       file.sync();
     }

@@ -1,5 +1,8 @@
 package io.schemalog.replication.storage;
 
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,15 +15,26 @@ import org.jspecify.annotations.Nullable;
  * @param lastTerm the term of that entry
  * @param startTerm the term that the restore gave this member
  * @param discardedTerm the last term of the data that the restore replaced, or 0
- * @param timeMillis this machine's wall clock when the restore began
+ * @param time this machine's clocks when the restore began
  */
 public record RestoreMarker(
-    long lastIndex, long lastTerm, long startTerm, long discardedTerm, long timeMillis) {
+    long lastIndex, long lastTerm, long startTerm, long discardedTerm, MachineTime time) {
   /** More elections than the original cluster can have had after the backup. */
   public static final long TERM_GAP = 1_000_000;
 
+  private static final Instant TERM_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
   private static final Pattern NAME_PATTERN =
-      Pattern.compile("restored-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-(\\d{1,18})");
+      Pattern.compile("restored" + "-(\\d{1,18})".repeat(7));
+
+  /**
+   * Returns a term that no lost continuation of a log in {@code lastTerm} had, so that no position
+   * is used again. The clock, in microseconds so that it soon passes {@code lastTerm}, orders two
+   * restores. The random part separates them if the clock is wrong.
+   */
+  public static long computeStartTerm(long lastTerm, Instant now, RandomGenerator random) {
+    return Math.max(lastTerm + TERM_GAP, ChronoUnit.MICROS.between(TERM_EPOCH, now))
+        + random.nextLong(TERM_GAP);
+  }
 
   /** Returns the marker of {@code disk}, or null. */
   static @Nullable RestoreMarker find(Disk disk) {
@@ -34,7 +48,10 @@ public record RestoreMarker(
                 Long.parseLong(name.group(2)),
                 Long.parseLong(name.group(3)),
                 Long.parseLong(name.group(4)),
-                Long.parseLong(name.group(5))))
+                new MachineTime(
+                    Long.parseLong(name.group(5)),
+                    Long.parseLong(name.group(6)),
+                    Long.parseLong(name.group(7)))))
         .orElse(null);
   }
 
@@ -54,7 +71,14 @@ public record RestoreMarker(
   }
 
   String getFileName() {
-    return "restored-%s-%s-%s-%s-%s"
-        .formatted(lastIndex, lastTerm, startTerm, discardedTerm, timeMillis);
+    return "restored-%s-%s-%s-%s-%s-%s-%s"
+        .formatted(
+            lastIndex,
+            lastTerm,
+            startTerm,
+            discardedTerm,
+            time.wallMillis(),
+            time.bootId(),
+            time.uptimeMillis());
   }
 }

@@ -47,7 +47,9 @@ final class EnvelopeCodecTest {
           new PeerMessage.NotRestored(1, true),
           new PeerMessage.Uptime(1),
           new PeerMessage.BackfillRequest(1, 2, 3),
-          new PeerMessage.BackfillReply(1, ENTRIES));
+          new PeerMessage.BackfillReply(1, ENTRIES),
+          new PeerMessage.CopyNotice(),
+          new PeerMessage.ClockStepNotice());
 
   @Test
   void everyMessageSurvivesEncoding() {

@@ -21,7 +21,7 @@ final class RestoredTermTest extends ScriptedScenario {
               primary.member().term(),
               SECOND_RESTORE_TERM,
               0,
-              primary.wallClockMillis());
+              primary.readMachineTime());
       List.copyOf(simulation.processes()).forEach(simulation::removeProcess);
       replicas.forEach(replica -> startInTerm(replica, FIRST_RESTORE_TERM));
       // Between two probes of the peers, so that the restored member gets their terms first.

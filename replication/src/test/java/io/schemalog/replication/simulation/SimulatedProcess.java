@@ -5,6 +5,7 @@ import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.storage.Disk;
+import io.schemalog.replication.storage.MachineTime;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -98,6 +99,11 @@ public final class SimulatedProcess implements MemberEnvironment {
   @Override
   public long wallClockMillis() {
     return WALL_CLOCK_ORIGIN_MILLIS + monotonicMillis() + clockSkewMillis;
+  }
+
+  @Override
+  public MachineTime readMachineTime() {
+    return new MachineTime(wallClockMillis(), 1, simulation.scheduler().nowMillis());
   }
 
   @Override

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A router that runs while a shard is restored from a backup. */
 class RestoredShardTest {
@@ -87,5 +89,18 @@ class RestoredShardTest {
     assertThat(startedView.isConnected(1)).isTrue();
     assertThat(startedView.getShardView(1).schemaIndex())
         .isEqualTo(backup.schemaPosition().index());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void distinguishesUnobservedRestartsFromARestore(boolean isRestored) {
+    for (ScriptedQueryServer server : servers) {
+      server.electedTermCount = 500_000;
+      server.term = (isRestored ? RESTORED_TERM : server.term) + server.electedTermCount;
+    }
+    fixture.loop.runFor(Duration.ofSeconds(15));
+
+    assertThat(view.getRestoreNotice().isDone()).isEqualTo(isRestored);
+    assertThat(view.isConnected(0)).isEqualTo(!isRestored);
   }
 }

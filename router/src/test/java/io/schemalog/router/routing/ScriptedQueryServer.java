@@ -31,6 +31,7 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   SchemaHistory history;
   ServerRole role;
   long term = 1;
+  long electedTermCount;
   long lagMillis;
   int termRequestCount;
   int datagramCount;
@@ -98,6 +99,11 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   @Override
   public SchemaHistory getHistory() {
     return history;
+  }
+
+  @Override
+  public long getLastJumpTerm() {
+    return term - electedTermCount;
   }
 
   @Override

@@ -1,10 +1,12 @@
 #!/usr/bin/env python3
-"""--from POSITION accepts a position that a plain copy of the data reuses.
+"""--from POSITION accepts a position that a rollback of all disks to a snapshot reuses.
 
 Usage: copied_directory_reuses_position.py SCHEMALOG_PATH BASE_PORT [--control]
 
-At each start from the copy, each shard chooses one of 1,000 terms. With 32 shards, about 8 starts repeat one. With --control there is one start.
+A snapshot keeps the birth time by which a server recognizes a copy of its `member` file. A hard link imitates that.
+At each start from the snapshot, each shard chooses one of 1,000 terms. With 32 shards, about 8 starts repeat one. With --control there is one start.
 """
+import os
 import shutil
 import time
 
@@ -14,19 +16,23 @@ SHARD_COUNT = 32
 SEARCH_SECONDS = 200
 
 
+def snapshot_file(source, destination):
+    (os.link if os.path.basename(source) == "member" else shutil.copy2)(source, destination)
+
+
 def check_bug(environment):
     cluster = Cluster(environment, "--shards", SHARD_COUNT, "--servers-per-process", SHARD_COUNT)
     execute_sql(cluster.connect(), "CREATE TABLE invoice (id INT PRIMARY KEY)")
     data, copy = cluster.directory / "data", environment.directory / "copy"
     cluster.run_command("cluster", "down")
-    shutil.copytree(data, copy)
+    shutil.copytree(data, copy, copy_function=snapshot_file)
     former_positions = set()
     first_key = 0
     deadline = time.monotonic() + SEARCH_SECONDS
     while time.monotonic() < deadline and not (environment.is_control and first_key > 0):
         cluster.run_command("cluster", "down")
         shutil.rmtree(data)
-        shutil.copytree(copy, data)
+        shutil.copytree(copy, data, copy_function=snapshot_file)
         cluster.run_command("cluster", "up")
         connection = cluster.connect()
         for key in range(first_key, first_key + 10 * SHARD_COUNT):

@@ -1,0 +1,61 @@
+package io.schemalog.acceptance.recovery;
+
+import static io.schemalog.acceptance.TestCluster.waitUntil;
+import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Searches by time in a log whose timestamps are ahead of the corrected clocks. */
+@RequiresTool(ExternalTool.FAKETIME)
+final class CorrectedClockTest {
+  private static final String SHOW_COMMAND = "schema show --table item --shard 0 --at ";
+
+  @Test
+  void timesAfterTheCorrectionAreFound(@TempDir Path root) throws Exception {
+    try (TestMachines machines = new TestMachines(root)) {
+      for (String host : HOSTS.subList(1, 3)) {
+        machines.setClockOffset(host, Duration.ofHours(2));
+      }
+      machines.startAndWait();
+      machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
+      for (String host : HOSTS.subList(1, 3)) {
+        machines.setClockOffset(host, Duration.ZERO);
+      }
+      waitUntil(
+          "the table is found at the present time",
+          () ->
+              machines.runCommand(HOSTS.getFirst(), SHOW_COMMAND + Instant.now()).exitStatus()
+                  == 0);
+
+      machines.execute("INSERT INTO item VALUES (1, 0)");
+      Instant beforeRename = Instant.now();
+      assertThat(showTable(machines, beforeRename)).contains("old_name");
+      machines.execute("ALTER TABLE item RENAME COLUMN old_name TO new_name");
+      assertThat(showTable(machines, beforeRename)).contains("old_name");
+      Instant afterRename = Instant.now();
+      assertThat(showTable(machines, afterRename)).contains("new_name");
+      machines.execute("INSERT INTO item VALUES (2, 0)");
+
+      assertThat(runCommand(machines, "stream --until now --from now")).doesNotContain("\"id\":1");
+      assertThat(runCommand(machines, "stream --until now --from " + afterRename).lines())
+          .singleElement()
+          .asString()
+          .contains("\"id\":2");
+    }
+  }
+
+  private static String showTable(TestMachines machines, Instant time) {
+    return runCommand(machines, SHOW_COMMAND + time);
+  }
+
+  private static String runCommand(TestMachines machines, String command) {
+    return machines.runCommand(HOSTS.getFirst(), command).requireSuccess();
+  }
+}
