@@ -6,3 +6,4 @@
 - **Fix.** The statement gets 9002 unless it is stored within `query_timeout`; a rollout stored later has no driver, and is rejected. The client is checked before every start.
 - **Left.** DDL on one shard that stops answering after the change was sent gets 9005 after a minute. Its outcome is unknown, and an earlier answer would precede [its deadline](late-direct-ddl.md).
 - **Test.** `UnreachableStoreTest`.
+- **Cost.** DDL fails with 9002 if shard 0 is slower than `query_timeout`, where it waited before. The time was not measured.

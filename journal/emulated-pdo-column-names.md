@@ -7,4 +7,4 @@
 - **Rejected.** Keeping the first order for ever gives a positional reader a superseded structure. Padding a result makes PDO read the names again, but returns a column that no shard has.
 - **Failed attempts.** Closing for anything but a reorder failed every request throughout a `DROP a, ADD b`. A key with the select list's literals missed `SELECT *, fee * ?`. A tester found both (`phpGetsTheCommonColumnsWhileOneIsReplaced`). Comparing only with the first layout missed a statement that began between two renames, so 16 lists of names are kept for each (`pdoStatementThatFirstRanAfterARenameIsProtected`).
 - **Test.** `StatementReplyTest.emulatedPdoStatementNeverMislabelsAColumn`.
-- **Cost.** A PHP connection, also one of mysqli, that runs a text `SELECT *` both before and after such a change fails once, even if it reuses no statement. It holds up to 256 references to layouts; an older statement is not protected.
+- **Cost.** A PHP connection, also one of mysqli, that runs a text `SELECT *` both before and after such a change fails once, even if it reuses no statement. It holds up to 256 references to layouts; an older statement [leaves a digest](pdo-guard-evicts-layouts.md).

@@ -5,3 +5,4 @@
 - **Cause.** The shards were counted before the cancellation, which finds those that the former driver saved without recording them.
 - **Fix.** They are counted after it. The first version also read the error after it, which had cleared it (`StatementReplyTest.changeThatItsOnlyShardRejectsKeepsItsError`).
 - **Test.** `UnreachableStoreTest.failureAfterATakeoverCountsTheShardsThatTheFormerDriverSaved`.
+- **Cost.** None in time: two steps changed their order. Such a failure is no longer retryable.

@@ -6,3 +6,4 @@
 - **Fix.** A router stores identical statements one at a time (`DuplicateStatementGate`). Different ones are still stored at once, so that an operator can see and cancel them. Waiting statements share a 9002; a tester found that their timeouts otherwise added up.
 - **Result.** 1,455 statements with 1,000 connections, and 74 a second with 50, where one connection ran 63 (one run, on a busier machine). The gate is not FIFO: with 50, the slowest statement took 20 s.
 - **Test.** `UnreachableStoreTest.identicalStatementsDoNotWaitInTheStoredQueue`.
+- **Cost.** A waiting duplicate is not listed as a rollout, and can be overtaken, as in the result above.

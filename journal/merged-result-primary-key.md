@@ -5,3 +5,4 @@
 - **Cause.** Merged columns lacked the primary-key flag.
 - **Fix.** They take it from the table's definitions.
 - **Test.** `StatementReplyTest.resultOfSeveralShardsIsUpdatable`.
+- **Cost.** Not measured: one lookup of the table's definitions for each column of a merged result.

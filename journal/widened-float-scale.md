@@ -5,3 +5,4 @@
 - **Cause.** The common type was plain `DOUBLE`.
 - **Fix.** It keeps the larger scale. Comparing a `FLOAT(M,D)` with a `DOUBLE(M,D)` across shards gets 9001; that change is breaking.
 - **Test.** `ResultMergerTest.widenedFloatKeepsItsScale`.
+- **Cost.** The 9001 above. The time was not measured; only the choice of a type changed.

@@ -5,3 +5,4 @@
 - **Cause.** The result had the column's whole type.
 - **Fix.** It drops `ZEROFILL`.
 - **Test.** `StatementReplyTest.functionsDoNotPadAZerofillColumn`.
+- **Cost.** None: only the type in the cached plan changed.

@@ -9,6 +9,7 @@ import io.schemalog.catalog.Values;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigInteger;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Evaluates expressions with the parameters of one execution. Values are those of {@link Values}; a
  * truth value is 1, 0 or NULL. A conversion that MySQL would make with a warning, or by rules that
- * are not implemented here, is refused.
+ * are not implemented here, is refused, except for those of {@link NumericText}.
  */
 public final class Evaluator {
 
@@ -31,6 +32,7 @@ public final class Evaluator {
   private static final int WORK_PER_LIKE_COMPARISON = 4;
 
   private final Parameters parameters;
+  private final boolean isWrite;
   private final boolean strict;
   private final WorkMeter meter;
   private final StatementMemory memory;
@@ -43,6 +45,7 @@ public final class Evaluator {
   /** Division by zero is an error in a write ({@code strict}), and NULL in a read. */
   public Evaluator(Parameters parameters, boolean strict, WorkMeter meter, StatementMemory memory) {
     this.parameters = parameters;
+    this.isWrite = strict;
     this.strict = strict && !parameters.allowsDivisionByZero();
     this.meter = meter;
     this.memory = memory;
@@ -185,8 +188,8 @@ public final class Evaluator {
       case IN -> evaluateIn(call, row);
       case BETWEEN -> evaluateBetween(call, row);
       case LIKE -> {
-        Object text = evaluate(operands.get(0), row);
-        Object pattern = evaluate(operands.get(1), row);
+        Object text = evaluateText(operands.get(0), row);
+        Object pattern = evaluateText(operands.get(1), row);
         yield text == null || pattern == null
             ? null
             : toTruth(matchesLike(text, pattern, call.collation()));
@@ -198,6 +201,10 @@ public final class Evaluator {
       case COALESCE -> new ScalarFunctions(this).evaluateCoalesce(call, row);
       case CONCAT -> new ScalarFunctions(this).evaluateConcat(operands, row);
       case NOW -> getCurrentTime(evaluateTimeScale(operands.get(0), row));
+      case WIDEN_TIME -> {
+        Object value = evaluate(operands.get(0), row);
+        yield value instanceof LocalDate date ? date.atStartOfDay() : value;
+      }
       case CURRENT_DATE -> getCurrentTime(0).toLocalDate();
     };
   }
@@ -238,6 +245,15 @@ public final class Evaluator {
     }
     if (call.operator() == Operator.IN && operands.size() > 2 && left instanceof Temporal) {
       Comparisons.checkListedDate(right);
+    }
+    if (left instanceof Number && right instanceof String text) {
+      right =
+          new NumericText(this, isWrite)
+              .convertText(text, operands.get(rightIndex), operands.get(0), call);
+    } else if (left instanceof String text && right instanceof Number) {
+      left =
+          new NumericText(this, isWrite)
+              .convertText(text, operands.get(0), operands.get(rightIndex), call);
     }
     int order =
         Comparisons.compare(
@@ -290,12 +306,32 @@ public final class Evaluator {
 
   private @Nullable Long evaluateBetween(Expression.Call call, FieldValues row) {
     Object value = evaluate(call.operands().getFirst(), row);
+    // One numeric bound makes both comparisons numeric.
+    for (int index = 1; index <= 2 && value instanceof String text; index++) {
+      Expression bound = call.operands().get(index);
+      if (OperandKind.inferKind(bound, this) == OperandKind.NUMBER) {
+        value =
+            new NumericText(this, isWrite)
+                .convertText(text, call.operands().getFirst(), bound, call);
+      }
+    }
     Long aboveLower = evaluateComparison(Operator.GREATER_OR_EQUAL, value, call, 1, row);
     Long belowUpper = evaluateComparison(Operator.LESS_OR_EQUAL, value, call, 2, row);
     if (FALSE.equals(aboveLower) || FALSE.equals(belowUpper)) {
       return FALSE;
     }
     return aboveLower == null || belowUpper == null ? null : TRUE;
+  }
+
+  /** Evaluates an operand of LIKE, in which COALESCE may have converted a string argument. */
+  private @Nullable Object evaluateText(Expression operand, FieldValues row) {
+    Object value = evaluate(operand, row);
+    return value != null
+            && !Strings.isString(value)
+            && operand instanceof Expression.Call call
+            && call.operator() == Operator.COALESCE
+        ? new OperandText(this).formatValue(value, operand)
+        : value;
   }
 
   private boolean matchesLike(Object text, Object pattern, Collation derived) {
@@ -320,6 +356,12 @@ public final class Evaluator {
   private @Nullable Number evaluateNumber(Expression expression, FieldValues row) {
     if (!(expression instanceof Expression.Call call && call.operator().isArithmetic())) {
       Object value = evaluate(expression, row);
+      if (isWrite
+          && expression instanceof Expression.Parameter
+          && value instanceof String text
+          && Numbers.parse(text) == null) {
+        throw NumericText.createTruncationError(text);
+      }
       return value == null ? null : Arithmetic.toOperand(value, findType(expression));
     }
     Number left = evaluateNumber(call.operands().get(0), row);

@@ -34,6 +34,8 @@ enum OperandKind {
               yield common;
             }
             case CONCAT -> STRING;
+            case WIDEN_TIME ->
+                inferKind(call.operands().getFirst(), evaluator) == TIME ? TIME : DATETIME;
             case NOW -> DATETIME;
             case CURRENT_DATE -> DATE;
             default -> NUMBER;
@@ -47,7 +49,7 @@ enum OperandKind {
             case Duration _ -> TIME;
             default ->
                 expression instanceof Expression.Parameter
-                        && !evaluator.getParameters().hasTypedCoalesce()
+                        && !evaluator.getParameters().hasTypedStrings()
                     ? NULL
                     : STRING;
           };

@@ -38,8 +38,9 @@ record OperandText(Evaluator evaluator) {
   private int inferTimeScale(Expression expression) {
     return switch (expression) {
       case Expression.Field field -> field.type().scale();
-      case Expression.Call call when call.operator() == Operator.NOW ->
-          evaluator.evaluateTimeScale(call.operands().getFirst(), FieldValues.NONE);
+      case Expression.Call call
+          when call.operator() == Operator.NOW || call.operator() == Operator.WIDEN_TIME ->
+          evaluator.evaluateTimeScale(call.operands().getLast(), FieldValues.NONE);
       case Expression.Call call ->
           call.operands().stream().mapToInt(this::inferTimeScale).max().orElse(0);
       default ->

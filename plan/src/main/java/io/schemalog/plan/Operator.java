@@ -29,7 +29,12 @@ public enum Operator {
   CONCAT(1, Integer.MAX_VALUE),
   /** The operand is the number of fractional digits. */
   NOW(1, 1),
-  CURRENT_DATE(0, 0);
+  CURRENT_DATE(0, 0),
+  /**
+   * Converts a date to DATETIME, and gives it or a TIME the second operand's number of fractional
+   * digits. It has no SQL syntax, and 0.4.0 cannot decode it.
+   */
+  WIDEN_TIME(2, 2);
 
   private final int minOperandCount;
   private final int maxOperandCount;

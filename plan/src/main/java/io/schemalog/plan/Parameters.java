@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     mode {@code NO_AUTO_VALUE_ON_ZERO}
  * @param allowsDivisionByZero whether it gives NULL in a write, as without the SQL mode {@code
  *     ERROR_FOR_DIVISION_BY_ZERO}
- * @param hasTypedCoalesce whether a string in COALESCE is known to be text. Otherwise it may be a
- *     prepared number or date, as 0.4.0 sends it.
+ * @param hasTypedStrings whether a string in COALESCE or beside a computed number is known to be
+ *     text. Otherwise it may be a prepared number or date, as 0.4.0 sends it.
  */
 public record Parameters(
     @Nullable Object[] values,
@@ -34,7 +34,7 @@ public record Parameters(
     boolean countFoundRows,
     boolean storesZeroKey,
     boolean allowsDivisionByZero,
-    boolean hasTypedCoalesce) {
+    boolean hasTypedStrings) {
   /** The keyword DEFAULT in a row of an INSERT. */
   public static final Object DEFAULT = new Object();
 
@@ -44,7 +44,7 @@ public record Parameters(
   private static final int ENCODED_TEXT_TAG = 3;
 
   // These bits replace the collation's index, and precede its name. 0.4.0 ignores them.
-  private static final int HAS_TYPED_COALESCE = 32;
+  private static final int HAS_TYPED_STRINGS = 32;
   private static final int ALLOWS_DIVISION_BY_ZERO = 64;
 
   /** The drivers' default collations are encoded as their index here, and others by name. */
@@ -69,7 +69,7 @@ public record Parameters(
         /* countFoundRows= */ false,
         /* storesZeroKey= */ false,
         /* allowsDivisionByZero= */ false,
-        /* hasTypedCoalesce= */ false);
+        /* hasTypedStrings= */ false);
   }
 
   public Parameters withValues(@Nullable Object[] newValues, List<@Nullable Object[]> newRows) {
@@ -86,7 +86,7 @@ public record Parameters(
         countFoundRows,
         storesZeroKey,
         allowsDivisionByZero,
-        hasTypedCoalesce);
+        hasTypedStrings);
   }
 
   /** The format is covered by the version of the plan that it accompanies. */
@@ -98,7 +98,7 @@ public record Parameters(
     int collationIndex = COMMON_COLLATIONS.indexOf(connectionCollation);
     int flags =
         (allowsDivisionByZero ? ALLOWS_DIVISION_BY_ZERO : 0)
-            | (hasTypedCoalesce ? HAS_TYPED_COALESCE : 0);
+            | (hasTypedStrings ? HAS_TYPED_STRINGS : 0);
     if (flags != 0 || collationIndex < 0) {
       collationIndex = flags | COMMON_COLLATIONS.size();
     }
@@ -138,7 +138,7 @@ public record Parameters(
         countFoundRows,
         storesZeroKey,
         (collationIndex & ALLOWS_DIVISION_BY_ZERO) != 0,
-        (collationIndex & HAS_TYPED_COALESCE) != 0);
+        (collationIndex & HAS_TYPED_STRINGS) != 0);
   }
 
   private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {

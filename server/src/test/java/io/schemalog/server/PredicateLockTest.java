@@ -32,7 +32,10 @@ class PredicateLockTest {
       SELECT * FROM job WHERE state = 1 ORDER BY id LIMIT 3 FOR UPDATE | INSERT INTO job VALUES (99, 1)    | true
       DELETE FROM job ORDER BY state DESC LIMIT 1                | INSERT INTO job VALUES (5, 3)           | true
       DELETE FROM job ORDER BY state DESC LIMIT 1                | INSERT INTO job VALUES (5, 1)           | false
-      DELETE FROM job WHERE state = 1 LIMIT 1                    | INSERT INTO job VALUES (5, 1)           | false
+      DELETE FROM job WHERE state = 1 LIMIT 1                    | INSERT INTO job VALUES (5, 1)           | true
+      DELETE FROM job WHERE state = 1 LIMIT 1                    | INSERT INTO job VALUES (15, 1)          | false
+      SELECT * FROM job ORDER BY state LIMIT 1 FOR UPDATE        | INSERT INTO job VALUES (5, 1)           | true
+      SELECT * FROM job ORDER BY state LIMIT 1 FOR UPDATE        | INSERT INTO job VALUES (15, 1)          | false
       SELECT * FROM job WHERE state = 1                          | INSERT INTO job VALUES (5, 1)           | false
       """;
 

@@ -481,12 +481,54 @@ class NumericDifferentialTest {
             reference);
   }
 
-  @Test
-  void numericCoalesceIsNotComparedWithAnEmptyStringAsText() {
-    assertThat(
-            createSamples(1)
-                .execute("SELECT id FROM sample WHERE COALESCE(?, 0) <> ''", List.of("0")))
-        .isEqualTo(StatementOutcome.ofError(1235));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "<> ''",
+        "= 'all'",
+        "> '9x'",
+        "IN ('', '2')",
+        "BETWEEN '' AND '9'",
+        "< '9'",
+        "= label",
+        "LIKE '0'"
+      })
+  void numericCoalesceIsComparedWithAnyStringAsANumber(String comparison) {
+    InMemoryCluster engine = createSamples(1);
+    for (String statement : List.of("SELECT id FROM sample", "UPDATE sample SET fee = fee + 1")) {
+      for (String operand :
+          List.of(
+              "COALESCE(?, 0)",
+              "IFNULL(?, stock)",
+              "COALESCE(stock, ?)",
+              "COALESCE(?, stock, '')")) {
+        for (String argument : List.of("2", "0", "02", "", "all", "10x")) {
+          assertSameOutcome(
+              engine,
+              "%s WHERE id = 1 AND %s %s".formatted(statement, operand, comparison),
+              List.of(argument));
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"= ?", "> ?", "IN (?, 1)", "BETWEEN 0 AND ?"})
+  void stringBesideAComputedIntegerIsADoubleUnlessItIsAnArgument(String comparison) {
+    InMemoryCluster engine = createSamples(3);
+    String number = "9223372036854775806";
+    for (String operand :
+        List.of("MAX(serial)", "SUM(serial)", "MIN(serial) + 0", "COALESCE(serial, 0)")) {
+      assertSameOutcome(
+          engine,
+          "SELECT %s %s FROM sample"
+              .formatted(operand, comparison.replace("?", "'" + number + "'")),
+          List.of());
+    }
+    for (String operand : List.of("serial + 0", "COALESCE(serial, 0)")) {
+      assertSameOutcome(
+          engine, "SELECT id FROM sample WHERE " + operand + " " + comparison, List.of(number));
+    }
   }
 
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {

@@ -89,7 +89,6 @@ class ResultMergerTest {
           INT             | VARCHAR(20)     | SELECT DISTINCT v = '1.0' FROM t
           INT             | DOUBLE          | SELECT COUNT(*), MAX(v / 3 > 0.33333) FROM t
           DOUBLE(8,2)     | DOUBLE          | SELECT DISTINCT CONCAT(v) FROM t
-          TIME            | TIME(3)         | SELECT DISTINCT CONCAT(COALESCE(v, '')) FROM t
           "SET('1','2')"  | "SET('2','1')"  | SELECT DISTINCT COALESCE(v, '') FROM t
           INT             | INT FIRST       | SELECT * FROM t ORDER BY 1
           """)
@@ -113,6 +112,9 @@ class ResultMergerTest {
           FLOAT           | DOUBLE          | SELECT SUM(v * 2), MAX(COALESCE(v, 0)) FROM t
           DATE            | DATETIME(3)     | SELECT DISTINCT COALESCE(v, v), v IS NULL FROM t
           DATETIME        | DATETIME(3)     | SELECT id FROM t ORDER BY v IS NULL, id
+          TIME            | TIME(3)         | SELECT DISTINCT CONCAT(COALESCE(v, '')) FROM t
+          DATE            | DATETIME        | SELECT DISTINCT CONCAT('due ', COALESCE(v, 'never')) FROM t
+          TIMESTAMP       | TIMESTAMP(2)    | SELECT MIN(CONCAT(COALESCE(v, ''))), MAX(COALESCE(v, v)), SUM(v > '2020-1-1') FROM t
           """)
   void combinedExpressionHasItsValueAfterTheWidening(
       String narrowType, String wideType, String sql) {

@@ -6,8 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemalog.acceptance.TestCluster;
+import java.io.ByteArrayInputStream;
+import java.io.PipedInputStream;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
@@ -76,6 +79,29 @@ class InterruptedStatementTest {
   }
 
   @Test
+  void batchEndsWhenTheRouterRefusesARowForLackOfMemory() throws Exception {
+    try (TestCluster small = TestCluster.start(1, 1, "router_heap=128MB");
+        Connection holder = small.connect("orders", "useServerPrepStmts=true");
+        PreparedStatement upload = holder.prepareStatement("INSERT INTO line VALUES (?, ?)");
+        Connection writer = small.connect("orders");
+        Statement batch = writer.createStatement()) {
+      execute(writer, "CREATE TABLE line (id INT PRIMARY KEY, note LONGTEXT)");
+      String note = "x".repeat(5_000_000);
+      execute(writer, "BEGIN");
+      // The second argument fails, so the long data of the first keeps the router's memory.
+      upload.setBinaryStream(1, new ByteArrayInputStream(new byte[10_000_000]));
+      upload.setBinaryStream(2, new PipedInputStream());
+      assertThatThrownBy(upload::execute).hasMessageContaining("binary stream");
+      execute(holder, "SELECT 1");
+      batch.addBatch("INSERT INTO line VALUES (1, '" + note + "')");
+      batch.addBatch("INSERT INTO line VALUES (2, '')");
+
+      assertThatThrownBy(batch::executeBatch).isInstanceOf(SQLException.class);
+      assertThat(small.queryRows("orders", "SELECT id FROM line")).isEmpty();
+    }
+  }
+
+  @Test
   void killQueryThatPrecedesItsStatementReportsAnUnknownOutcome() throws Exception {
     try (Connection idle = cluster.connect("orders")) {
       String id = TestCluster.queryRows(idle, "SELECT CONNECTION_ID()").getFirst();
@@ -128,6 +154,7 @@ class InterruptedStatementTest {
           .isInstanceOf(SQLException.class);
 
       execute(writer, "SELECT LAST_INSERT_ID()");
+      assertThat(writer.isValid(0)).isTrue();
       assertThatThrownBy(writer::commit).hasMessageContaining("has rolled back the transaction");
       execute(writer, createIncrement(table, 2));
       writer.commit();

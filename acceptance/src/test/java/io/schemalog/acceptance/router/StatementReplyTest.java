@@ -322,6 +322,86 @@ class StatementReplyTest {
     assertThat(runPhpScript(source)).contains("40001");
   }
 
+  @Test
+  @RequiresTool(ExternalTool.PHP)
+  void pdoStatementIsProtectedAfterManyOthers() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE letter (id INT PRIMARY KEY, sender INT, receiver INT)");
+    String source =
+        """
+        $options = parse_ini_file($argv[1], false, INI_SCANNER_RAW);
+        $pdo = new PDO("mysql:host={$options['host']};port={$options['port']}", $options['user'], $options['password']);
+        $select = $pdo->query('SELECT * FROM letter');
+        foreach (range(1, 600) as $index) {
+            $pdo->query("SELECT *, $index FROM letter");
+            $pdo->query("SELECT *, $index" . str_repeat(', 0', 1 + $index % 300) . ' FROM letter');
+        }
+        $pdo->exec('ALTER TABLE letter MODIFY sender INT AFTER receiver');
+        try {
+            $select->execute();
+        } catch (PDOException $error) {
+            echo $error->getCode();
+        }
+        """;
+    assertThat(runPhpScript(source)).contains("40001");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.NODE_MYSQL2)
+  void queuedMysql2WritesAreRefusedAfterAPauseOfTheClient() throws SQLException {
+    createLines("delayed_queue");
+    String source =
+        """
+        (async () => {
+          const pool = require("mysql2/promise").createPool(
+            {uri: process.argv[1], user: "app", password: process.argv[2]});
+          const writer = await pool.getConnection();
+          const sql = "UPDATE delayed_queue SET amount = amount + 1 WHERE id = 1";
+          await writer.beginTransaction();
+          await writer.query(sql);
+          await pool.query("ALTER TABLE delayed_queue ADD UNIQUE (id, line, amount)");
+          writer.connection.query(sql, () => Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4500));
+          await Promise.allSettled([writer.query(sql), writer.query(sql), writer.rollback()]);
+          writer.release();
+          await pool.query(sql);
+          await pool.end();
+        })();
+        """;
+    runNodeScript(source);
+    assertThat(cluster.queryRows("orders", "SELECT amount FROM delayed_queue ORDER BY line"))
+        .containsExactly("6", "7");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.DBD_MARIADB)
+  void reusedPerlStatementNeverTruncatesAWidenedColumn() throws SQLException {
+    createLines("balance");
+    String source =
+        """
+        use DBI;
+        my $connection = DBI->connect("dbi:MariaDB:orders;mariadb_read_default_file=$ARGV[0];mariadb_server_prepare=1",
+                                      'app', $ARGV[1], {RaiseError => 1, PrintError => 0});
+        my $select = $connection->prepare('SELECT amount FROM balance WHERE line = ?');
+        sub print_amount { print eval { $connection->selectall_arrayref($select, undef, 1)->[0][0] } // $DBI::err, ' ' }
+        print_amount();
+        $connection->do('ALTER TABLE balance MODIFY amount BIGINT');
+        print_amount();
+        $connection->do('UPDATE balance SET amount = 5000000000 WHERE id = 1');
+        print_amount();
+        $select = $connection->prepare($select->{Statement});
+        print_amount();
+        """;
+    assertThat(
+            CommandResult.run(
+                    List.of(
+                        "perl",
+                        "-e",
+                        source,
+                        RouterFixtures.getOptionFile(cluster),
+                        cluster.getPassword()))
+                .requireSuccess())
+        .isEqualToIgnoringWhitespace("5 5 9001 5000000000");
+  }
+
   private static String runNodeScript(String source) {
     String uri = cluster.getJdbcUrl(0, "orders").replaceAll("^jdbc:|\\?.*", "");
     return CommandResult.run(List.of("node", "-e", source, uri, cluster.getPassword()))

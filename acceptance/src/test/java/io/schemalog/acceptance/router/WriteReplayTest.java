@@ -8,17 +8,20 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import java.io.ByteArrayOutputStream;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.SQLTransactionRollbackException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Drivers with a failover mode must not take an unknown outcome for a lost connection. */
@@ -121,22 +124,85 @@ class WriteReplayTest {
         execute(writer, "INSERT INTO counter VALUES (1, 0)");
         cluster.execute("orders", "ALTER TABLE counter ADD UNIQUE (id, total)");
         assertThatThrownBy(writer::commit).isInstanceOf(SQLTransactionRollbackException.class);
-        cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow().destroy();
-        TestCluster.waitUntil(
-            "the router refuses connections",
-            () ->
-                catchThrowable(() ->
-                    DriverManager.getConnection(
-                            cluster.getJdbcUrl(1, "orders"),
-                            ClusterDirectory.APPLICATION_USER,
-                            cluster.getPassword())
-                        .close())
-                    != null);
+        startRouterShutdown(cluster);
         var _ = catchThrowable(() -> writer.setAutoCommit(true));
 
         assertThat(cluster.queryRows("orders", "SELECT id FROM counter")).isEmpty();
       }
     }
+  }
+
+  @Test
+  void aBrokenConnectionCausesNoReplayAfterAFailedCommit() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1);
+        Connection writer = connectWithInterceptor(cluster, 0)) {
+      execute(writer, "CREATE TABLE counter (id INT PRIMARY KEY, total INT)");
+      writer.setAutoCommit(false);
+      execute(writer, "INSERT INTO counter VALUES (1, 0)");
+      cluster.execute("orders", "ALTER TABLE counter ADD UNIQUE (id, total)");
+      assertThatThrownBy(writer::commit).isInstanceOf(SQLTransactionRollbackException.class);
+
+      InterceptingSocketFactory.INTERCEPTOR.set((output, _, _, _) -> {
+        InterceptingSocketFactory.INTERCEPTOR.remove();
+        output.close();
+      });
+      var _ = catchThrowable(() -> writer.setAutoCommit(true));
+      assertThat(cluster.queryRows("orders", "SELECT id FROM counter")).isEmpty();
+    } finally {
+      InterceptingSocketFactory.INTERCEPTOR.remove();
+    }
+  }
+
+  @Test
+  void aStoppingRouterFinishesABatchThatArrivesInParts() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 2);
+        Connection writer = connectWithInterceptor(cluster, 1);
+        Statement batch = writer.createStatement()) {
+      execute(writer, "CREATE TABLE counter (id INT PRIMARY KEY, total INT)");
+      for (int id = 1; id <= 2; id++) {
+        batch.addBatch("INSERT INTO counter VALUES (" + id + ", 0)");
+      }
+      AtomicInteger packetCount = new AtomicInteger();
+      ByteArrayOutputStream packets = new ByteArrayOutputStream();
+      InterceptingSocketFactory.INTERCEPTOR.set((output, bytes, offset, length) -> {
+        packets.write(bytes, offset, length);
+        if (packetCount.incrementAndGet() == 2) {
+          InterceptingSocketFactory.INTERCEPTOR.remove();
+          output.write(packets.toByteArray(), 0, packets.size() - 1);
+          TestCluster.waitUntil("the first row is stored", () -> canRead(cluster));
+          startRouterShutdown(cluster);
+          output.write(bytes[offset + length - 1]);
+        }
+      });
+
+      assertThat(batch.executeBatch()).containsExactly(1, 1);
+      assertThat(packetCount).hasValue(2);
+    } finally {
+      InterceptingSocketFactory.INTERCEPTOR.remove();
+    }
+  }
+
+  private static Connection connectWithInterceptor(TestCluster cluster, int router)
+      throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:mariadb:sequential://%s/orders?transactionReplay=true&%s"
+            .formatted(getAddress(cluster, router), InterceptingSocketFactory.URL_OPTION),
+        ClusterDirectory.APPLICATION_USER,
+        cluster.getPassword());
+  }
+
+  private static void startRouterShutdown(TestCluster cluster) {
+    cluster.getNodes().findProcess(NodeName.router(1)).orElseThrow().destroy();
+    TestCluster.waitUntil(
+        "the router refuses connections",
+        () ->
+            catchThrowable(() ->
+                DriverManager.getConnection(
+                        cluster.getJdbcUrl(1, "orders"),
+                        ClusterDirectory.APPLICATION_USER,
+                        cluster.getPassword())
+                    .close())
+                != null);
   }
 
   private static String getAddress(TestCluster cluster, int router) {

@@ -50,6 +50,7 @@ public final class ClientConnection {
   private final int id;
   private final HandshakeResponse handshake;
   private final ConnectionBudget budget;
+  private final ConnectionBudget preparedBudget;
   private final Executor encodingExecutor;
   private final CommandHandler commands;
 
@@ -67,6 +68,9 @@ public final class ClientConnection {
   private boolean hasRolledBackSinceSuccess;
   private boolean statementTranscoded;
 
+  /** Whether the client decodes every result of a statement with the types of the first. */
+  private boolean cachesColumnTypes;
+
   ClientConnection(
       Channel channel,
       int id,
@@ -74,6 +78,7 @@ public final class ClientConnection {
       MysqlServer server,
       CommandHandler commands) {
     this.budget = server.getBufferBudget();
+    this.preparedBudget = server.getPreparedBudget();
     this.encodingExecutor = server.getEncodingExecutor();
     this.channel = channel;
     this.id = id;
@@ -189,14 +194,31 @@ public final class ClientConnection {
   }
 
   public void sendError(SqlException error) {
+    sendError(error, /* clearsReplayBuffer= */ false);
+  }
+
+  private void sendError(SqlException error, boolean clearsReplayBuffer) {
     lastAffectedRows = -1;
     if (error.error().isRetryable()) {
-      commands.getSession().rollBackTransaction();
+      commands.getSession().rollBackTransaction(error.error());
       hasRolledBackSinceSuccess = true;
     }
     PacketWriter writer = beginReply();
+    if (clearsReplayBuffer) {
+      writeEmptyResult(writer);
+    }
     StatusPackets.writeError(writer, error, resultCharacterSet);
     finishReply(writer);
+  }
+
+  /** Sends the error of a commit, so that no driver replays the transaction that it has ended. */
+  public void sendCommitError(SqlException error) {
+    sendError(error, handshake.isMariadbConnectorJ());
+  }
+
+  /** Outside a transaction, this result makes MariaDB Connector/J clear its replay buffer. */
+  private void writeEmptyResult(PacketWriter writer) {
+    StatusPackets.writeOk(writer, 0, 0, getStatusFlags() | StatusFlag.MORE_RESULTS);
   }
 
   /**
@@ -214,7 +236,7 @@ public final class ClientConnection {
       sendError(error);
     } else if (command == Command.QUERY || command == Command.STMT_EXECUTE) {
       PacketWriter writer = beginReply();
-      StatusPackets.writeOk(writer, 0, 0, getStatusFlags() | StatusFlag.MORE_RESULTS);
+      writeEmptyResult(writer);
       StatusPackets.writeError(writer, error, "HY000", resultCharacterSet);
       finishReply(writer);
     } else {
@@ -232,6 +254,9 @@ public final class ClientConnection {
         binaryRows && cachesColumnNames()
             ? commands.getStatements().checkColumnNames(layout)
             : null;
+    if (mismatch == null && binaryRows && cachesColumnTypes) {
+      mismatch = commands.getStatements().checkColumnTypes(layout, rows);
+    }
     if (mismatch != null) {
       sendError(mismatch);
       return;
@@ -343,6 +368,19 @@ public final class ClientConnection {
 
   void reserveLongData(int length) {
     commands.reserveLongData(length);
+  }
+
+  /**
+   * Records that the client has set {@code character_set_server}. DBD::MariaDB does when it
+   * connects, and its connection attributes name only its C library.
+   */
+  public void onServerCharacterSetAssigned() {
+    cachesColumnTypes = handshake.usesCLibrary();
+  }
+
+  /** Returns the budget for what all connections remember about their statements. */
+  public ConnectionBudget getPreparedBudget() {
+    return preparedBudget;
   }
 
   boolean cachesColumnNames() {

@@ -93,10 +93,15 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
    */
   boolean trySendShutdownError(boolean hasTimedOut, int command) {
     boolean inTransaction = (session.getStatusFlags() & StatusFlag.IN_TRANSACTION) != 0;
-    if (connection.isReplyPending() || !input.isEmpty() || (inTransaction && !hasTimedOut)) {
+    // A socket read can end inside a batch, which the driver would report as failed from its start.
+    boolean isInsideBatch = connection.isMariadbConnectorJ() && assembler.hasIncompletePacket();
+    if (connection.isReplyPending()
+        || !input.isEmpty()
+        || isInsideBatch
+        || (inTransaction && !hasTimedOut)) {
       return false;
     }
-    session.rollBackTransaction();
+    session.rollBackTransaction(SqlError.SERVER_SHUTDOWN);
     if (hasTimedOut && discardsEarlyInput) {
       UrgentData.sendMark(channel);
     }

@@ -89,6 +89,10 @@ record HandshakeResponse(
     return clientName.equals("mysqlnd");
   }
 
+  boolean usesCLibrary() {
+    return clientName.equals("libmariadb") || clientName.equals("libmysql");
+  }
+
   boolean isMariadbConnectorJ() {
     return clientName.equals(MARIADB_CONNECTOR_J);
   }

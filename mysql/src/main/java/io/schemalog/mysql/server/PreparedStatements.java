@@ -47,6 +47,7 @@ final class PreparedStatements {
   private final MysqlServer server;
   private final HandleTable<State> states = new HandleTable<>();
   private final Map<Integer, LongData> longData = new HashMap<>(0);
+  private final Map<Integer, CachedColumnTypes> cachedTypes = new HashMap<>(0);
   private long totalLongDataLength;
   private int executingId;
   private int maxParameterCount;
@@ -155,6 +156,13 @@ final class PreparedStatements {
             .formatted(result.getNames()));
   }
 
+  /** See {@link CachedColumnTypes}. */
+  @Nullable SqlException checkColumnTypes(ResultLayout result, byte[] rows) {
+    return cachedTypes
+        .computeIfAbsent(executingId, _ -> new CachedColumnTypes(result.getTypes()))
+        .checkRows(result, rows);
+  }
+
   void appendLongData(PacketReader packet) {
     int id = packet.readInt4();
     int parameterIndex = packet.readInt2();
@@ -223,6 +231,7 @@ final class PreparedStatements {
     State state = states.remove(id);
     if (state != null) {
       discardLongData(id);
+      cachedTypes.remove(id);
       SharedStatement shared = state.getShared();
       server.getPreparedBudget().release(estimateHandleBytes(shared));
       if (--shared.handleCount == 0) {

@@ -51,7 +51,7 @@ public record ResultField(
     return type.kind().hasCollation() && !Collation.BINARY.equals(type.collation());
   }
 
-  private int getFieldType() {
+  int getFieldType() {
     return switch (type.kind()) {
       case TINYINT -> FieldType.TINY;
       case SMALLINT -> FieldType.SHORT;

@@ -118,6 +118,23 @@ public final class ResultLayout {
                     Lineages.listNames(column), Lineages.listNames(otherColumn))));
   }
 
+  /** Digests what determines the buffers into which a client of the C API reads the columns. */
+  Fingerprint computeTypesDigest() {
+    ByteWriter writer = new ByteWriter(2 * fields.size());
+    for (ResultField field : fields) {
+      writer.writeByte(field.getFieldType());
+      writer.writeBoolean(field.type().unsigned());
+    }
+    return Fingerprint.digest(writer.toByteArray());
+  }
+
+  /** Digests the names, except those of expressions, which vary with their literals. */
+  public long computeColumnNamesDigest() {
+    ByteWriter writer = new ByteWriter(256);
+    fields.forEach(field -> writer.writeString(field.source() == null ? "" : field.name()));
+    return Fingerprint.digest(writer.toByteArray()).low();
+  }
+
   Fingerprint getNamesDigest() {
     Fingerprint digest = namesDigest;
     if (digest == null) {

@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.catalog.SqlError;
 import java.util.BitSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +54,7 @@ public interface SessionHandler {
   void useDatabase(String name);
 
   /** Called before a retryable error is sent, which promises that no transaction is left. */
-  void rollBackTransaction();
+  void rollBackTransaction(SqlError cause);
 
   /** Returns the session to its state after connecting, but keeps its database. */
   void reset();

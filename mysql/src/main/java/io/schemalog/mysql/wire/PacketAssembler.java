@@ -61,6 +61,10 @@ public final class PacketAssembler {
     return payloadLength;
   }
 
+  public boolean hasIncompletePacket() {
+    return headerLength > 0 || payloadLength > 0;
+  }
+
   /** Returns the length that the latest complete packet had before any truncation. */
   public int getLastPacketLength() {
     return lastPacketLength;

@@ -201,7 +201,7 @@ final class ScriptedClient implements SessionHandler {
   public void useDatabase(String name) {}
 
   @Override
-  public void rollBackTransaction() {
+  public void rollBackTransaction(SqlError cause) {
     rollbackCount++;
   }
 

@@ -48,6 +48,22 @@ final class RollbackGuard {
     }
   }
 
+  /**
+   * Closes the connection if a write arrives after {@link #QUEUE_DRAIN_TIMEOUT}, and returns
+   * whether it did. The write may be a delayed part of the queue, or its client may never send
+   * ROLLBACK.
+   */
+  boolean tryCloseForLateWrite() {
+    if (queueDeadlineNanos == null || loop.nanoTime() - queueDeadlineNanos < 0) {
+      return false;
+    }
+    connection.closeWithError(
+        new SqlException(
+            SqlError.CONFLICT,
+            "An earlier statement has rolled back the transaction, and no ROLLBACK followed; connect again"));
+    return true;
+  }
+
   void checkStatement(SessionStatement statement) {
     boolean commits = statement instanceof SessionStatement.Commit;
     boolean setsAutocommit =
@@ -72,23 +88,23 @@ final class RollbackGuard {
     }
   }
 
-  /** Replies must then report an open transaction, or the driver would not send COMMIT. */
-  boolean isRollbackHidden() {
-    return isRollbackHidden;
+  /** MariaDB Connector/J sends COMMIT and ROLLBACK only if replies report an open transaction. */
+  boolean awaitsTransactionEnd() {
+    return isRollbackHidden || (mayBeQueued() && connection.isMariadbConnectorJ());
   }
 
   /** Called for a query of a transaction. */
   void onQueryFailed(boolean isWrite, SqlError error, boolean isAutocommit) {
     if (error.isRetryable()) {
-      mayContinueBatch = isWrite && connection.isConnectorJ() && error != SqlError.CONFLICT;
-      onRolledBack(isAutocommit);
+      onRolledBack(isWrite, error, isAutocommit);
     } else {
       hasBatchFailed = isWrite;
     }
   }
 
   /** Without {@code isAutocommit}, queued writes begin a transaction, which ROLLBACK undoes. */
-  void onRolledBack(boolean isAutocommit) {
+  void onRolledBack(boolean mayBeWrite, SqlError cause, boolean isAutocommit) {
+    mayContinueBatch = mayBeWrite && connection.isConnectorJ() && cause != SqlError.CONFLICT;
     isRollbackHidden = hasBatchFailed && connection.isMariadbConnectorJ();
     if (isAutocommit && connection.queuesStatements()) {
       queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
@@ -107,7 +123,7 @@ final class RollbackGuard {
   }
 
   private boolean mayBeQueued() {
-    return queueDeadlineNanos != null && loop.nanoTime() - queueDeadlineNanos < 0;
+    return queueDeadlineNanos != null;
   }
 
   private static SqlException createRefusal() {

@@ -51,7 +51,7 @@ final class Session implements SessionHandler {
   private SessionState state;
   private final QueryTracker queries;
   private final RollbackGuard rollbackGuard;
-  private final FirstLayouts firstLayouts = new FirstLayouts();
+  private final FirstLayouts firstLayouts;
   private final BackgroundParser backgroundParser;
 
   /** Also read by the thread that runs this session's schema change. */
@@ -65,6 +65,7 @@ final class Session implements SessionHandler {
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
     this.queries = new QueryTracker(context.getRouter().getContext().loop());
+    this.firstLayouts = new FirstLayouts(connection.getPreparedBudget());
     this.rollbackGuard = new RollbackGuard(context.getRouter().getContext().loop(), connection);
     context.getSessions().addSession(connection.getId(), queries);
   }
@@ -156,9 +157,11 @@ final class Session implements SessionHandler {
   }
 
   @Override
-  public void rollBackTransaction() {
+  public void rollBackTransaction(SqlError cause) {
     if (state.isInTransaction()) {
-      rollbackGuard.onRolledBack(state.getVariables().isAutocommit());
+      // A statement that the router itself refused may be a write of a batch.
+      rollbackGuard.onRolledBack(
+          /* mayBeWrite= */ true, cause, state.getVariables().isAutocommit());
     }
     state.rollBack();
   }
@@ -166,7 +169,7 @@ final class Session implements SessionHandler {
   @Override
   public int getStatusFlags() {
     return state.getStatusFlags()
-        | (rollbackGuard.isRollbackHidden() ? StatusFlag.IN_TRANSACTION : 0);
+        | (rollbackGuard.awaitsTransactionEnd() ? StatusFlag.IN_TRANSACTION : 0);
   }
 
   @Override
@@ -174,6 +177,7 @@ final class Session implements SessionHandler {
     closed = true;
     context.getSessions().removeSession(connection.getId());
     backgroundParser.close();
+    firstLayouts.clear();
     state.rollBack();
   }
 
@@ -210,6 +214,9 @@ final class Session implements SessionHandler {
 
   private void executeQuery(Query parsed, Target defaultTarget) {
     context.requireStandIns("Queries");
+    if (parsed.getKind().isWrite() && rollbackGuard.tryCloseForLateWrite()) {
+      return;
+    }
     rollbackGuard.checkQuery(parsed.getKind().isWrite());
     queries.onQueryStarting();
     Query query = applyVariables(parsed);

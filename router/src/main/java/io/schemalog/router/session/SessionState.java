@@ -140,7 +140,7 @@ final class SessionState {
         open,
         outcome -> {
           if (outcome instanceof Outcome.Failed failed) {
-            connection.sendError(failed.error());
+            connection.sendCommitError(failed.error());
           } else {
             connection.runGuarded(continuation);
           }

@@ -100,6 +100,10 @@ final class SessionStatementExecutor {
 
   private void setVariables(List<SessionStatement.Assignment> assignments) {
     SessionVariables updated = state.getVariables().apply(assignments, scope);
+    if (assignments.stream()
+        .anyMatch(assignment -> assignment.name().equals("character_set_server"))) {
+      state.getConnection().onServerCharacterSetAssigned();
+    }
     Runnable install =
         () -> {
           state.setVariables(updated);

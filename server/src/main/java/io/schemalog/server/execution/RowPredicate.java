@@ -1,8 +1,12 @@
 package io.schemalog.server.execution;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
@@ -11,6 +15,7 @@ import io.schemalog.plan.Plan;
 import io.schemalog.plan.SortOrder;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,9 +31,18 @@ public final class RowPredicate {
   private final CompiledPlan compiled;
   private final byte[] parameters;
   private final byte @Nullable [] lastRow;
+  private final IndexDefinition scannedIndex;
+  private final boolean isDescendingScan;
 
   /** {@code lastRow} is the row at which a LIMIT ended the selection, or null if none did. */
-  RowPredicate(CompiledPlan compiled, byte[] parameters, byte @Nullable [] lastRow) {
+  RowPredicate(
+      CompiledPlan compiled,
+      byte[] parameters,
+      byte @Nullable [] lastRow,
+      IndexDefinition scannedIndex,
+      boolean isDescendingScan) {
+    this.scannedIndex = scannedIndex;
+    this.isDescendingScan = isDescendingScan;
     this.compiled = compiled;
     this.parameters = parameters;
     this.lastRow = lastRow;
@@ -107,7 +121,24 @@ public final class RowPredicate {
     SortOrder order = new SortOrder(keys, evaluator);
     EncodedRow row = new EncodedRow(evaluator.getMeter());
     @Nullable Object[] candidateKeys = order.evaluateKeys(row.reset(candidate));
-    return order.compare(candidateKeys, order.evaluateKeys(row.reset(last))) < 0;
+    int comparison = order.compare(candidateKeys, order.evaluateKeys(row.reset(last)));
+    return (comparison != 0 ? comparison : compareInScanOrder(definition, candidate, last)) < 0;
+  }
+
+  private int compareInScanOrder(TableDefinition definition, byte[] first, byte[] second) {
+    if (!definition.indexes().contains(scannedIndex)) {
+      return -1;
+    }
+    List<IndexDefinition> indexes =
+        List.of(scannedIndex, requireNonNull(definition.findPrimaryKey()));
+    for (IndexDefinition index : indexes) {
+      KeyCodec codec = KeyCodec.of(definition, requireNonNull(index));
+      int comparison = Arrays.compareUnsigned(codec.encode(first), codec.encode(second));
+      if (comparison != 0) {
+        return isDescendingScan ? -comparison : comparison;
+      }
+    }
+    return 0;
   }
 
   /** Returns {@code expression} with the ordinals and types that its columns have now. */

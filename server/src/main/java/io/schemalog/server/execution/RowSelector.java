@@ -42,6 +42,7 @@ final class RowSelector {
   private final AccessPath path;
   private final RowScanner scanner;
   private final SortOrder order;
+  private final boolean isDescending;
   private final long neededRowCount;
   private final EncodedRow row;
 
@@ -64,8 +65,8 @@ final class RowSelector {
     this.path = new AccessPlanner(compiled, evaluator).choosePath(table);
     this.order = new SortOrder(compiled.selection().order(), evaluator);
     boolean ordered = path.isOrderedBy(order.keys());
-    boolean descending = ordered && !order.keys().isEmpty() && order.keys().getFirst().descending();
-    this.scanner = new RowScanner(table, path, descending);
+    this.isDescending = ordered && !order.keys().isEmpty() && order.keys().getFirst().descending();
+    this.scanner = new RowScanner(table, path, isDescending);
     this.sortBuffer =
         ordered
             ? null
@@ -99,11 +100,11 @@ final class RowSelector {
   @Nullable RowPredicate createPredicate(byte[] parameters) {
     boolean foundEveryKey =
         path.index().isUnique() && path.isWholeKey() && selectedRowCount == path.ranges().size();
-    // Without an order, any rows that fill a LIMIT are a right answer.
-    if (foundEveryKey || (reachedLimit && (lastSelectedRow == null || order.keys().isEmpty()))) {
+    if (foundEveryKey || (reachedLimit && lastSelectedRow == null)) {
       return null;
     }
-    return new RowPredicate(compiled, parameters, reachedLimit ? lastSelectedRow : null);
+    return new RowPredicate(
+        compiled, parameters, reachedLimit ? lastSelectedRow : null, path.index(), isDescending);
   }
 
   private void selectRow(Sink sink, StoredRow stored) {

@@ -3,7 +3,6 @@ package io.schemalog.sql.query;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -26,56 +25,8 @@ record IntegerQuotients(Set<Expression> quotients, BitSet literalSlots) {
       }
     }
     return shape.withStatement(
-        new IntegerQuotients(quotients, literalSlots).rewriteStatement(shape.getStatement()));
-  }
-
-  private Statement rewriteStatement(Statement statement) {
-    return switch (statement) {
-      case Statement.Select select ->
-          new Statement.Select(
-              select.items(),
-              select.aggregates(),
-              rewriteSelection(select.selection()),
-              select.distinct(),
-              select.locking());
-      case Statement.Delete delete -> new Statement.Delete(rewriteSelection(delete.selection()));
-      case Statement.Update update ->
-          new Statement.Update(
-              rewriteAssignments(update.assignments()), rewriteSelection(update.selection()));
-      case Statement.Insert insert ->
-          new Statement.Insert(
-              insert.columns(),
-              insert.rows().stream().map(this::rewriteRow).toList(),
-              rewriteAssignments(insert.onDuplicateKey()),
-              insert.rowAliasReferences());
-    };
-  }
-
-  private Statement.RowTemplate rewriteRow(Statement.RowTemplate row) {
-    return new Statement.RowTemplate(
-        rewriteExpressions(row.values()), row.firstParameter(), row.parameterCount());
-  }
-
-  private Statement.Selection rewriteSelection(Statement.Selection selection) {
-    return new Statement.Selection(
-        rewriteExpressions(selection.conditions()),
-        selection.order(),
-        selection.offset(),
-        selection.limit());
-  }
-
-  private List<Statement.Assignment> rewriteAssignments(List<Statement.Assignment> assignments) {
-    return assignments.stream()
-        .map(assignment ->
-            assignment.value() == null
-                ? assignment
-                : new Statement.Assignment(
-                    assignment.column(), rewriteExpression(assignment.value())))
-        .toList();
-  }
-
-  private List<Expression> rewriteExpressions(List<Expression> expressions) {
-    return expressions.stream().map(this::rewriteExpression).toList();
+        new StatementRewriter(new IntegerQuotients(quotients, literalSlots)::rewriteExpression)
+            .rewriteStatement(shape.getStatement()));
   }
 
   private Expression rewriteExpression(Expression expression) {
@@ -86,7 +37,7 @@ record IntegerQuotients(Set<Expression> quotients, BitSet literalSlots) {
         call.operator() == Operator.DIVIDE && quotients.contains(call) && !hasLiteral(call);
     return new Expression.Call(
         truncates ? Operator.INTEGER_DIVIDE : call.operator(),
-        rewriteExpressions(call.operands()),
+        call.operands().stream().map(this::rewriteExpression).toList(),
         call.collation());
   }
 

@@ -16,8 +16,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes a shard compute with the wider numeric type that a column has on other shards. Equal rows
- * then have equal values in the expressions that a merge compares or adds.
+ * Makes a shard compute with the wider type that a column has on other shards. Equal rows then have
+ * equal values in the expressions that a merge compares or adds.
  *
  * @param typesByOrdinal the wider types, by the ordinal of their column on this shard
  */
@@ -76,6 +76,10 @@ public record OperandWidening(Map<Integer, ColumnType> typesByOrdinal) {
     if (type == null) {
       return operand;
     }
+    if (isTime(type)) {
+      return new Expression.Call(
+          Operator.WIDEN_TIME, List.of(operand, new Expression.Constant((long) type.scale())));
+    }
     Object one =
         type.kind() == TypeKind.DOUBLE
             ? Double.valueOf(1)
@@ -89,7 +93,8 @@ public record OperandWidening(Map<Integer, ColumnType> typesByOrdinal) {
       boolean usesScale =
           dependsOnScale
               || call.operator() == Operator.DIVIDE
-              || call.operator() == Operator.CONCAT;
+              || call.operator() == Operator.CONCAT
+              || call.operator() == Operator.LIKE;
       for (Expression operand : call.operands()) {
         if (operand instanceof Expression.Name name) {
           operands.add(new Operand(name.name(), usesScale));
@@ -101,9 +106,18 @@ public record OperandWidening(Map<Integer, ColumnType> typesByOrdinal) {
   }
 
   private static boolean needsConversion(Operand operand, ColumnType type, ColumnType other) {
+    if (isTime(other)) {
+      return operand.dependsOnScale()
+          && TypeConversion.isWidening(type, other)
+          && (other.family() != type.family() || other.scale() > type.scale());
+    }
     return TypeConversion.isWidening(type, other)
         && (other.kind() == TypeKind.DECIMAL
             ? operand.dependsOnScale() && other.scale() > type.scale()
             : type.kind() == TypeKind.FLOAT && other.kind() == TypeKind.DOUBLE);
+  }
+
+  private static boolean isTime(ColumnType type) {
+    return type.family() == TypeKind.Family.DATETIME || type.family() == TypeKind.Family.TIME;
   }
 }

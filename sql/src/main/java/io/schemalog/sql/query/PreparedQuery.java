@@ -43,18 +43,24 @@ public final class PreparedQuery {
       BitSet indexes,
       Map<Integer, ColumnType> coalescedTypes,
       BitSet coalescedIndexes,
+      BitSet numericIndexes,
       BitSet approximateIndexes,
       BitSet integerIndexes,
       BitSet comparedIndexes,
-      Shape integerShape) {
+      Shape integerShape,
+      Shape checkedShape) {
     boolean hasOnlyIntegers(@Nullable Object[] values) {
       return integerIndexes.stream()
           .allMatch(index -> values[index] == null || values[index] instanceof Long);
     }
 
-    Object convertArgument(String text, int index) {
-      ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedTypes.get(index);
-      return type == null ? text : CoalescedParameters.convertArgument(text, type);
+    @Nullable Object convertArgument(String text, int index, boolean isRead) {
+      ColumnType coalescedType = coalescedTypes.get(index);
+      ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedType;
+      Object value = type == null ? text : CoalescedParameters.convertArgument(text, type);
+      return isRead && coalescedType != null && value instanceof String
+          ? CoalescedParameters.convertInvalidArgument(text, coalescedType)
+          : value;
     }
   }
 
@@ -143,14 +149,20 @@ public final class PreparedQuery {
     int argumentIndex = 0;
     ExactValues conversions = null;
     boolean areArgumentsTyped = true;
+    boolean hasInvalidNumber = false;
     for (int index = 0; index < values.length; index++) {
       if (ScannedStatement.PLACEHOLDER.equals(values[index])) {
         Object argument = arguments[argumentIndex++];
         if (argument instanceof String text) {
           conversions = conversions == null ? findConversions() : conversions;
-          argument = conversions.convertArgument(text, index);
-          areArgumentsTyped &=
-              !(argument instanceof String && conversions.coalescedIndexes().get(index));
+          argument =
+              conversions.convertArgument(
+                  text, index, shape.getStatement() instanceof Statement.Select);
+          if (argument instanceof String && conversions.numericIndexes().get(index)) {
+            hasInvalidNumber = true;
+          } else if (argument instanceof String && conversions.coalescedIndexes().get(index)) {
+            areArgumentsTyped = false;
+          }
         } else if (argument instanceof Long integer && shape.mayMultiplyOrDivide()) {
           conversions = conversions == null ? findConversions() : conversions;
           argument =
@@ -168,12 +180,16 @@ public final class PreparedQuery {
         values[index] = normalizeArgument(argument);
       }
     }
+    Shape boundShape = shape;
+    if (conversions != null && hasInvalidNumber) {
+      boundShape = conversions.checkedShape();
+    } else if (conversions != null
+        && !conversions.integerShape().equals(shape)
+        && conversions.hasOnlyIntegers(values)) {
+      boundShape = conversions.integerShape();
+    }
     return Query.create(
-        conversions != null
-                && !conversions.integerShape().equals(shape)
-                && conversions.hasOnlyIntegers(values)
-            ? conversions.integerShape()
-            : shape,
+        boundShape,
         scanned,
         values,
         clock.instant(),
@@ -209,21 +225,31 @@ public final class PreparedQuery {
         Map<Integer, ColumnType> types = CoalescedParameters.findTypes(shape, scanned, definition);
         types.keySet().forEach(coalescedIndexes::set);
         if (coalescedTypes != null) {
-          types.entrySet().retainAll(coalescedTypes.entrySet());
+          Map<Integer, ColumnType> previousTypes = coalescedTypes;
+          coalescedIndexes.stream()
+              .forEach(index ->
+                  types.computeIfPresent(
+                      index,
+                      (_, type) -> CoalescedParameters.mergeTypes(type, previousTypes.get(index))));
         }
         coalescedTypes = types;
       }
       approximateIndexes.andNot(indexes);
+      BitSet numericIndexes = new BitSet();
+      requireNonNull(coalescedTypes)
+          .forEach((index, type) -> numericIndexes.set(index, CoalescedParameters.isNumber(type)));
       cached =
           new ExactValues(
               fingerprints,
               indexes,
               Map.copyOf(requireNonNull(coalescedTypes)),
               coalescedIndexes,
+              numericIndexes,
               approximateIndexes,
               integerIndexes,
               comparedIndexes,
-              IntegerQuotients.rewriteShape(shape, scanned, requireNonNull(quotients)));
+              IntegerQuotients.rewriteShape(shape, scanned, requireNonNull(quotients)),
+              CoalescedParameters.requireNumbers(shape, scanned, numericIndexes));
       exactValues = cached;
     }
     return cached;

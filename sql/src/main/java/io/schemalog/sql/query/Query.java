@@ -80,7 +80,7 @@ public final class Query {
             /* countFoundRows= */ false,
             /* storesZeroKey= */ false,
             allowsDivisionByZero,
-            areArgumentsTyped && shape.mayUseCoalesce());
+            areArgumentsTyped && shape.dependsOnStringTypes());
     if (shape.getStatement() instanceof Statement.Insert insert) {
       parameters =
           evaluateRows(insert, shape.getParameterCount(), scanned.rowTemplates(), parameters);
@@ -218,7 +218,7 @@ public final class Query {
             countFoundRows,
             keyGeneration.storesZero(),
             parameters.allowsDivisionByZero(),
-            parameters.hasTypedCoalesce())
+            parameters.hasTypedStrings())
         .toBytes();
   }
 

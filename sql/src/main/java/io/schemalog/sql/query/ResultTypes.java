@@ -97,6 +97,13 @@ final class ResultTypes {
       case COALESCE -> inferCommonType(call.operands());
       case CONCAT -> TEXT;
       case NOW -> inferNowType(call.operands().getFirst());
+      case WIDEN_TIME ->
+          ColumnType.of(
+              inferType(call.operands().getFirst()).kind() == TypeKind.TIME
+                  ? TypeKind.TIME
+                  : TypeKind.DATETIME,
+              0,
+              inferNowType(call.operands().getLast()).scale());
       case CURRENT_DATE -> ColumnType.of(TypeKind.DATE);
       default -> ColumnType.BIGINT;
     };

@@ -5,9 +5,11 @@ import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.Expression;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -28,7 +30,7 @@ final class Shape {
   private final int textLength;
   private final boolean usesDoublePipe;
   private final boolean mayMultiplyOrDivide;
-  private final boolean mayUseCoalesce;
+  private final boolean dependsOnStringTypes;
   private final int parameterCount;
   private final List<String> columnNames;
   private final ColumnReferences columnReferences;
@@ -59,7 +61,9 @@ final class Shape {
     this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
     this.mayMultiplyOrDivide = PARAMETER_PRODUCT.matcher(text).find();
-    this.mayUseCoalesce = COALESCE_NAME.matcher(text).find();
+    this.dependsOnStringTypes =
+        COALESCE_NAME.matcher(text).find()
+            || listExpressions(statement).stream().anyMatch(Shape::comparesComputedValue);
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
     this.columnReferences = ColumnReferences.of(statement, columnNames);
@@ -75,11 +79,38 @@ final class Shape {
     this.ownPlans = original.ownPlans;
     this.usesDoublePipe = original.usesDoublePipe;
     this.mayMultiplyOrDivide = original.mayMultiplyOrDivide;
-    this.mayUseCoalesce = original.mayUseCoalesce;
+    this.dependsOnStringTypes = original.dependsOnStringTypes;
     this.columnNames = original.columnNames;
     this.columnReferences = original.columnReferences;
     this.qualifiers = original.qualifiers;
     this.tableAlias = original.tableAlias;
+  }
+
+  private static List<Expression> listExpressions(Statement statement) {
+    List<Expression> expressions = new ArrayList<>();
+    var _ =
+        new StatementRewriter(
+                expression -> {
+                  expressions.add(expression);
+                  return expression;
+                })
+            .rewriteStatement(statement);
+    if (statement instanceof Statement.Select select) {
+      select.items().stream()
+          .map(Statement.Item::expression)
+          .filter(Objects::nonNull)
+          .forEach(expressions::add);
+      select.aggregates().forEach(aggregate -> expressions.add(aggregate.argument()));
+      select.selection().order().forEach(ordering -> expressions.add(ordering.expression()));
+    }
+    return expressions;
+  }
+
+  private static boolean comparesComputedValue(Expression expression) {
+    return expression instanceof Expression.Call call
+        && ((call.operator().isComparison()
+                && !(call.operands().getFirst() instanceof Expression.Name))
+            || call.operands().stream().anyMatch(Shape::comparesComputedValue));
   }
 
   private static List<ColumnCondition> findEqualities(Statement statement) {
@@ -140,8 +171,9 @@ final class Shape {
     return usesDoublePipe;
   }
 
-  boolean mayUseCoalesce() {
-    return mayUseCoalesce;
+  /** Returns whether a string literal may mean something else than a string argument. */
+  boolean dependsOnStringTypes() {
+    return dependsOnStringTypes;
   }
 
   boolean mayMultiplyOrDivide() {
