@@ -6,6 +6,6 @@
 
 **Fix.** For a shard with pending transactions, the command compares the tables that it would repair with the primary, and reads the unsaved renames. One that differs, or cannot be compared, is `not repaired`.
 
-A second tester (a model) found that the first version trusted a leader of 0.4.0, which compares nothing. That case was checked only with the tester's script.
+A second tester (a model) found that the first version trusted a leader of 0.4.0, which compares nothing. `OldLeaderInspectionTest` covers that case.
 
 **Test.** `MysqlInspectionTest.repairLeavesATableWithUnsavedDdlAlone`. **Cost.** Two more requests to each such shard; the histories are read and the repair is planned twice.

@@ -98,9 +98,23 @@ record MysqlBaseline(
         ShardClauses.groupClauses(clauseShards));
   }
 
-  /** Returns {@link #historyErrors} with the omitted clauses of {@code shard}. */
-  HistoryErrors getHistoryErrors(int shard) {
+  /**
+   * Returns {@link #historyErrors} with the omitted clauses of {@code shard}, which is asked for
+   * them if a node of release 0.4.0 took part in the start of {@code rolloutId}.
+   */
+  HistoryErrors fetchHistoryErrors(RolloutContext context, int shard, String rolloutId) {
     Map<HistoryErrors.Difference, String> clauses = new HashMap<>();
+    if (context.followsMysql() && !historyErrors.isComplete()) {
+      new MysqlInspection(context.control(), shard)
+          .inspectFormerTables(rolloutId)
+          .forEach((name, table) ->
+              table
+                  .omittedClauses()
+                  .forEach((part, clause) ->
+                      clauses.put(
+                          new HistoryErrors.Difference(name, part, clause.recordedHash()),
+                          clause.sql())));
+    }
     omittedClauses.stream()
         .filter(group -> group.shards().contains(shard))
         .forEach(group -> group.parts().forEach(part -> clauses.put(part, group.sql())));

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks a shard's MySQL primary about its tables. Every method throws an {@link
@@ -31,7 +32,7 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
 
   /** Waits briefly for the history. Returns false if MySQL has transactions that it lacks. */
   boolean waitForHistory() {
-    return sendRequest(new InspectTables(List.of(), true, List.of(), List.of()))
+    return sendRequest(new InspectTables(List.of(), true, List.of(), List.of(), null))
         .map(ControlResponse.Inspection::isHistoryCurrent)
         .orElse(true);
   }
@@ -42,7 +43,7 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
     tables.stream()
         .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
         .forEach(page ->
-            sendRequest(new InspectTables(page, false, List.of(), List.of()))
+            sendRequest(new InspectTables(page, false, List.of(), List.of(), null))
                 .ifPresent(response -> inspected.putAll(response.tables())));
     return inspected;
   }
@@ -57,18 +58,41 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
     return unsaved;
   }
 
+  /**
+   * Returns the SQL that the history omits of each part of {@code table}, or null if the primary
+   * cannot be asked.
+   */
+  public @Nullable Map<String, String> findClauses(String table) {
+    try {
+      InspectedTable inspected = inspectTables(List.of(table)).get(table);
+      return inspected == null ? null : inspected.mapClauseSql();
+    } catch (UncheckedIOException _) {
+      return null;
+    }
+  }
+
+  /**
+   * Returns what is still known of the tables before {@code rolloutId}, which saved no inspection.
+   */
+  Map<String, InspectedTable> inspectFormerTables(String rolloutId) {
+    return sendRequest(new InspectTables(List.of(), false, List.of(), List.of(), rolloutId))
+        .map(ControlResponse.Inspection::tables)
+        .orElse(Map.of());
+  }
+
   /** Returns one of the constant SQL {@code conditions} that is false. */
   Optional<String> findFalseCondition(Collection<String> conditions) {
     return conditions.stream()
         .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
-        .flatMap(page -> sendRequest(new InspectTables(List.of(), false, page, List.of())).stream())
+        .flatMap(page ->
+            sendRequest(new InspectTables(List.of(), false, page, List.of(), null)).stream())
         .flatMap(response -> response.falseConditions().stream())
         .findFirst();
   }
 
   /** Returns the new name of each of {@code tables} that unsaved DDL has renamed. */
   Map<String, String> fetchUnsavedNames(List<String> tables) {
-    return sendRequest(new InspectTables(List.of(), false, List.of(), tables))
+    return sendRequest(new InspectTables(List.of(), false, List.of(), tables, null))
         .map(ControlResponse.Inspection::unsavedNames)
         .orElse(Map.of());
   }

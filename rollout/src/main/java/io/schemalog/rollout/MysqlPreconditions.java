@@ -1,12 +1,17 @@
 package io.schemalog.rollout;
 
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.DefinitionBuilder;
+import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +50,45 @@ final class MysqlPreconditions {
               !alter.clauses().stream().allMatch(MysqlPreconditions::discardsNothing);
           default -> true;
         };
+  }
+
+  /**
+   * Returns the statements that rename a column among other clauses, which a foreign key can make a
+   * shard refuse. Those after one that may drop a foreign key are checked only when they run.
+   */
+  static List<SchemaChange> listCombinedRenames(
+      ParsedScript script, Map<String, TableVersion> tables) {
+    List<ParsedScript.Step> steps =
+        script.steps().stream().takeWhile(step -> !mayDropForeignKey(step)).toList();
+    List<SchemaChange> renames = new ArrayList<>();
+    if (steps.stream().noneMatch(MysqlPreconditions::isCombinedRename)) {
+      return renames;
+    }
+    InMemorySchema schema = new InMemorySchema(tables);
+    try {
+      for (ParsedScript.Step step : steps) {
+        List<TableChange> changes =
+            ResolutionLock.callExclusively(() -> step.resolve(schema.getTables(), Instant.EPOCH));
+        if (isCombinedRename(step)) {
+          renames.add(
+              new SchemaChange("rename" + renames.size(), step.statement().sql(), null, changes));
+        }
+        schema.applyChanges(changes);
+      }
+    } catch (SqlException _) {
+      // ScriptAnalysis reports it, with its line.
+    }
+    return renames;
+  }
+
+  private static boolean isCombinedRename(ParsedScript.Step step) {
+    return step.listAlterClauses().size() > 1 && !step.listColumnRenames().isEmpty();
+  }
+
+  private static boolean mayDropForeignKey(ParsedScript.Step step) {
+    return (step.resolver() instanceof DdlResolver ddl
+            && ddl.getStatement() instanceof DdlStatement.DropTables)
+        || step.listAlterClauses().stream().anyMatch(TableClause.DropConstraint.class::isInstance);
   }
 
   private static boolean discardsNothing(TableClause clause) {

@@ -81,7 +81,7 @@ final class RevertCheck {
                         context,
                         rollout.id(),
                         history,
-                        baseline.getHistoryErrors(shard),
+                        baseline.fetchHistoryErrors(context, shard, rollout.id()),
                         ColumnAlignment.NONE);
                 if (context.followsMysql()) {
                   check.addStorageNotes(rollout.id(), plan.getScript(shard), history.changes());

@@ -172,7 +172,11 @@ record RolloutCheck(
             !plan.spec().allowBreaking()
                 && plan.getScript(shard).steps().stream()
                     .anyMatch(MysqlPreconditions::needsDefinitionLock);
-        validateOnMysql(context, shard, locksDefinitions, List.of());
+        validateOnMysql(
+            context,
+            shard,
+            locksDefinitions,
+            MysqlPreconditions.listCombinedRenames(plan.getScript(shard), tables));
       } else if (plan.spec().origin() == RolloutSpec.Origin.SESSION
           && plan.scriptsByShard().size() > 1) {
         // A client expects a failed statement to change nothing, on any shard.

@@ -367,7 +367,7 @@ final class RolloutDriver {
             waiting,
             shard,
             revertedId,
-            getBaseline(revertedId).getHistoryErrors(shard),
+            getBaseline(revertedId),
             id,
             epoch,
             plan.spec().allowBreaking())

@@ -35,7 +35,7 @@ final class ShardRevert implements ShardTask {
   private final RolloutContext context;
   private final int shard;
   private final String revertedId;
-  private final HistoryErrors historyErrors;
+  private final MysqlBaseline baseline;
   private final String rolloutId;
   private final long epoch;
   private final boolean allowBreaking;
@@ -47,14 +47,14 @@ final class ShardRevert implements ShardTask {
       RolloutContext context,
       int shard,
       String revertedId,
-      HistoryErrors historyErrors,
+      MysqlBaseline baseline,
       String rolloutId,
       long epoch,
       boolean allowBreaking) {
     this.context = context;
     this.shard = shard;
     this.revertedId = revertedId;
-    this.historyErrors = historyErrors;
+    this.baseline = baseline;
     this.rolloutId = rolloutId;
     this.epoch = epoch;
     this.allowBreaking = allowBreaking;
@@ -208,7 +208,13 @@ final class ShardRevert implements ShardTask {
           List.of(),
           List.of("the changes of " + revertedId + " are no longer retained"));
     }
-    Revert revert = planRevert(context, revertedId, history, historyErrors, alignment);
+    Revert revert =
+        planRevert(
+            context,
+            revertedId,
+            history,
+            baseline.fetchHistoryErrors(context, shard, revertedId),
+            alignment);
     List<SavedChange> saved =
         history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
     savedCount = saved.size();

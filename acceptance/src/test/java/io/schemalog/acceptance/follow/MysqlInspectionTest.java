@@ -198,6 +198,33 @@ final class MysqlInspectionTest {
   }
 
   @Test
+  void refusesAnInstantStatementThatBreaksAForeignKey() throws Exception {
+    createTable("account (id INT KEY, spare INT)");
+    createTable("charge (payer INT, FOREIGN KEY (payer) REFERENCES account (id))");
+    String alter = "ALTER TABLE account DROP spare, RENAME COLUMN id TO number";
+    Map<String, String> expected = FollowedShard.readDefinitions(shard.mysql.getPrimary());
+    assertThat(runRollout("ALTER TABLE account COMMENT 'first'; " + alter).errors())
+        .contains("MySQL breaks the foreign key that references account.id");
+    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary())).isEqualTo(expected);
+
+    runRollout(alter + ", ALGORITHM = INPLACE").requireSuccess();
+    shard.execute("INSERT account VALUES (1)", "INSERT charge VALUES (1)");
+  }
+
+  @Test
+  void refusesARevertThatBreaksAChildThatTheAccountCannotSee() throws Exception {
+    createTable("buyer (id INT KEY, code INT UNIQUE)");
+    shard.execute("CREATE DATABASE billing", "CREATE TABLE billing.bill (n INT, FOREIGN KEY (n) REFERENCES orders.buyer (id))");
+    String script = "ALTER TABLE buyer ADD note INT; ALTER TABLE buyer RENAME COLUMN ";
+    String id = runRollout(script + "code TO number").requireSuccess().strip();
+    shard.run("rollout", "revert", id, "--wait").requireSuccess();
+
+    id = runRollout(script + "id TO number").requireSuccess().strip();
+    assertThat(shard.run("rollout", "revert", id, "--wait").errors()).contains("cannot revert", "references buyer.number");
+    shard.execute("INSERT buyer (number) VALUES (1)", "INSERT billing.bill VALUES (1)");
+  }
+
+  @Test
   void revertNamesTheRowsOfADroppedPartition() throws Exception {
     createTable("sale (id INT) " + RANGES);
     String id = runRollout("ALTER TABLE sale DROP PARTITION p0").requireSuccess().strip();

@@ -40,7 +40,7 @@ final class BatchRun {
    */
   private static final int FULL_LOCK_WAIT_PERIOD = 4;
 
-  private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
+  static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
   private static final int DEADLOCK_ERROR = 1213;
 
   /** A shutdown, a read-only server (two), a killed session and an idle one. */
@@ -168,6 +168,7 @@ final class BatchRun {
 
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
+    InstantRenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
     ValueCheck check =
         request.requiresExactValues() && Revert.isUndo(change.changeId())
             ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)

@@ -120,6 +120,10 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
           }
           failures.checkChange(change);
         }
+        if (!change.ddl().isEmpty()) {
+          // FailureCheck knows which tracked foreign keys a revert drops first.
+          InstantRenameCheck.checkChange(primary.getSession(), history, change, /* includesTrackedChildren= */ !Revert.isUndo(change.changeId()));
+        }
         outcomes.add(new ChangeOutcome.NoEffect());
       } catch (SqlException refusal) {
         outcomes.add(new ChangeOutcome.Rejected(refusal));

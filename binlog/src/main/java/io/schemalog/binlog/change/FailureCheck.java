@@ -197,8 +197,13 @@ public final class FailureCheck {
     if (!(DdlParser.parseStatement(ddl) instanceof DdlStatement.AlterTable statement)) {
       return;
     }
-    PartitionScheme scheme =
-        TableStorage.parse(inspector.inspectTable(rows.table(), null).options()).getScheme();
+    TableStorage storage = TableStorage.parse(inspector.inspectTable(rows.table(), null).options());
+    if (rows.target().constraints().stream().noneMatch(other -> other.kind() == Constraint.Kind.ENGINE)) {
+      storage.findOversizedIndex(rows.target()).ifPresent(index -> {
+        throw createError("The restored key " + index.name() + " is too long for the table's current ROW_FORMAT");
+      });
+    }
+    PartitionScheme scheme = storage.getScheme();
     checkPartitioning(rows, scheme);
     rows.target().columns().forEach(FailureCheck::requireValidDefault);
     AlterAlgorithm algorithm =
@@ -206,11 +211,8 @@ public final class FailureCheck {
     if (algorithm == AlterAlgorithm.COPY) {
       requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ true, "copies the table");
     } else if (algorithm == AlterAlgorithm.INSTANT
-        && statement.clauses().stream()
-            .anyMatch(clause ->
-                clause instanceof TableClause.AddColumn
-                    || clause instanceof TableClause.DropColumn)) {
-      // MySQL 8.4.2 accepts this, and then fails the writes to the child tables.
+        && InstantRenameCheck.addsOrDropsColumn(statement)) {
+      // Unlike InstantRenameCheck, this omits the foreign keys that the revert drops first.
       requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ false, "adds or drops a column");
     }
     checkColumns(

@@ -167,10 +167,15 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
   }
 
   private List<String> listSpatialConditions() {
-    if (source != null && source.kind() != TypeKind.SPATIAL) {
+    if (source != null && !hasFamily(Family.BYTES)) {
       return rejectAll();
     }
+    boolean isGeometry = source != null && source.kind() == TypeKind.SPATIAL;
     List<String> conditions = new ArrayList<>();
+    if (source != null && !isGeometry) {
+      // The function fails for bytes that are no geometry.
+      conditions.add("ST_GeometryType(%s) = ''".formatted(value));
+    }
     String kind = target.labels().getFirst();
     if (!kind.equalsIgnoreCase("geometry")
         && (source == null || !source.labels().equals(target.labels()))) {
@@ -179,7 +184,8 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
               .formatted(
                   value, kind.matches("(?i).*collection") ? "geomcollection|multi.*" : kind));
     }
-    if (target.length() > 0 && (source == null || source.length() != target.length())) {
+    if (target.length() > 0
+        && (source == null || !isGeometry || source.length() != target.length())) {
       conditions.add("ST_SRID(%s) <> %d".formatted(value, target.length() - 1));
     }
     return conditions;

@@ -19,7 +19,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -61,11 +60,6 @@ public final class TableInspector {
           Map.of());
     }
     TableDefinition shown = findDefinition(sql);
-    Map<String, InspectedTable.Clause> clauses = new HashMap<>();
-    UnrecordedClauses.readClauses(sql)
-        .forEach((part, clause) ->
-            clauses.put(
-                part, new InspectedTable.Clause(clause, DefinitionParts.hashPart(recorded, part))));
     return new InspectedTable(
         readOptions(sql),
         hashParts(
@@ -73,7 +67,20 @@ public final class TableInspector {
                 ? List.of(DefinitionParts.WHOLE_TABLE)
                 : listDifferences(quotedTable, recorded, shown),
             recorded),
-        clauses);
+        hashClauses(UnrecordedClauses.readClauses(sql), recorded));
+  }
+
+  /** Returns the non-empty {@code clauses}, each with the hash of its part of {@code recorded}. */
+  public static Map<String, InspectedTable.Clause> hashClauses(
+      Map<String, String> clauses, @Nullable TableDefinition recorded) {
+    return clauses.entrySet().stream()
+        .filter(entry -> !entry.getValue().isEmpty())
+        .collect(
+            Collectors.toMap(
+                Map.Entry::getKey,
+                entry ->
+                    new InspectedTable.Clause(
+                        entry.getValue(), DefinitionParts.hashPart(recorded, entry.getKey()))));
   }
 
   /** Returns those of the constant {@code conditions} that the server evaluates to false. */

@@ -3,6 +3,7 @@ package io.schemalog.binlog.translate;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.binlog.change.FailureCheck;
+import io.schemalog.binlog.change.InstantRenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.catalog.SchemaChange;
@@ -41,7 +42,9 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
         failures.checkChange(change);
       }
     } catch (SqlException refusal) {
-      if (!allowBreaking) {
+      // MySQL 8.4.2 overlooks exactly four bytes that are no number, in a VARCHAR of over 255
+      // bytes.
+      if (!allowBreaking && !refusal.getMessage().endsWith("incorrect DOUBLE value: 'true'")) {
         assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", refusal.getMessage())
             .isInstanceOf(SQLException.class);
       }
@@ -53,6 +56,11 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
 
   private void executeChanges() throws Exception {
     for (SchemaChange change : changes) {
+      try {
+        InstantRenameCheck.checkChange(database.session, database.history, change);
+      } catch (SqlException refusal) {
+        throw new SQLException("not executed, since it would crash mysqld", refusal);
+      }
       ValueCheck check = new ValueCheck(database.history, RolloutArchive.EMPTY, change);
       try {
         if (!allowBreaking && check.needsLock()) {

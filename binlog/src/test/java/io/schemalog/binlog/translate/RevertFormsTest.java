@@ -4,11 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.schemalog.binlog.change.FormerClauses;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
@@ -19,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -371,6 +377,11 @@ final class RevertFormsTest {
           c TEXT, g DATE AS (CAST(c AS DATE)) STORED | DROP g               | '2027-01-02' | 'soon'
           c TEXT, KEY k ((CAST(c AS CHAR(4))))       | DROP KEY k           | 'four'       | 'longer'
           c JSON, KEY k ((CAST(c->'$.a' AS UNSIGNED ARRAY))) | DROP KEY k   | '{"a": [1]}' | '{"a": [1, "x"]}'
+          c POINT                                    | MODIFY c BLOB        | POINT(1, 2)  | 'text'
+          c GEOMETRY                                 | MODIFY c BLOB        | POINT(1, 2)  | ''
+          c POINT                                    | MODIFY c BLOB        | POINT(1, 2)  | MULTIPOINT(POINT(1, 2))
+          c POINT SRID 4326                          | MODIFY c BLOB        | ST_SRID(POINT(1, 2), 4326) | POINT(1, 2)
+          c VARCHAR(9), KEY k ((c + 1))              | DROP KEY k           | '1'          | 'true'
           c INT AUTO_INCREMENT KEY                   | MODIFY c INT         | 1            | 0
           c DATETIME                                 | MODIFY c DATETIME(6) | '2027-01-02 03:04:05.9' | '9999-12-31 23:59:59.999999'
           c DECIMAL(9,2), CHECK (c > 0)              | MODIFY c DECIMAL(12,3) | 0.011      | 0.001
@@ -397,6 +408,63 @@ final class RevertFormsTest {
                 true,
                 database))
         .isNotNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | DROP TABLE t
+          false | ALTER TABLE t DROP KEY k, MODIFY c BIGINT, DROP FOREIGN KEY t_ibfk_1
+          false | ALTER TABLE t DROP KEY n, ADD KEY m (n) USING BTREE
+          true  | ALTER TABLE t RENAME INDEX k TO j, RENAME TO u
+          true  | ALTER TABLE t DROP KEY n, ADD KEY m (n) USING BTREE, ALTER c SET DEFAULT 1
+          """)
+  void restoresClausesThatNoInspectionHasSaved(
+      boolean precedesAttach, String rollout, FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE s (id INT KEY, c INT COLUMN_FORMAT FIXED, n INT, KEY (n), FOREIGN KEY (n) REFERENCES s (id) ON DELETE RESTRICT)",
+        "CREATE INDEX k USING BTREE ON s (c)",
+        "TRUNCATE s",
+        "RENAME TABLE s TO t");
+    if (precedesAttach) {
+      database.attach();
+    }
+    List<String> expected = readSortedLines(database);
+    database.check();
+    SchemaHistory before = database.history;
+    database.executeAndCheck(rollout);
+    SchemaHistory history =
+        before.apply(
+            new SchemaChange("r1.1", rollout, "r1", database.records.getLast().change().tables()),
+            new LogPosition(0, 1, database.history.knownIndex()));
+
+    Revert revert =
+        planRevert(
+            List.copyOf(history.getChangesAfter(before.knownIndex())),
+            FormerClauses.traceTables(
+                    history, "r1", new TableInspector(database.session, database.mysql, "orders"))
+                .get("t"),
+            database);
+    assertThat(runRevert(revert, false, database)).isNull();
+    assertThat(readSortedLines(database)).isEqualTo(expected);
+  }
+
+  private static List<String> readSortedLines(FollowedDatabase database) throws SQLException {
+    return Stream.of(
+            database.session.queryRows("SHOW CREATE TABLE t").getFirst().getLast().split(",?\n"))
+        .sorted()
+        .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP KEY k, ROW_FORMAT = COMPACT", "MODIFY c VARCHAR(9), ROW_FORMAT = REDUNDANT"})
+  void refusesAKeyThatIsTooLongForTheRowFormat(String clauses, FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (c VARCHAR(191), KEY k (c))");
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database)).isNull();
+    database.executeAndCheck("ALTER TABLE t MODIFY c VARCHAR(192), ROW_FORMAT = DYNAMIC");
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database)).contains("ROW_FORMAT");
   }
 
   @Test
@@ -470,19 +538,26 @@ final class RevertFormsTest {
   private static Revert planRevert(
       String rollout, FollowedDatabase database, String... laterStatements) throws Exception {
     long startIndex = database.history.knownIndex();
-    Map<HistoryErrors.Difference, String> clauses = new HashMap<>();
-    new TableInspector(database.session, database.mysql, "orders")
-        .inspectTable("t", database.history.catalog().find("t"))
-        .omittedClauses()
-        .forEach((part, clause) ->
-            clauses.put(
-                new HistoryErrors.Difference("t", part, clause.recordedHash()), clause.sql()));
+    InspectedTable inspected =
+        new TableInspector(database.session, database.mysql, "orders")
+            .inspectTable("t", database.history.catalog().find("t"));
     database.execute(rollout);
     database.execute(laterStatements);
     database.follow(Integer.MAX_VALUE);
     List<SavedChange> changes = new ArrayList<>(database.history.getChangesAfter(startIndex));
     SavedChange own = changes.getFirst();
     changes.set(0, new SavedChange(own.position(), own.changeId(), own.ddl(), "r1", own.tables()));
+    return planRevert(changes, inspected, database);
+  }
+
+  private static Revert planRevert(
+      List<SavedChange> changes, InspectedTable inspected, FollowedDatabase database) {
+    Map<HistoryErrors.Difference, String> clauses = new HashMap<>();
+    inspected
+        .omittedClauses()
+        .forEach((part, clause) ->
+            clauses.put(
+                new HistoryErrors.Difference("t", part, clause.recordedHash()), clause.sql()));
     return Revert.plan(
         "r1",
         changes,

@@ -3,15 +3,22 @@ package io.schemalog.binlog.translate;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.binlog.change.InstantRenameCheck;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
+import java.sql.SQLNonTransientConnectionException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,10 +46,41 @@ final class SeededRevertTest {
   @CsvSource({"false, false", "true, false", "false, true"})
   void revertRestoresDefinitionsAndKeepsValues(
       boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database) throws Exception {
-
-    List<String> failures = new ArrayList<>();
     int firstSeed = Integer.getInteger("binlog.firstSeed", 0);
-    for (int seed = firstSeed; seed < firstSeed + Integer.getInteger("binlog.seeds", 3); seed++) {
+    runSeeds(
+        firstSeed,
+        Integer.getInteger("binlog.seeds", 3),
+        usesUncommonText,
+        allowBreaking,
+        database);
+    assertThat(outcomeCounts.get("restored")).isGreaterThan(ROUND_COUNT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "146, false, true",
+    "156, false, false",
+    "169, false, false",
+    "178, false, false",
+    "242, false, false",
+    "276, false, false"
+  })
+  void revertIsExactForSeedsThatOnceFailed(
+      int seed, boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database)
+      throws Exception {
+    runSeeds(seed, 1, usesUncommonText, allowBreaking, database);
+    assertThat(outcomeCounts).containsKey("restored");
+  }
+
+  private void runSeeds(
+      int firstSeed,
+      int seedCount,
+      boolean usesUncommonText,
+      boolean allowBreaking,
+      FollowedDatabase database)
+      throws Exception {
+    List<String> failures = new ArrayList<>();
+    for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       database.reset();
       RandomStatements statements = new RandomStatements(seed);
       try {
@@ -58,11 +96,13 @@ final class SeededRevertTest {
         assertThat(stop).hasMessageContaining("the bytes of the labels");
       } catch (Exception | AssertionError failure) {
         failures.add("Seed %d:\n%s\n%s\n".formatted(seed, String.join(";\n", executed), failure));
+        if (!database.session.getConnection().isValid(0)) {
+          database.mysql.restart();
+        }
       }
     }
     System.out.println(outcomeCounts);
     assertThat(String.join("\n", failures)).isEmpty();
-    assertThat(outcomeCounts.get("restored")).isGreaterThan(ROUND_COUNT);
   }
 
   /** Two tables have what MySQL does not show at an attach, and two what depends on the session. */
@@ -126,16 +166,35 @@ final class SeededRevertTest {
       String sql = statements.createStatement(database.history.catalog());
 
       if (sql.matches("(?s)(" + pattern + ") .*")
-          && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
+          && !sql.matches("(?s).*(SELECT|PARTITION p0).*")
+          && !isRefusedInRollout(sql, database)) {
         try {
           database.execute(sql);
           executed.add(sql);
           remaining--;
+        } catch (SQLNonTransientConnectionException crash) {
+          throw new AssertionError("mysqld has crashed in " + sql, crash);
         } catch (SQLException _) {
           // Another statement replaces it.
         }
         database.follow(Integer.MAX_VALUE);
       }
+    }
+  }
+
+  /** Applies the check with which a shard refuses the statements that would crash MySQL. */
+  private static boolean isRefusedInRollout(String sql, FollowedDatabase database)
+      throws SQLException {
+    SchemaHistory history = database.history;
+    try {
+      List<TableChange> changes =
+          DdlResolver.parse(sql.replaceFirst("`?orders`?\\.", ""), DdlRules.OFFLINE)
+              .resolve(history.getVersionsAt(history.knownIndex()), Instant.EPOCH);
+      InstantRenameCheck.checkChange(
+          database.session, history, new SchemaChange("", sql, "r1", changes));
+      return false;
+    } catch (SqlException failure) {
+      return failure.error() == SqlError.ROLLOUT_STOPPED;
     }
   }
 
@@ -149,6 +208,10 @@ final class SeededRevertTest {
     for (List<String> row : database.session.queryRows("SHOW TABLES")) {
       String text =
           database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1);
+      if (text.contains("\n  `n` year")) {
+        // Any ALTER TABLE, even one without effect, makes MySQL spell this year in full.
+        text = text.replace("CHECK ((`n` <> 77))", "CHECK ((`n` <> 1977))");
+      }
       String collations =
           database
               .session

@@ -43,8 +43,13 @@ public final class TableEquivalence {
                         index.parts().stream().map(part -> renumberPart(part, definition)).toList())
                     .withOrigin(IndexDefinition.Origin.USER))
             .toList();
-    return TableDefinition.of(
-        columns, indexes, definition.constraints(), definition.collation(), definition.comment());
+    return ComparedConstants.normalizeSpellings(
+        TableDefinition.of(
+            columns,
+            indexes,
+            definition.constraints(),
+            definition.collation(),
+            definition.comment()));
   }
 
   private static KeyPart renumberPart(KeyPart part, TableDefinition definition) {

@@ -48,7 +48,7 @@ final class SchemaCheckCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--shards must be at least 1: " + shardCount);
     }
     DdlRules rules = shardCount == null ? DdlRules.OFFLINE : DdlRules.forCluster(shardCount);
-    SchemaReplay replay = new SchemaReplay(rules, _ -> {});
+    SchemaReplay replay = new SchemaReplay(rules, (_, _) -> {});
     schemaFiles.forEach(file -> SchemaReplayCommand.replayFile(replay, file));
     InMemorySchema schema = new InMemorySchema(replay.getTables());
     boolean isBreaking = false;

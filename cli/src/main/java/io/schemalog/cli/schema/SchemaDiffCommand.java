@@ -12,6 +12,7 @@ import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.rollout.MysqlInspection;
 import io.schemalog.rollout.NameFolding;
 import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
@@ -223,7 +224,15 @@ final class SchemaDiffCommand implements Callable<Integer> {
               table, "rollout " + id + " is unfinished; resume, revert or cancel it first"));
     }
     RepairScript script =
-        new RepairPlanner(histories.shards(), intended, rules, allowsBreaking)
+        new RepairPlanner(
+                histories.shards(),
+                intended,
+                rules,
+                allowsBreaking,
+                (shard, table) ->
+                    followed == null
+                        ? Map.of()
+                        : MysqlInspection.create(control, shard).findClauses(table))
             .planRepair(exclusions);
     System.out.print(followed == null ? script.format() : script.format(followed::formatPreamble));
     if (script.hasOmissions()) {

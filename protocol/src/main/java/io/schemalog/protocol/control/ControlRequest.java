@@ -319,23 +319,31 @@ public sealed interface ControlRequest {
    * MySQL primary.
    *
    * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
+   * @param rolloutId if not null, the result instead has the tables that this rollout changed, with
+   *     those of their former omitted clauses that are still known
    */
   record InspectTables(
       List<String> tables,
       boolean waitsForHistory,
       List<String> conditions,
-      List<String> tracedTables)
+      List<String> tracedTables,
+      @Nullable String rolloutId)
       implements ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeStrings(tables);
       writer.writeBoolean(waitsForHistory);
       writer.writeStrings(conditions);
       writer.writeStrings(tracedTables);
+      writer.writeNullableString(rolloutId);
     }
 
     private static InspectTables decode(ByteReader reader) {
       return new InspectTables(
-          reader.readStrings(), reader.readBoolean(), reader.readStrings(), reader.readStrings());
+          reader.readStrings(),
+          reader.readBoolean(),
+          reader.readStrings(),
+          reader.readStrings(),
+          reader.readNullableString());
     }
   }
 

@@ -3,6 +3,7 @@ package io.schemalog.protocol.control;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.Map;
+import java.util.stream.Collectors;
 
 /**
  * A table as the MySQL primary has it.
@@ -16,6 +17,11 @@ public record InspectedTable(
     String options, Map<String, Integer> differingParts, Map<String, Clause> omittedClauses) {
   /** {@code recordedHash} is that of the history's part to which {@code sql} belongs. */
   public record Clause(String sql, int recordedHash) {}
+
+  public Map<String, String> mapClauseSql() {
+    return omittedClauses.entrySet().stream()
+        .collect(Collectors.toMap(Map.Entry::getKey, entry -> entry.getValue().sql()));
+  }
 
   void encode(ByteWriter writer) {
     writer.writeString(options);

@@ -10,7 +10,9 @@ import io.schemalog.catalog.IndexDefinition.Kind;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ComparedConstants;
 import io.schemalog.sql.ddl.syntax.IndexSpec;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.syntax.TableClause.SetCharacterSet;
 import io.schemalog.sql.ddl.syntax.TableClause.SetComment;
@@ -48,6 +50,18 @@ public final class DefinitionBuilder {
   }
 
   public TableDefinition buildDefinition(TableDefinition old, int nextColumnId) {
+    TableDefinition definition = applyClauses(old, nextColumnId);
+    if (!rules.isOffline() || StoredExpression.listSql(old).isEmpty()) {
+      return definition;
+    }
+    TableDefinition converted = ComparedConstants.convertBeforeTypeChange(old, definition);
+    return converted.equals(old)
+        ? definition
+        : new DefinitionBuilder(table, clauses.getAll(), rules)
+            .applyClauses(converted, nextColumnId);
+  }
+
+  private TableDefinition applyClauses(TableDefinition old, int nextColumnId) {
     refuseUnenforceableClauses();
     ColumnResolver columnResolver = createColumnResolver(old);
     ColumnListBuilder columnBuilder =

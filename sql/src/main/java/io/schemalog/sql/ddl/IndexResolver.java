@@ -81,10 +81,7 @@ final class IndexResolver {
       int prefixLength = 0;
       if (isOrdered && type.kind() != TypeKind.SPATIAL) {
         prefixLength = resolvePrefix(column, truncatePrefix(type, part.prefixLength()));
-        keyBytes +=
-            prefixLength == 0
-                ? StorageSize.countValueBytes(type)
-                : (long) prefixLength * StorageSize.getBytesPerCharacter(type);
+        keyBytes += StorageSize.countKeyBytes(type, prefixLength);
         checkKeyBytes(keyBytes, DdlLimits.MAX_KEY_BYTES);
       }
       parts.add(new KeyPart(column.id(), prefixLength, part.descending(), null));

@@ -60,4 +60,9 @@ final class StorageSize {
   private static int countDigitBytes(int digitCount) {
     return digitCount / DIGITS_PER_WORD * 4 + Math.ceilDiv(digitCount % DIGITS_PER_WORD, 2);
   }
+
+  /** {@code prefixLength} is 0 for a key part that has the whole column. */
+  static long countKeyBytes(ColumnType type, int prefixLength) {
+    return prefixLength == 0 ? countValueBytes(type) : (long) prefixLength * getBytesPerCharacter(type);
+  }
 }

@@ -6,7 +6,9 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,7 @@ final class DefinitionRepair {
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
   private final RepairScript script;
+  private final RepairPlanner.ClauseReader clauseReader;
   private final Map<TableDefinition, Integer> shardCounts = new HashMap<>();
   private final List<TableDefinition> definitions;
 
@@ -42,12 +46,17 @@ final class DefinitionRepair {
   private final Set<TableDefinition> results = new HashSet<>();
   private final Map<Source, TableRepair> repairs = new HashMap<>();
 
+  /** The {@link UnrecordedClauses} of the intended table; null if they cannot be read. */
+  private @Nullable Map<String, String> intendedClauses;
+
   DefinitionRepair(
       String table,
       NavigableMap<Integer, Shard> shards,
       @Nullable IntendedSchema schema,
       DdlRules rules,
-      RepairScript script) {
+      RepairScript script,
+      RepairPlanner.ClauseReader clauseReader) {
+    this.clauseReader = clauseReader;
     this.table = table;
     this.shards = shards;
     this.schema = schema;
@@ -60,6 +69,7 @@ final class DefinitionRepair {
   /** Throws an {@link UnrepairableException} if the intended definition is in doubt. */
   void repairShards() {
     if (schema != null) {
+      intendedClauses = schema.getClauses(table);
       shards.forEach(
           (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
       return;
@@ -69,8 +79,10 @@ final class DefinitionRepair {
     if (drift.variants().size() <= 1) {
       return;
     }
-    List<Shard> majority =
-        requireNonNull(drift.findMajority()).shards().stream().map(shards::get).toList();
+    List<Integer> majorityNumbers = requireNonNull(drift.findMajority()).shards();
+    List<Shard> majority = majorityNumbers.stream().map(shards::get).toList();
+    intendedClauses =
+        clauseReader.readClauses(majorityNumbers.getFirst(), getCurrentName(majority.getFirst()));
     majority.forEach(shard -> majorityDefinitions.add(shard.tables().get(table)));
     results.addAll(majorityDefinitions);
     // The majority may agree in names only, which another shard's definition can reveal.
@@ -102,12 +114,30 @@ final class DefinitionRepair {
           repairs.computeIfAbsent(
               new Source(actual, isSameTable, Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
-      script.addStatements(number, repair.losses(), repair.statements());
+      List<String> comments = new ArrayList<>(repair.losses());
+      List<String> statements = repair.statements();
+      if (rules.isOffline() && !statements.isEmpty()) {
+        if (intendedClauses == null) {
+          comments.add(
+              "omits clauses such as USING BTREE, since the other shard's MySQL primary could not be asked");
+        }
+        statements =
+            MysqlRepair.completeStatements(
+                actual,
+                repair,
+                Objects.requireNonNullElse(intendedClauses, Map.of()));
+      }
+      script.addStatements(number, comments, statements);
       countShards(actual, -1);
       countShards(repair.result(), 1);
     } catch (UnrepairableException e) {
       script.addOmission(number, List.of(table), e.getReason());
     }
+  }
+
+  /** Returns the table's name before the renames of the repair. */
+  private String getCurrentName(Shard shard) {
+    return shard.origins().getOrigin(table).names().getLast();
   }
 
   private TableRepair computeRepair(Source source, TableDefinition intended) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.RenameSequence;
+import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,16 @@ public final class RepairPlanner {
   /** One shard's tables, and where they come from. */
   public record Shard(Map<String, TableDefinition> tables, TableOrigins origins) {}
 
+  /** Asks MySQL for what the history omits. */
+  @FunctionalInterface
+  public interface ClauseReader {
+    /**
+     * Returns the {@link UnrecordedClauses} of {@code table}, or null if {@code shard} cannot tell.
+     */
+    @Nullable Map<String, String> readClauses(int shard, String table);
+  }
+
+  private final ClauseReader clauseReader;
   private final NavigableMap<Integer, Shard> shards;
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
@@ -37,6 +48,17 @@ public final class RepairPlanner {
       @Nullable IntendedSchema schema,
       DdlRules rules,
       boolean allowsBreaking) {
+    this(shards, schema, rules, allowsBreaking, (_, _) -> Map.of());
+  }
+
+  /** Without a {@code schema}, a repair on MySQL takes its clauses from {@code clauseReader}. */
+  public RepairPlanner(
+      NavigableMap<Integer, Shard> shards,
+      @Nullable IntendedSchema schema,
+      DdlRules rules,
+      boolean allowsBreaking,
+      ClauseReader clauseReader) {
+    this.clauseReader = clauseReader;
     this.shards = shards;
     this.schema = schema;
     this.rules = rules;
@@ -123,7 +145,7 @@ public final class RepairPlanner {
     }
     for (String name : names) {
       try {
-        new DefinitionRepair(name, renamed, schema, rules, script).repairShards();
+        new DefinitionRepair(name, renamed, schema, rules, script, clauseReader).repairShards();
       } catch (UnrepairableException e) {
         script.addOmission(group.firstKey(), List.of(name), e.getReason());
       }

@@ -15,6 +15,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
+import io.schemalog.catalog.identity.ComparedConstants;
 import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.RenameAlignment;
 import io.schemalog.catalog.identity.TableEquivalence;
@@ -193,8 +194,10 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
               .orElse(IndexDefinition.Origin.USER);
       indexes.add(index.withParts(parts).withOrigin(origin));
     }
-    return TableDefinition.of(
-        columns, indexes, intended.constraints(), intended.collation(), intended.comment());
+    return ComparedConstants.copySpellings(
+        actual,
+        TableDefinition.of(
+            columns, indexes, intended.constraints(), intended.collation(), intended.comment()));
   }
 
   private static TableDefinition resolveStatements(

@@ -17,7 +17,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ public final class SchemaReplay {
   private final IndirectDdl indirectDdl = new IndirectDdl();
   private final StorageTracker storage = new StorageTracker();
   private final boolean skipsCalls;
-  private final Consumer<List<TableChange>> listener;
+  private final BiConsumer<String, List<TableChange>> listener;
   private final @Nullable DdlRules preferredRules;
   private final UnaryOperator<DdlStatement> nameMapping;
   private InMemorySchema schema = new InMemorySchema(Map.of());
@@ -41,23 +41,24 @@ public final class SchemaReplay {
   public SchemaReplay(boolean skipsCalls) {
     this.databases = new ReplayedDatabases(DdlRules.OFFLINE.databaseCollation());
     this.skipsCalls = skipsCalls;
-    this.listener = _ -> {};
+    this.listener = (_, _) -> {};
     this.preferredRules = null;
     this.nameMapping = UnaryOperator.identity();
   }
 
   /**
    * A replay whose tables are compared with a cluster's. A statement that {@code clusterRules}
-   * accept gives the definition that it gives there. {@code listener} gets each one's effects.
+   * accept gives the definition that it gives there. {@code listener} gets each one's SQL and
+   * effects.
    */
-  public SchemaReplay(DdlRules clusterRules, Consumer<List<TableChange>> listener) {
+  public SchemaReplay(DdlRules clusterRules, BiConsumer<String, List<TableChange>> listener) {
     this(clusterRules, listener, UnaryOperator.identity());
   }
 
   /** {@code nameMapping} gives each statement the table names that the cluster stores. */
   public SchemaReplay(
       DdlRules clusterRules,
-      Consumer<List<TableChange>> listener,
+      BiConsumer<String, List<TableChange>> listener,
       UnaryOperator<DdlStatement> nameMapping) {
     this.nameMapping = nameMapping;
     this.databases = new ReplayedDatabases(clusterRules.databaseCollation());
@@ -80,7 +81,9 @@ public final class SchemaReplay {
         if (statement.kind() == ScriptStatement.Kind.TABLE_DDL) {
           statement.checkSettingsForReplay();
           applyStatement(
-              nameMapping.apply(DdlParser.parseStatement(statement.sql())), temporaryTables);
+              nameMapping.apply(DdlParser.parseStatement(statement.sql())),
+              statement.sql(),
+              temporaryTables);
         } else {
           applyOtherStatement(statement);
         }
@@ -108,6 +111,7 @@ public final class SchemaReplay {
       case "DROP DATABASE" -> {
         if (databases.applyDrop(statement.sql())) {
           listener.accept(
+              statement.sql(),
               schema.getTables().entrySet().stream()
                   .<TableChange>map(
                       table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
@@ -124,7 +128,7 @@ public final class SchemaReplay {
     }
   }
 
-  private void applyStatement(DdlStatement statement, InMemorySchema temporaryTables) {
+  private void applyStatement(DdlStatement statement, String sql, InMemorySchema temporaryTables) {
     statement.listTables().forEach(databases::registerTable);
     List<String> names = statement.listTableNames();
     boolean isTemporary =
@@ -143,7 +147,7 @@ public final class SchemaReplay {
     target.applyChanges(changes);
     if (!isTemporary) {
       storage.applyStatement(statement, !changes.isEmpty());
-      listener.accept(changes);
+      listener.accept(sql, changes);
     }
   }
 

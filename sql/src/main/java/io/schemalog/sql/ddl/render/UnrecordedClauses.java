@@ -6,6 +6,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Copies what no definition has, such as {@code USING BTREE} or partitions, from MySQL's {@code
@@ -13,22 +15,21 @@ import java.util.Map;
  * DefinitionParts}.
  */
 public final class UnrecordedClauses {
-  /** A clause of {@code tokenCount} tokens. */
-  private record Form(int tokenCount, List<String> firstWords) {}
-
-  private static final List<Form> ELEMENT_CLAUSES =
-      List.of(
-          new Form(2, List.of("USING")),
-          new Form(2, List.of("STORAGE")),
-          new Form(2, List.of("COLUMN_FORMAT")),
-          new Form(2, List.of("NOT", "SECONDARY")),
-          new Form(2, List.of("ENGINE_ATTRIBUTE")),
-          new Form(2, List.of("SECONDARY_ENGINE_ATTRIBUTE")),
-          new Form(3, List.of("KEY_BLOCK_SIZE")),
-          new Form(3, List.of("ON", "DELETE", "RESTRICT")),
-          new Form(3, List.of("ON", "UPDATE", "RESTRICT")),
-          new Form(4, List.of("ON", "DELETE", "SET", "DEFAULT")),
-          new Form(4, List.of("ON", "UPDATE", "SET", "DEFAULT")));
+  private static final List<String[]> ELEMENT_CLAUSES =
+      Stream.of(
+              "USING BTREE",
+              "USING HASH",
+              "STORAGE DISK",
+              "STORAGE MEMORY",
+              "COLUMN_FORMAT FIXED",
+              "COLUMN_FORMAT DYNAMIC",
+              "NOT SECONDARY",
+              "ON DELETE RESTRICT",
+              "ON UPDATE RESTRICT",
+              "ON DELETE SET DEFAULT",
+              "ON UPDATE SET DEFAULT")
+          .map(clause -> clause.split(" "))
+          .toList();
 
   /** A {@code part} of a statement, which takes more clauses at {@code endOffset}. */
   private record Element(String part, String unrecordedSql, int endOffset) {}
@@ -47,7 +48,7 @@ public final class UnrecordedClauses {
     StringBuilder sql = new StringBuilder(statement);
     for (Element element :
         clauses.isEmpty() ? List.<Element>of() : listElements(statement).reversed()) {
-      if (clauses.containsKey(element.part())) {
+      if (!clauses.getOrDefault(element.part(), "").isEmpty()) {
         sql.insert(element.endOffset(), " " + clauses.get(element.part()));
       }
     }
@@ -58,7 +59,7 @@ public final class UnrecordedClauses {
    * Returns whether {@code tableOptions} need a privilege that rollouts do not require, to be used
    * or checked.
    */
-  static boolean needsPrivilege(String tableOptions) {
+  public static boolean needsPrivilege(String tableOptions) {
     TokenCursor cursor = new TokenCursor(tableOptions);
     while (!cursor.isAtEnd() && !cursor.isAt("UNION", "=") && !cursor.isAt("DIRECTORY", "=")) {
       if (cursor.readToken().matches("TABLESPACE")) {
@@ -93,17 +94,24 @@ public final class UnrecordedClauses {
     boolean isInPosition = false;
     while (!cursor.isAtEnd() && !cursor.isAtAny(",", ")")) {
       isInPosition |= cursor.isAtAny("FIRST", "AFTER");
-      for (Form form : ELEMENT_CLAUSES) {
-        if (cursor.isAt(form.firstWords().toArray(String[]::new))) {
-          for (int distance = 0; distance < form.tokenCount(); distance++) {
-            unrecorded.add(cursor.peekToken(distance));
-          }
-        }
-      }
+      unrecorded.addAll(peekClause(cursor));
       Token last = cursor.readTerm().getLast();
       endOffset = isInPosition ? endOffset : last.end();
     }
     return new Element(part, cursor.formatTokens(unrecorded), endOffset);
+  }
+
+  /** Returns the tokens of the clause that starts at {@code cursor}, or none. */
+  static List<Token> peekClause(TokenCursor cursor) {
+    int tokenCount =
+        ELEMENT_CLAUSES.stream().filter(cursor::isAt).mapToInt(words -> words.length).sum();
+    int valueDistance = cursor.peekToken(1).matches("=") ? 2 : 1;
+    if (cursor.isAtAny("KEY_BLOCK_SIZE", "ENGINE_ATTRIBUTE", "SECONDARY_ENGINE_ATTRIBUTE")
+        && List.of(Token.Kind.NUMBER, Token.Kind.STRING)
+            .contains(cursor.peekToken(valueDistance).kind())) {
+      tokenCount = valueDistance + 1;
+    }
+    return IntStream.range(0, tokenCount).mapToObj(cursor::peekToken).toList();
   }
 
   /** Returns the empty string for a clause that defines no column, index or foreign key. */
@@ -125,19 +133,29 @@ public final class UnrecordedClauses {
     return cursor.isAt(Token.Kind.QUOTED_IDENTIFIER) ? "column " + cursor.readIdentifier() : "";
   }
 
-  private static String readTableOptions(TokenCursor cursor) {
+  /** Reads the end of a CREATE TABLE, and returns the options that no definition has. */
+  static String readTableOptions(TokenCursor cursor) {
     List<Token> unrecorded = new ArrayList<>();
-    while (!cursor.isAtEnd()) {
-      if (cursor.accept("DEFAULT", "CHARSET", "=")
-          || cursor.accept("COLLATE", "=")
-          || cursor.accept("ENGINE", "=")
-          || cursor.accept("AUTO_INCREMENT", "=")
-          || cursor.accept("COMMENT", "=")) {
-        cursor.readToken();
-      } else {
+    while (!cursor.isAtEnd() && !cursor.isAtAny("AS", "SELECT", "IGNORE", "REPLACE", "START")) {
+      if (cursor.isAt("=", "DEFAULT") || cursor.isAt("ROW_FORMAT", "DEFAULT")) {
+        unrecorded.addAll(List.of(cursor.readToken(), cursor.readToken()));
+      } else if (!skipRecordedOption(cursor) && !cursor.accept(",")) {
         unrecorded.addAll(cursor.readTerm());
       }
     }
     return cursor.formatTokens(unrecorded);
+  }
+
+  private static boolean skipRecordedOption(TokenCursor cursor) {
+    int startIndex = cursor.getIndex();
+    cursor.accept("DEFAULT");
+    if (cursor.acceptCharacterSetKeyword()
+        || cursor.acceptAny("COLLATE", "ENGINE", "AUTO_INCREMENT", "COMMENT")) {
+      cursor.accept("=");
+      cursor.readToken();
+      return true;
+    }
+    cursor.rewindTo(startIndex);
+    return false;
   }
 }

@@ -1,0 +1,95 @@
+package io.schemalog.binlog.translate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.UnrecordedClauses;
+import io.schemalog.sql.drift.IntendedSchema;
+import io.schemalog.sql.drift.RepairPlanner;
+import io.schemalog.sql.drift.TableOrigins;
+import io.schemalog.sql.replay.SchemaReplay;
+import io.schemalog.sql.script.MigrationScript;
+import java.sql.SQLException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A repair gives MySQL the definition that the migration gives it. */
+@ExtendWith(MysqlExtension.class)
+final class RepairFormsTest {
+  private static final String TABLES =
+      "CREATE TABLE p (id INT KEY, n INT); CREATE TABLE c (n INT, FOREIGN KEY (n) REFERENCES p (id))";
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE p ADD note TEXT",
+        "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE p DROP n",
+        "ALTER TABLE p ADD KEY USING BTREE (n), ADD storage INT COLUMN_FORMAT FIXED FIRST",
+        "ALTER TABLE p ADD (a INT STORAGE DISK UNIQUE, KEY k (a, n) using btree COMMENT 'k')",
+        "CREATE INDEX k USING BTREE ON p (n); ALTER TABLE p RENAME INDEX k TO j",
+        "CREATE INDEX k ON p (n) USING BTREE; ALTER TABLE p DROP KEY k, ADD KEY k (n, id)",
+        "ALTER TABLE p ADD storage INT; ALTER TABLE p CHANGE storage disk INT, ADD r INT REFERENCES p (id) ON DELETE RESTRICT",
+        "ALTER TABLE p MODIFY n BIGINT COLUMN_FORMAT DYNAMIC; ALTER TABLE p ALTER n SET DEFAULT 1",
+        "CREATE TABLE u (n INT, PRIMARY KEY (n) USING BTREE, FOREIGN KEY (n) REFERENCES p (id) ON DELETE RESTRICT ON UPDATE CASCADE); RENAME TABLE u TO t",
+        "CREATE TABLE t (n INT, KEY (n) KEY_BLOCK_SIZE 4) ENGINE InnoDB, ROW_FORMAT COMPRESSED DEFAULT CHARACTER SET latin1 COMMENT 'x' PARTITION BY HASH (n) PARTITIONS 3; CREATE TABLE u LIKE t",
+        "CREATE TABLE t (n INT) PARTITION BY HASH (n); ALTER TABLE t REMOVE PARTITIONING"
+      })
+  void repairGivesMysqlsOwnDefinition(String migration, FollowedDatabase database)
+      throws Exception {
+    String script = TABLES + "; " + migration;
+    IntendedSchema intended = new IntendedSchema();
+    new SchemaReplay(DdlRules.OFFLINE, intended::applyChanges)
+        .applyScript(MigrationScript.parse(script));
+    RepairPlanner.Shard migrated = createShard(script, database);
+    Map<String, String> expected = readDefinitions(database);
+
+    for (IntendedSchema schema : new IntendedSchema[] {intended, null}) {
+      String repair =
+          new RepairPlanner(
+                  new TreeMap<>(Map.of(0, migrated, 1, migrated, 2, createShard(TABLES, database))),
+                  schema,
+                  DdlRules.OFFLINE,
+                  /* allowsBreaking= */ true,
+                  (_, table) -> UnrecordedClauses.readClauses(expected.get(table)))
+              .planRepair(Map.of())
+              .format(_ -> "");
+      database.execute(repair.replaceAll("(?m)^-- .*", "").strip().split(";"));
+      assertThat(readDefinitions(database)).as(repair).isEqualTo(expected);
+      database.check();
+    }
+  }
+
+  private static RepairPlanner.Shard createShard(String script, FollowedDatabase database)
+      throws Exception {
+    database.reset();
+    database.executeAndCheck(script.split("; "));
+    TableOrigins.Builder origins = new TableOrigins.Builder();
+    for (SavedChange change : database.history.getChangesAfter(0)) {
+      Set<String> changed = new HashSet<>();
+      Set<String> removed = new HashSet<>();
+      change
+          .tables()
+          .forEach(table -> (table.after() == null ? removed : changed).add(table.name()));
+      origins.addChange(change.ddl(), null, changed, removed);
+    }
+    return new RepairPlanner.Shard(database.history.catalog().toSortedMap(), origins.build());
+  }
+
+  private static Map<String, String> readDefinitions(FollowedDatabase database)
+      throws SQLException {
+    Map<String, String> definitions = new TreeMap<>();
+    for (List<String> row : database.session.queryRows("SHOW TABLES")) {
+      definitions.put(
+          row.getFirst(),
+          database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1));
+    }
+    return definitions;
+  }
+}
