@@ -334,7 +334,7 @@ final class RolloutCommands {
       throw new RolloutException(
           "cannot complete rollout " + id + ": it renames no column with --keep-old-names");
     }
-    store.requireNotReverted(id);
+    requireInEffect(id);
     Rollout rollout = store.get(id).rollout();
     if (rollout.status() != RolloutStatus.DONE && rollout.status() != RolloutStatus.CANCELLED) {
       throw createRefusal("complete", rollout);
@@ -343,6 +343,15 @@ final class RolloutCommands {
           "cannot complete rollout %s: it is %s, and shards %s are not renamed; run 'rollout revert %1$s', or its DDL on those shards"
               .formatted(id, rollout.status().getLabel(), ShardRanges.format(unrenamedShards)));
     }
+  }
+
+  /** Throws a {@link RolloutException} if {@code id} has a revert that was not itself reverted. */
+  private void requireInEffect(String id) {
+    store
+        .findRevert(id)
+        .flatMap(revert -> store.findRevert(revert.id()))
+        .filter(redo -> redo.status() == RolloutStatus.DONE)
+        .ifPresentOrElse(redo -> requireInEffect(redo.id()), () -> store.requireNotReverted(id));
   }
 
   /** Describes what {@link #revert} would do now, or throws its refusal. Stops nothing. */

@@ -70,9 +70,13 @@ public final class RolloutReporter {
       details.add("reverted by " + revert.id());
     } else if (revert.status() == RolloutStatus.DONE) {
       details.add("its revert %s was itself reverted".formatted(revert.id()));
+      keepsOldNames = aliasRolloutIds.contains(rollout.id());
     } else {
       details.add("its revert %s was cancelled".formatted(revert.id()));
       steps.add(NextStep.of("Revert the remaining shards", "revert " + rollout.id()));
+    }
+    if (keepsOldNames) {
+      describeOldNames(rollout, details, steps);
     }
     return new RolloutReport(
         rollout, timed.updatedMillis(), state, String.join("; ", details), steps, keepsOldNames);
@@ -124,16 +128,19 @@ public final class RolloutReporter {
       }
       case PAUSING, CANCELLING, REJECTED, DONE -> {}
     }
-    if (keepsOldNames) {
-      details.add("keeps old column names until it is completed");
-      steps.add(NextStep.of("See who still uses the old names", "complete " + id + " --dry-run"));
-      steps.add(
-          NextStep.of(
-              rollout.status() == RolloutStatus.DONE
-                  ? "Remove them"
-                  : "Remove them, if other DDL has renamed every shard",
-              "complete " + id));
-    }
+  }
+
+  private static void describeOldNames(
+      Rollout rollout, List<String> details, List<NextStep> steps) {
+    String id = rollout.id();
+    details.add("keeps old column names until it is completed");
+    steps.add(NextStep.of("See who still uses the old names", "complete " + id + " --dry-run"));
+    steps.add(
+        NextStep.of(
+            rollout.status() == RolloutStatus.DONE
+                ? "Remove them"
+                : "Remove them, if other DDL has renamed every shard",
+            "complete " + id));
   }
 
   private Optional<Rollout> findBlocker(String id) {

@@ -11,6 +11,7 @@ import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.rollout.SimulatedCluster.Router;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -133,6 +134,24 @@ class AliasRolloutTest {
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").fingerprint())
           .containsOnly(original);
+    });
+  }
+
+  @Test
+  void renameIsCompletedAfterItsRevertIsReverted() {
+    cluster.run(() -> {
+      Router router = cluster.startRouter();
+      String id = startRename(router, RENAME, Duration.ZERO, 0);
+      cluster.waitUntilStopped(id);
+      String revert = waitUntilDone(router.commands().revert(id, Duration.ZERO, false, 0));
+      assertThatThrownBy(() -> router.commands().complete(id, false, true))
+          .hasMessageContaining("already reverted");
+      waitUntilDone(router.commands().revert(revert, Duration.ZERO, false, 0));
+      assertThat(RolloutReporter.listReports(router.store(), Set.of(id)))
+          .anyMatch(RolloutReport::keepsOldNames);
+
+      waitUntilDone(router.commands().complete(id, false, true));
+      assertThat(listNames("blue")).containsOnly("c");
     });
   }
 

@@ -214,13 +214,16 @@ final class MysqlInspectionTest {
   @Test
   void refusesARevertThatBreaksAChildThatTheAccountCannotSee() throws Exception {
     createTable("buyer (id INT KEY, code INT UNIQUE)");
-    shard.execute("CREATE DATABASE billing", "CREATE TABLE billing.bill (n INT, FOREIGN KEY (n) REFERENCES orders.buyer (id))");
+    shard.execute(
+        "CREATE DATABASE billing",
+        "CREATE TABLE billing.bill (n INT, FOREIGN KEY (n) REFERENCES shop.buyer (id))");
     String script = "ALTER TABLE buyer ADD note INT; ALTER TABLE buyer RENAME COLUMN ";
     String id = runRollout(script + "code TO number").requireSuccess().strip();
     shard.run("rollout", "revert", id, "--wait").requireSuccess();
 
     id = runRollout(script + "id TO number").requireSuccess().strip();
-    assertThat(shard.run("rollout", "revert", id, "--wait").errors()).contains("cannot revert", "references buyer.number");
+    assertThat(shard.run("rollout", "revert", id, "--wait").errors())
+        .contains("cannot revert", "references buyer.number");
     shard.execute("INSERT buyer (number) VALUES (1)", "INSERT billing.bill VALUES (1)");
   }
 

@@ -122,7 +122,11 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         }
         if (!change.ddl().isEmpty()) {
           // FailureCheck knows which tracked foreign keys a revert drops first.
-          InstantRenameCheck.checkChange(primary.getSession(), history, change, /* includesTrackedChildren= */ !Revert.isUndo(change.changeId()));
+          InstantRenameCheck.checkChange(
+              primary.getSession(),
+              history,
+              change,
+              /* includesTrackedChildren= */ !Revert.isUndo(change.changeId()));
         }
         outcomes.add(new ChangeOutcome.NoEffect());
       } catch (SqlException refusal) {

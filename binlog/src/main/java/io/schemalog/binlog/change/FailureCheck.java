@@ -198,10 +198,16 @@ public final class FailureCheck {
       return;
     }
     TableStorage storage = TableStorage.parse(inspector.inspectTable(rows.table(), null).options());
-    if (rows.target().constraints().stream().noneMatch(other -> other.kind() == Constraint.Kind.ENGINE)) {
-      storage.findOversizedIndex(rows.target()).ifPresent(index -> {
-        throw createError("The restored key " + index.name() + " is too long for the table's current ROW_FORMAT");
-      });
+    if (rows.target().constraints().stream()
+        .noneMatch(other -> other.kind() == Constraint.Kind.ENGINE)) {
+      storage
+          .findOversizedIndex(rows.target())
+          .ifPresent(index -> {
+            throw createError(
+                "The restored key "
+                    + index.name()
+                    + " is too long for the table's current ROW_FORMAT");
+          });
     }
     PartitionScheme scheme = storage.getScheme();
     checkPartitioning(rows, scheme);

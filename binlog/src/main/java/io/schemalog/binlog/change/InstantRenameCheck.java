@@ -1,6 +1,5 @@
 package io.schemalog.binlog.change;
 
-import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
@@ -10,6 +9,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
+import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
@@ -43,7 +43,11 @@ public final class InstantRenameCheck {
     checkChange(session, history, change, /* includesTrackedChildren= */ true);
   }
 
-  static void checkChange(MysqlSession session, SchemaHistory history, SchemaChange change, boolean includesTrackedChildren)
+  static void checkChange(
+      MysqlSession session,
+      SchemaHistory history,
+      SchemaChange change,
+      boolean includesTrackedChildren)
       throws SQLException {
     if (!(DdlParser.parseStatement(change.ddl()) instanceof DdlStatement.AlterTable statement)
         || !addsOrDropsColumn(statement)
@@ -56,10 +60,13 @@ public final class InstantRenameCheck {
             .flatMap(clause -> Stream.ofNullable(findRenamedColumn(clause)))
             .toList()) {
       List<String> roles =
-          session.queryRows(ROLE_QUERY, table, column, table, column).stream().map(List::getFirst).toList();
+          session.queryRows(ROLE_QUERY, table, column, table, column).stream()
+              .map(List::getFirst)
+              .toList();
       if (roles.isEmpty()
           ? isInForeignKey(session, table, column)
-          : roles.contains("untracked child") || (includesTrackedChildren && roles.contains("tracked child"))) {
+          : roles.contains("untracked child")
+              || (includesTrackedChildren && roles.contains("tracked child"))) {
         throw new SqlException(
             SqlError.ROLLOUT_STOPPED,
             "MySQL breaks the foreign key that references %s.%s, and can crash, if one instant statement renames that column and adds or drops another; rename it in a statement of its own"
@@ -69,17 +76,20 @@ public final class InstantRenameCheck {
   }
 
   /**
-   * Also finds a child that the account cannot see. No statement can have both of these options, and
-   * MySQL objects to the algorithm, instead of the lock, only for a column of a foreign key.
+   * Also finds a child that the account cannot see. No statement can have both of these options,
+   * and MySQL objects to the algorithm, instead of the lock, only for a column of a foreign key.
    */
-  private static boolean isInForeignKey(MysqlSession session, String table, String column) throws SQLException {
+  private static boolean isInForeignKey(MysqlSession session, String table, String column)
+      throws SQLException {
     try {
       session.execute(
           "ALTER TABLE %s RENAME COLUMN %s TO _schemalog_probe, ALGORITHM=COPY, LOCK=NONE"
               .formatted(SqlText.quoteIdentifier(table), SqlText.quoteIdentifier(column)));
-      throw new IllegalStateException("MySQL has accepted ALGORITHM=COPY with LOCK=NONE for table " + table);
+      throw new IllegalStateException(
+          "MySQL has accepted ALGORITHM=COPY with LOCK=NONE for table " + table);
     } catch (SQLException failure) {
-      if (failure.getErrorCode() == BatchRun.LOCK_WAIT_TIMEOUT_ERROR || session.getConnection().isClosed()) {
+      if (failure.getErrorCode() == BatchRun.LOCK_WAIT_TIMEOUT_ERROR
+          || session.getConnection().isClosed()) {
         throw failure;
       }
       return String.valueOf(failure.getMessage()).contains("ALGORITHM=INPLACE");
@@ -107,7 +117,11 @@ public final class InstantRenameCheck {
         }
       }
     }
-    return clauses.stream().noneMatch(clause -> clause instanceof TableClause.AddIndex || (clause instanceof TableClause.StorageOption(String name, String value) && (name.equals("FORCE") || value.equals("INPLACE"))));
+    return clauses.stream()
+        .noneMatch(clause ->
+            clause instanceof TableClause.AddIndex
+                || (clause instanceof TableClause.StorageOption(String name, String value)
+                    && (name.equals("FORCE") || value.equals("INPLACE"))));
   }
 
   private static @Nullable String findRenamedColumn(TableClause clause) {

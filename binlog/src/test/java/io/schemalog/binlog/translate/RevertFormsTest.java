@@ -459,12 +459,16 @@ final class RevertFormsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DROP KEY k, ROW_FORMAT = COMPACT", "MODIFY c VARCHAR(9), ROW_FORMAT = REDUNDANT"})
-  void refusesAKeyThatIsTooLongForTheRowFormat(String clauses, FollowedDatabase database) throws Exception {
+  @ValueSource(
+      strings = {"DROP KEY k, ROW_FORMAT = COMPACT", "MODIFY c VARCHAR(9), ROW_FORMAT = REDUNDANT"})
+  void refusesAKeyThatIsTooLongForTheRowFormat(String clauses, FollowedDatabase database)
+      throws Exception {
     database.executeAndCheck("CREATE TABLE t (c VARCHAR(191), KEY k (c))");
-    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database)).isNull();
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database))
+        .isNull();
     database.executeAndCheck("ALTER TABLE t MODIFY c VARCHAR(192), ROW_FORMAT = DYNAMIC");
-    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database)).contains("ROW_FORMAT");
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database))
+        .contains("ROW_FORMAT");
   }
 
   @Test

@@ -63,6 +63,8 @@ final class StorageSize {
 
   /** {@code prefixLength} is 0 for a key part that has the whole column. */
   static long countKeyBytes(ColumnType type, int prefixLength) {
-    return prefixLength == 0 ? countValueBytes(type) : (long) prefixLength * getBytesPerCharacter(type);
+    return prefixLength == 0
+        ? countValueBytes(type)
+        : (long) prefixLength * getBytesPerCharacter(type);
   }
 }

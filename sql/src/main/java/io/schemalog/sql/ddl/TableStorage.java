@@ -1,9 +1,8 @@
 package io.schemalog.sql.ddl;
 
-import java.util.Optional;
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.PartitionScheme;
@@ -14,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -73,12 +73,19 @@ public final class TableStorage {
   /** Returns an index of {@code table} with a part that is too long for this row format. */
   public Optional<IndexDefinition> findOversizedIndex(TableDefinition table) {
     return table.indexes().stream()
-        .filter(_ -> List.of("COMPACT", "REDUNDANT").contains(options.getOrDefault("ROW_FORMAT", "")))
-        .filter(index -> index.kind() != IndexDefinition.Kind.FULLTEXT && index.kind() != IndexDefinition.Kind.SPATIAL)
-        .filter(index -> index.parts().stream().anyMatch(part -> {
-          Column column = table.findColumnById(part.columnId());
-          return column != null && StorageSize.countKeyBytes(column.type(), part.prefixLength()) > MAX_COMPACT_KEY_BYTES;
-        }))
+        .filter(
+            _ -> List.of("COMPACT", "REDUNDANT").contains(options.getOrDefault("ROW_FORMAT", "")))
+        .filter(index ->
+            index.kind() != IndexDefinition.Kind.FULLTEXT
+                && index.kind() != IndexDefinition.Kind.SPATIAL)
+        .filter(index ->
+            index.parts().stream()
+                .anyMatch(part -> {
+                  Column column = table.findColumnById(part.columnId());
+                  return column != null
+                      && StorageSize.countKeyBytes(column.type(), part.prefixLength())
+                          > MAX_COMPACT_KEY_BYTES;
+                }))
         .findFirst();
   }
 

@@ -123,9 +123,7 @@ final class DefinitionRepair {
         }
         statements =
             MysqlRepair.completeStatements(
-                actual,
-                repair,
-                Objects.requireNonNullElse(intendedClauses, Map.of()));
+                actual, repair, Objects.requireNonNullElse(intendedClauses, Map.of()));
       }
       script.addStatements(number, comments, statements);
       countShards(actual, -1);
