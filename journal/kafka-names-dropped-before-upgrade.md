@@ -10,7 +10,4 @@ Found by an independent tester (a model).
 
 **Test.** `OffsetMigrationTest.offsetWithoutNamesGetsThoseThatWereRemovedBeforeIt`.
 
-**Cost.** Up to 1 MB for each shard, once. A name that was dropped before the connector existed counts too.
-
-A tester (a model) showed that the task then fails needlessly when that name returns, until `accept.ddl.changes` names it. Neither an offset of 0.4.0 nor the reader's record says
-where the connector began, so the two cases look alike. The refusal stays, since the alternative is a silently wrong sink.
+**Cost.** Up to 1 MB for each shard, once. A name that was [dropped before the connector existed](kafka-names-dropped-before-connector.md) can count too.

@@ -197,6 +197,7 @@ final class ConnectorSettings extends AbstractConfig {
   OffsetMigration.Target createMigrationTarget(RecordOptions options) {
     return new OffsetMigration.Target(
         getReaderName(),
+        getStart(),
         getList(TABLES),
         getList(ACCEPT_DDL_CHANGES),
         getBoolean(NEW_NAMES),

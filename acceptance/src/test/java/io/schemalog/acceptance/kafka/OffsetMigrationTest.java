@@ -14,6 +14,7 @@ import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
@@ -26,6 +27,8 @@ final class OffsetMigrationTest {
   @AutoClose
   private final NettyEventLoop loop =
       NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "test");
+
+  private StartPoint start = StartPoint.EARLIEST;
 
   @Test
   void offsetWithoutGlobsIsComparedWithTheShardsRecordOfTheReader() throws Exception {
@@ -90,6 +93,35 @@ final class OffsetMigrationTest {
         .containsExactly("a.dropped", "b.null");
   }
 
+  @Test
+  void namesThatWereRemovedBeforeTheReadersStartAreOmitted() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE a (id INT PRIMARY KEY, early INT, late INT)",
+        "CREATE TABLE b LIKE a",
+        "CREATE TABLE c LIKE a");
+    recordReader("other");
+    cluster.execute("orders", "ALTER TABLE a DROP early", "DROP TABLE b");
+    Instant time = Instant.now().plusSeconds(1);
+    waitUntil("the recording delay has passed", () -> Instant.now().isAfter(time));
+    recordReader("test");
+    cluster.execute("orders", "ALTER TABLE a DROP late", "DROP TABLE c");
+    ShardOffset stored = readToEnd("test", "?");
+
+    for (StartPoint point : List.of(new StartPoint.Time(time), StartPoint.SNAPSHOT)) {
+      start = point;
+      assertThat(migrateOffset(stored, "test", false, "?").listFormerNames())
+          .map(name -> name.table() + "." + name.column())
+          .containsExactly("a.late", "c.null");
+    }
+    assertThat(migrateOffset(stored, "unknown", false, "?").listFormerNames()).hasSize(4);
+  }
+
+  private void recordReader(String name) throws Exception {
+    ShardOffset stored = readToEnd(name, "?");
+    waitUntil("the reader is recorded", () -> listRefreshGlobs(stored, name, false, "?").isEmpty());
+  }
+
   private ShardOffset readToEnd(String readerName, String... globs) throws Exception {
     ReaderOptions options =
         new ReaderOptions(readerName)
@@ -117,7 +149,7 @@ final class OffsetMigrationTest {
       ShardOffset stored, String readerName, boolean newNames, String... globs) {
     var target =
         new OffsetMigration.Target(
-            readerName, List.of(globs), List.of(), newNames, _ -> false, _ -> false);
+            readerName, start, List.of(globs), List.of(), newNames, _ -> false, _ -> false);
     var migration = new OffsetMigration(loop, stored, target);
     waitUntil("the shard answers", () -> migration.pollOffset() != null);
     return migration;

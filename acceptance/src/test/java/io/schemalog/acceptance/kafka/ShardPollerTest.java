@@ -130,7 +130,8 @@ final class ShardPollerTest {
     List<String> globs = List.of("rewound");
     ShardOffset stored = sendSnapshot("rewound").withSelection(TableSelection.of(globs));
     var target =
-        new OffsetMigration.Target("test", globs, List.of(), false, _ -> false, _ -> false);
+        new OffsetMigration.Target(
+            "test", StartPoint.SNAPSHOT, globs, List.of(), false, _ -> false, _ -> false);
     cluster.execute("orders", "INSERT INTO rewound VALUES (4)", "DELETE FROM rewound WHERE id = 4");
 
     try (Run output = new Run("absent", null);

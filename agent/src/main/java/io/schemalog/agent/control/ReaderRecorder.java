@@ -32,9 +32,6 @@ public final class ReaderRecorder {
   /** Beyond this, a shard forgets the reader that it saw least recently. */
   static final int MAX_STORED_READERS = 1024;
 
-  /** Its version orders the writes, so that a delayed one cannot replace newer records. */
-  private static final String GUARD_KEY = "reader-writes";
-
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(5);
   private static final long PROGRESS_INTERVAL_MILLIS = Duration.ofMinutes(1).toMillis();
@@ -192,10 +189,12 @@ public final class ReaderRecorder {
         .sorted(Comparator.comparingLong(ReaderRecord::seenMillis).reversed())
         .skip((long) MAX_STORED_READERS - batch.size())
         .forEach(record -> updates.add(new RecordUpdate(ReaderRecord.getKey(record.name()), null)));
-    SystemRecord guard = context.state().getSystemRecords().find(GUARD_KEY);
+    SystemRecord guard = context.state().getSystemRecords().find(ReaderRecord.GUARD_KEY);
     return new ControlRequest.WriteRecords(
         new ControlRequest.WriteRecord(
-            GUARD_KEY, guard == null ? SystemRecord.ABSENT : guard.version(), new byte[0]),
+            ReaderRecord.GUARD_KEY,
+            guard == null ? SystemRecord.ABSENT : guard.version(),
+            new byte[0]),
         updates);
   }
 

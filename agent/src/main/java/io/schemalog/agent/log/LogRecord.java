@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
 public sealed interface LogRecord {
   int TRANSACTION_TAG = 1;
+  int RECORD_WRITES_TAG = 6;
   int FOLLOWED_TAG = 20;
 
   Codec<LogRecord> CODEC =
@@ -38,7 +39,7 @@ public sealed interface LogRecord {
               reader -> new RecordWrite(WriteRecord.decode(reader)))
           .add(5, RolloutFence.class, RolloutFence::encode, RolloutFence::decode)
           .add(
-              6,
+              RECORD_WRITES_TAG,
               RecordWrites.class,
               (record, writer) -> record.writes().encode(writer),
               reader -> new RecordWrites(WriteRecords.decode(reader)))

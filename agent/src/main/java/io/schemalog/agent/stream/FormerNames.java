@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 
 /** Finds the table and column names that a shard's changes have removed. */
 final class FormerNames {
@@ -31,10 +32,11 @@ final class FormerNames {
 
   /**
    * Returns the latest names that {@code tables}, which are those at {@code index}, lack; oldest
-   * first.
+   * first. Only the changes that pass {@code mayBeConsumed} count.
    */
   static List<FormerName> listNames(
       Iterable<TimedChange> changes,
+      Predicate<TimedChange> mayBeConsumed,
       long index,
       Map<String, TableVersion> tables,
       TableFilter filter) {
@@ -44,6 +46,8 @@ final class FormerNames {
       long changeIndex = change.position().index();
       if (changeIndex > index) {
         break;
+      } else if (!mayBeConsumed.test(change)) {
+        continue;
       }
       for (TimedChange.Table table : change.tables()) {
         if (table.before() == null || !filter.matches(table.name())) {

@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,7 +101,7 @@ final class StreamSession {
       }
       case StreamMessage.DescribeReader request when !requested -> {
         requested = true;
-        confirmLeadership(() -> describeReader(request));
+        confirmLeadership(() -> locateReaderStart(request));
       }
       case StreamMessage.ListTables request when !requested -> {
         requested = true;
@@ -200,7 +201,36 @@ final class StreamSession {
     channel.finish(new StreamMessage.TableList(fingerprints));
   }
 
-  private void describeReader(StreamMessage.DescribeReader request) {
+  private void locateReaderStart(StreamMessage.DescribeReader request) {
+    Long startMillis = request.startMillis();
+    if (startMillis != null) {
+      describeReader(request, change -> change.timeMillis() >= startMillis);
+    } else {
+      scanForReaderStart(
+          request,
+          new ReaderStartScan(
+              context.log().reader(), source.getAppliedPosition().index(), request.name()));
+    }
+  }
+
+  private void scanForReaderStart(StreamMessage.DescribeReader request, ReaderStartScan scan) {
+    silentTicks = 0;
+    context
+        .reads()
+        .submit(
+            channel,
+            scan::scanSlice,
+            isComplete -> {
+              if (isComplete) {
+                describeReader(request, change -> change.position().index() > scan.getStartIndex());
+              } else {
+                scanForReaderStart(request, scan);
+              }
+            });
+  }
+
+  private void describeReader(
+      StreamMessage.DescribeReader request, Predicate<TimedChange> mayBeConsumed) {
     long index = clampIndex(request.index());
     Map<String, TableVersion> versions = getVersionsAt(index);
     List<String> tables = new ArrayList<>();
@@ -221,7 +251,8 @@ final class StreamSession {
         .reads()
         .submit(
             channel,
-            () -> FormerNames.listNames(changes, index, versions, request.newFilter()),
+            () ->
+                FormerNames.listNames(changes, mayBeConsumed, index, versions, request.newFilter()),
             names ->
                 channel.finish(
                     new StreamMessage.ReaderDescription(recorded, tables, keyTables, names)));

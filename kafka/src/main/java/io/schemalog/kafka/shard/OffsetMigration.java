@@ -6,6 +6,8 @@ import io.schemalog.protocol.stream.StreamMessage.DescribeReader;
 import io.schemalog.protocol.stream.StreamMessage.ReaderDescription;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.stream.StartPoint;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,7 @@ public final class OffsetMigration {
   /** The connector's current properties. Each predicate tests a table's name. */
   public record Target(
       String readerName,
+      StartPoint start,
       List<String> globs,
       List<String> acceptedGlobs,
       boolean takesNewNames,
@@ -44,7 +47,8 @@ public final class OffsetMigration {
                 new DescribeReader(
                     target.readerName(),
                     position == null ? 0 : position.index(),
-                    new TableFilter(target.globs()).withNewNames(target.takesNewNames())),
+                    new TableFilter(target.globs()).withNewNames(target.takesNewNames()),
+                    findStartMillis()),
                 ReaderDescription.class)
             : CompletableFuture.completedFuture(Optional.empty());
   }
@@ -74,6 +78,17 @@ public final class OffsetMigration {
         .filter(_ -> isLegacy())
         .map(ReaderDescription::formerNames)
         .orElse(List.of());
+  }
+
+  private @Nullable Long findStartMillis() {
+    if (!isLegacy()) {
+      return Long.MAX_VALUE; // The offset has the former names.
+    }
+    return switch (target.start()) {
+      case StartPoint.Snapshot _ -> null;
+      case StartPoint.Time(Instant time) -> time.toEpochMilli();
+      default -> 0L;
+    };
   }
 
   private boolean isLegacy() {

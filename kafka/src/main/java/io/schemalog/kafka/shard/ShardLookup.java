@@ -21,6 +21,7 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
   private final StreamMessage.Request request;
   private final Class<T> responseType;
   private final CompletableFuture<Optional<T>> result = new CompletableFuture<>();
+  private EventLoop.@Nullable Timer attemptTimer;
   private int member;
   private int consecutiveRejectionCount;
 
@@ -48,8 +49,15 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
       Connection<StreamMessage> connection =
           loop.connect(NodeName.server(shard, member), StreamMessage.PROTOCOL, this);
       member = (member + 1) % NodeName.MEMBER_COUNT;
-      loop.schedule(ATTEMPT_TIMEOUT, connection::close);
+      restartAttemptTimer(connection);
     }
+  }
+
+  private void restartAttemptTimer(Connection<StreamMessage> connection) {
+    if (attemptTimer != null) {
+      attemptTimer.cancel();
+    }
+    attemptTimer = loop.schedule(ATTEMPT_TIMEOUT, connection::close);
   }
 
   @Override
@@ -69,6 +77,9 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
       connection.close();
     } else if (message instanceof StreamMessage.Pruned) {
       result.complete(Optional.empty());
+    } else if (message instanceof StreamMessage.Heartbeat
+        && request instanceof StreamMessage.DescribeReader) {
+      restartAttemptTimer(connection); // The server may be scanning its log.
     }
   }
 

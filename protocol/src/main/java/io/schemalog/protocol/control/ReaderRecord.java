@@ -24,6 +24,9 @@ public record ReaderRecord(
 
   public static final String KEY_PREFIX = "reader/";
 
+  /** Its version orders the writes, so that a delayed one cannot replace newer records. */
+  public static final String GUARD_KEY = "reader-writes";
+
   private static final int FORMAT_VERSION = 1;
   private static final int MAX_STORED_BYTES = 1024;
 

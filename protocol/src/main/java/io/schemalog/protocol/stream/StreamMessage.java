@@ -104,17 +104,24 @@ public sealed interface StreamMessage {
   /**
    * Asks the primary what a change of options means for the reader {@code name}, which has consumed
    * the log through {@code index}. From revision 2 of the protocol.
+   *
+   * @param startMillis the time from which it has read the log, or null if it began with a snapshot
    */
-  record DescribeReader(String name, long index, TableFilter newFilter) implements Request {
+  record DescribeReader(String name, long index, TableFilter newFilter, @Nullable Long startMillis)
+      implements Request {
     private void encode(ByteWriter writer) {
       writer.writeString(name);
       writer.writeVarLong(index);
       newFilter.encode(writer);
+      writer.writeNullable(startMillis, (millis, output) -> output.writeLong(millis));
     }
 
     private static DescribeReader decode(ByteReader reader) {
       return new DescribeReader(
-          reader.readString(), reader.readVarLong(), TableFilter.decode(reader));
+          reader.readString(),
+          reader.readVarLong(),
+          TableFilter.decode(reader),
+          reader.readNullable(ByteReader::readLong));
     }
   }
 
@@ -124,7 +131,8 @@ public sealed interface StreamMessage {
    * @param filter that of the reader's stored record, or null without one
    * @param aliasedTables the tables in which a column has two names at the index
    * @param aliasedKeyTables those in which it is a column of the primary key
-   * @param formerNames the latest that the new filter's tables have lost by the index, oldest first
+   * @param formerNames the latest that the new filter's tables have lost between the reader's start
+   *     and the index, oldest first
    */
   record ReaderDescription(
       @Nullable TableFilter filter,

@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""After an upgrade from 0.4.0, the Kafka task fails at a new table whose name was dropped before the connector existed.
+"""After an upgrade from 0.4.0, the Kafka task fails at a new table whose name was dropped before the connector existed, if the log has been pruned since the shard's first named reader connected.
 
 Needs mysqld 8.4 on PATH, and KAFKA_LIB: the directory kafka/test-runtime/target/lib.
-PREVIOUS_SCHEMALOG must name the launcher of 0.4.0. With --control the first worker also runs this release.
+PREVIOUS_SCHEMALOG must name the launcher of 0.4.0. With --control the log is not pruned.
 """
 import contextlib
+import json
 import os
 import time
 from pathlib import Path
@@ -23,9 +24,9 @@ def read_rows(connection):
 
 def check_bug(environment):
     kafka = Kafka(environment, environment.base_port + 100)
-    home = environment.home if environment.is_control else Path(os.environ["PREVIOUS_SCHEMALOG"]).resolve().parent.parent
+    home = Path(os.environ["PREVIOUS_SCHEMALOG"]).resolve().parent.parent
     worker = kafka.start_worker(0, properties=f"plugin.path={home}/plugins")
-    cluster = Cluster(environment, "--shards", 2)
+    cluster = Cluster(environment, "--shards", 1)
     mysql = MysqlServer(environment, environment.base_port + 120, "--skip-log-bin")
     execute_sql(mysql.connect(), "CREATE DATABASE mirror COLLATE utf8mb4_0900_bin")
     source, mirror = cluster.connect(), mysql.connect("mirror")
@@ -34,7 +35,7 @@ def check_bug(environment):
         return worker.list_failures("source") + worker.list_failures("mirror")
 
     def start_connectors():
-        worker.wait_until_healthy().put_connector("source", create_source_config(cluster, tables="*"))
+        worker.wait_until_healthy().put_connector("source", create_source_config(cluster, tables="invoice,coupon"))
         worker.put_connector("mirror", create_sink_config(mysql))
 
     execute_sql(source, "CREATE TABLE coupon (id BIGINT PRIMARY KEY)")
@@ -45,6 +46,19 @@ def check_bug(environment):
     start_connectors()
     wait_until(lambda: len(read_rows(mirror)) == 8, 90, "the snapshot is mirrored", 0.5)
     time.sleep(4)
+    execute_sql(source, "CREATE TABLE padding (id INT PRIMARY KEY, content MEDIUMTEXT)")
+    for key in range(200):
+        execute_sql(source, "INSERT INTO padding VALUES (%s, %s)", (key, "p" * 100_000))
+
+    def find_late_position():
+        [offset] = worker.call_api("GET", "/connectors/source/offsets")["offsets"]
+        position = json.loads(offset["offset"]["checkpoint"])["shards"]["0"]
+        return position if int(position.split(":")[2]) > 200 else None
+
+    position = wait_until(find_late_position, 90, "the offset has left the first log segment", 0.5)
+    if not environment.is_control:
+        cluster.run_command("prune", "--through", position)
+        wait_until(lambda: all(server.get("log_bytes", 1 << 30) < 16 << 20 for server in cluster.get_status()["servers"]), 90, "the first log segment is deleted")
     worker.process.terminate()
     worker.process.wait()
     worker = kafka.start_worker(1).wait_until_healthy()
