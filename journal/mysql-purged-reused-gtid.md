@@ -11,4 +11,7 @@ newest file that a leader has seen, the shard stops.
 ordinary promotions after a long outage. A leader that observes the server between its purge and its promotion also accepts it. See the known issue
 `purged_reused_gtid_is_followed`.
 
+Only the rows still differ: a replica that is rebuilt from a dump also resets its log and receives its own GTIDs again. Comparing rows between servers failed under
+writes (`mysql-filter-before-first-start.md`).
+
 **Test.** `MysqlResumeTest.reusedEarlyGtidThatIsPurgedStopsTheShard`. **Cost.** The same sequence without a reused GTID needs `cluster resync`.
