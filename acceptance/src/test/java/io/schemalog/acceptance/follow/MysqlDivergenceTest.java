@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.workload.mysql.ReplicaSet;
+import java.sql.SQLException;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -115,6 +118,65 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
+  void rowThatWasAppliedWithOtherLabelsIsDetected() throws Exception {
+    shard.execute("ALTER TABLE item MODIFY name ENUM('new', 'paid')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item MODIFY name ENUM('new', 'refunded', 'paid')";
+    commitErrantAndInject(replica, sql);
+    String misapplied = shard.execute("INSERT item VALUES (1, 'paid')");
+    shard.execute(sql);
+
+    waitUntilRebuildIsRequested(misapplied);
+  }
+
+  @Test
+  void rowThatPrecededASeparatelyAddedColumnIsDetected() throws Exception {
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item ADD total INT";
+    skipOnReplica(sql);
+    String misapplied = shard.execute("INSERT item VALUES (1, 'one', 100)");
+    shard.mysql.waitForReplicas();
+    replica.execute("SET sql_log_bin = 0", sql);
+
+    waitUntilRebuildIsRequested(misapplied);
+  }
+
+  @Test
+  void separatelyComputedDefaultIsDetected() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.startCluster();
+    shard.mysql.waitForReplicas();
+
+    waitUntilRebuildIsRequested(
+        commitErrantAndInject(replica, "ALTER TABLE shop.item ADD at DATETIME(6) DEFAULT NOW(6)"));
+  }
+
+  @Test
+  @Timeout(240)
+  void replicaThatRepeatedSkippedDdlGivesSnapshotsAndIsNoFork() throws Exception {
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item ADD note INT INVISIBLE, ADD KEY (name)";
+    skipOnReplica(sql);
+    shard.waitUntilSaved();
+    GtidSet injected = GtidSet.parse(commitErrantAndInject(replica, sql));
+    assertThat(
+            shard
+                .waitForStatus(status ->
+                    status.problem() != null
+                        || GtidSet.parse(status.savedGtids()).containsAll(injected))
+                .state())
+        .isNotEqualTo(SourceStatus.State.STOPPED);
+    otherReplica.execute("STOP REPLICA");
+    runSnapshot("item").requireSuccess();
+    otherReplica.execute("START REPLICA");
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
   void eitherServerMayHaveTheEmptyTransactionForMaintenance() throws Exception {
     shard.startCluster();
     shard.executeOnReplicas("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
@@ -129,5 +191,11 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     shard.executeOnReplicas("START REPLICA");
 
     assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  private void skipOnReplica(String sql) throws SQLException {
+    replica.execute("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
+    replica.execute("SET gtid_next = '" + shard.execute(sql) + "'", "BEGIN", "COMMIT");
+    replica.execute("START REPLICA");
   }
 }

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -227,18 +228,39 @@ final class AnchorCheck {
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     GtidEvent event =
         readTransaction(
-            server,
-            anchor.gtid(),
-            (header, dump) -> {
-              if (header.commitMicros() != anchor.commitMicros()
-                  && (anchor.hasEffect() || hasEffect(dump, state))) {
-                throw createReuseError(server, anchor.gtid());
-              }
-              return header;
-            });
-    if (server == source) {
+                server,
+                anchor.gtid(),
+                (header, dump) ->
+                    header.commitMicros() == anchor.commitMicros()
+                            || (!anchor.hasEffect() && !hasEffect(dump, state))
+                        ? Optional.of(header)
+                        : Optional.<GtidEvent>empty())
+            .orElse(null);
+    if (event == null && !isAppliedSeparately(server, anchor)) {
+      throw createReuseError(server, anchor.gtid());
+    } else if (event != null && server == source) {
       checkLocalPredecessors(event);
     }
+  }
+
+  /**
+   * Returns whether {@code server} has skipped {@code anchor}, and has its effect according to a
+   * server that logged it.
+   */
+  boolean isAppliedSeparately(int server, Anchor anchor)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    ServerState state = guard.checkSource().findState(server);
+    for (int other : findOtherServers(anchor.gtid())) {
+      if (state != null
+          && readTransaction(
+              other,
+              anchor.gtid(),
+              (header, _) -> header.commitMicros() == anchor.commitMicros())) {
+        return new ReplicaComparison(context, server, state.uuid(), other)
+            .isAppliedSeparately(anchor.gtid());
+      }
+    }
+    return false;
   }
 
   private UnfollowableException createReuseError(int server, Gtid gtid) {

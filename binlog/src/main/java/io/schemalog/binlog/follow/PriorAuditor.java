@@ -1,6 +1,7 @@
 package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
+import io.schemalog.binlog.row.RowLayout;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
@@ -8,15 +9,23 @@ import io.schemalog.binlog.topology.ServerRecord;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
+import io.schemalog.sql.parser.Token;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Resolves one server's {@link ServerRecord#prior} transactions. Runs on a thread of its own, since
- * that can take long, and saving waits for the comparisons of {@link ServerAuditor}.
+ * Resolves one server's {@link ServerRecord#prior} transactions and rearranged tables. Runs on a
+ * thread of its own, since that can take long, and saving waits for the comparisons of {@link
+ * ServerAuditor}.
  */
 final class PriorAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(PriorAuditor.class);
@@ -25,6 +34,13 @@ final class PriorAuditor {
    * For each originating server. Bounds the delay of the first snapshot if no filter is evident.
    */
   private static final long MAX_TRANSACTION_COUNT = 1_000_000;
+
+  @FunctionalInterface
+  private interface Search {
+    GtidSet findDivergent(
+        ReplicaComparison comparison, GtidSet selected, BooleanSupplier isCancelled)
+        throws IOException, SQLException, UnfollowableException;
+  }
 
   private final TailerContext context;
   private final ServerRecords records;
@@ -56,25 +72,94 @@ final class PriorAuditor {
       GtidSet divergent =
           server == source.server()
               ? GtidSet.EMPTY
-              : findDivergent(state.uuid(), uncompared, source);
+              : findDivergent(state.uuid(), uncompared, source, ReplicaComparison::findDivergent);
       records.updateRecord(
           state.uuid(),
           record -> record.withPrior(GtidSet.EMPTY).addDivergent(divergent).addUnverified(errant));
     }
+    resolveRearranged(state.uuid(), source);
+  }
+
+  /**
+   * Waits until the server applies new rows of its rearranged tables correctly, and then checks the
+   * earlier ones.
+   */
+  private void resolveRearranged(String uuid, VerifiedSource source)
+      throws IOException, SQLException {
+    List<ServerRecords.RearrangedTable> tables = records.listRearrangedTables(uuid);
+    if (!tables.isEmpty() && server != source.server()) {
+      Map<String, Set<String>> storedColumns = new HashMap<>();
+      GtidSet executed;
+      try (MysqlSession replica = context.openSession(server);
+          MysqlSession primary = context.openSession(source.server())) {
+        for (ServerRecords.RearrangedTable rearranged : tables) {
+          String table = rearranged.table();
+          List<List<String>> columns = queryColumns(primary, table);
+          if (!toLayout(columns)
+              .listMisappliedColumns(toLayout(queryColumns(replica, table)))
+              .isEmpty()) {
+            throw new IOException("its table `" + table + "` has other columns than the primary's");
+          }
+          storedColumns.put(
+              table,
+              columns.stream()
+                  .filter(row -> row.getLast().isEmpty())
+                  .map(List::getFirst)
+                  .collect(Collectors.toSet()));
+        }
+        executed = primary.queryExecutedSet();
+        if (!replica
+            .queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", executed.toString())
+            .equals("0")) {
+          throw new IOException("it lags behind");
+        }
+      }
+      GtidSet divergent =
+          findDivergent(
+              uuid,
+              executed,
+              source,
+              (comparison, selected, isCancelled) ->
+                  comparison.findMisapplied(selected, storedColumns, isCancelled));
+      records.updateRecord(uuid, record -> record.addDivergent(divergent));
+    }
+    records.removeRearrangedTables(tables);
+  }
+
+  /** Returns the name, the labels and the generation expression of each column. */
+  private List<List<String>> queryColumns(MysqlSession session, String table) throws SQLException {
+    return session.queryRows(
+        "SELECT column_name, IF(data_type IN ('enum', 'set'), column_type, ''), generation_expression FROM information_schema.columns WHERE table_schema = ? AND table_name = ? ORDER BY ordinal_position",
+        context.shard().getDatabase(),
+        table);
+  }
+
+  private static RowLayout toLayout(List<List<String>> columns) {
+    return new RowLayout(
+        columns.stream()
+            .map(row ->
+                new RowLayout.Field(
+                    row.getFirst(),
+                    StoredExpression.parse(row.get(1)).tokens().stream()
+                        .filter(token -> token.kind() == Token.Kind.STRING)
+                        .map(Token::value)
+                        .toList()))
+            .toList());
   }
 
   /** Returns those of {@code uncompared} because of which the server has other rows. */
-  private GtidSet findDivergent(String uuid, GtidSet uncompared, VerifiedSource source)
+  private GtidSet findDivergent(
+      String uuid, GtidSet uncompared, VerifiedSource source, Search search)
       throws IOException, SQLException {
     GtidSet selected = selectComparable(uncompared, source);
     if (selected.isEmpty()) {
       return selected;
     }
     try {
-      return new ReplicaComparison(context, server, uuid, source.server())
-          .findDivergent(
-              selected,
-              () -> Thread.currentThread().isInterrupted() || !context.isFollowed(source));
+      return search.findDivergent(
+          new ReplicaComparison(context, server, uuid, source.server()),
+          selected,
+          () -> Thread.currentThread().isInterrupted() || !context.isFollowed(source));
     } catch (UnfollowableException | MalformedDataException failure) {
       if (!selectComparable(uncompared, source).equals(selected)) {
         throw new IOException("a binary log was purged during the comparison", failure);

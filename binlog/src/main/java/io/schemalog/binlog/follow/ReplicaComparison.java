@@ -4,18 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.follow.SummaryReader.Summary;
+import io.schemalog.binlog.row.RowLayout;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.schema.UnreplicatedStatement;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.protocol.change.Gtid;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -116,6 +120,7 @@ final class ReplicaComparison {
                     .forEach(table -> incompleteTables.putIfAbsent(table, actual.header().gtid()));
               }
               renameTables(incompleteTables, expected);
+              recordSeparateDdl(expected, actual);
               return !isInjected(expected, actual) || !mayChangeRows(actual);
             },
             _ -> {},
@@ -134,10 +139,59 @@ final class ReplicaComparison {
       for (GtidSet unread = errant; !unread.isEmpty(); ) {
         Summary summary = log.readSummary();
         unread = unread.remove(summary.header().gtid());
+        recordSeparateDdl(summary);
         harmless = mayChangeRows(summary) ? harmless : harmless.add(summary.header().gtid());
       }
     }
     return harmless;
+  }
+
+  /**
+   * Returns the first of {@code selected} that the replica has misapplied in one of {@code
+   * columns}, by table, or none.
+   */
+  GtidSet findMisapplied(
+      GtidSet selected, Map<String, Set<String>> columns, BooleanSupplier isCancelled)
+      throws IOException, SQLException, UnfollowableException {
+    Difference difference =
+        findDifference(
+            selected,
+            (expected, actual) ->
+                columns.entrySet().stream()
+                    .allMatch(table -> {
+                      RowLayout logged = expected.layouts().get(table.getKey());
+                      RowLayout applied = actual.layouts().get(table.getKey());
+                      return logged == null
+                          || applied == null
+                          || Collections.disjoint(
+                              logged.listMisappliedColumns(applied), table.getValue());
+                    }),
+            _ -> {},
+            isCancelled);
+    return difference == null ? GtidSet.EMPTY : GtidSet.EMPTY.add(difference.first());
+  }
+
+  /** {@code summary} has a statement that only one of the two servers has logged. */
+  private void recordSeparateDdl(Summary summary) {
+    LoggedStatement statement = findStatement(summary);
+    if (statement == null) {
+      return;
+    }
+    UnreplicatedStatement ddl = new UnreplicatedStatement(statement, context.history().get());
+    ServerRecords records = context.monitor().getRecords();
+    Gtid gtid = summary.header().gtid();
+    String table = ddl.findRearrangedTable();
+    if (ddl.addsVolatileColumn()) {
+      records.updateRecord(replicaUuid, record -> record.addDivergent(GtidSet.EMPTY.add(gtid)));
+    } else if (table != null) {
+      records.addRearrangedTable(new ServerRecords.RearrangedTable(replicaUuid, table, gtid));
+    }
+  }
+
+  private void recordSeparateDdl(Summary expected, Summary actual) {
+    if ((expected.statement() == null) != (actual.statement() == null)) {
+      recordSeparateDdl(expected.statement() == null ? actual : expected);
+    }
   }
 
   /** Applies the renames and drops of {@code summary} to the keys of {@code tables}. */
@@ -170,7 +224,23 @@ final class ReplicaComparison {
             : actual.statement() == null && !actual.rowCounts().isEmpty());
   }
 
-  /** Returns whether the replica has skipped DDL whose effect it has anyway. */
+  /**
+   * Returns whether {@code gtid} is DDL that only one server has logged, and whose effect both
+   * have.
+   */
+  boolean isAppliedSeparately(Gtid gtid) throws IOException, SQLException, UnfollowableException {
+    return findDifference(
+            GtidSet.EMPTY.add(gtid),
+            (expected, actual) ->
+                isInjected(expected, actual)
+                    ? !mayChangeRows(actual)
+                        && isAppliedSeparately(/* expected= */ actual, /* actual= */ expected)
+                    : isAppliedSeparately(expected, actual),
+            _ -> {},
+            Thread.currentThread()::isInterrupted)
+        == null;
+  }
+
   private boolean isAppliedSeparately(Summary expected, Summary actual) throws SQLException {
     LoggedStatement statement = findStatement(expected);
     if (statement == null
@@ -210,6 +280,7 @@ final class ReplicaComparison {
   }
 
   private boolean hasSameChanges(Summary expected, Summary actual) throws SQLException {
+    recordSeparateDdl(expected, actual);
     if (isInjected(expected, actual)) {
       // The replica can lose nothing of an empty transaction, so saving need not wait.
       if (mayChangeRows(actual)) {

@@ -9,6 +9,7 @@ import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.row.RowCounter;
+import io.schemalog.binlog.row.RowLayout;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
@@ -33,7 +34,11 @@ final class SummaryReader implements AutoCloseable {
    *     or {@link #UNKNOWN_ROW_COUNT}
    * @param statement null unless it has one besides those that delimit it
    */
-  record Summary(GtidEvent header, Map<String, Long> rowCounts, @Nullable QueryEvent statement) {
+  record Summary(
+      GtidEvent header,
+      Map<String, Long> rowCounts,
+      Map<String, RowLayout> layouts,
+      @Nullable QueryEvent statement) {
     /** Returns the tables in which this is known to change fewer rows than {@code expected}. */
     List<String> listIncompleteTables(Summary expected) {
       List<String> tables = new ArrayList<>();
@@ -104,7 +109,13 @@ final class SummaryReader implements AutoCloseable {
         GtidEvent event = dump.findGtidEvent();
         header = event != null && selected.contains(event.gtid()) ? event : null;
       } else if (acceptEvent(dump.getEvent())) {
-        return new Summary(header, Map.copyOf(rowCounts), statement);
+        Map<String, RowLayout> layouts = new HashMap<>();
+        for (MappedTable table : tablesById.values()) {
+          if (table.counter() != null && rowCounts.containsKey(table.name())) {
+            layouts.put(table.name(), table.counter().getLayout());
+          }
+        }
+        return new Summary(header, Map.copyOf(rowCounts), layouts, statement);
       }
     }
     throw new IOException("the read of the binary log was cancelled");

@@ -80,7 +80,8 @@ final class TailSession {
     this.source = source;
     this.address = context.shard().getAddress(source);
     this.start = requireNonNull(context.applied().get().state());
-    this.previousGtid = start.lastGtid();
+    this.previousGtid =
+        start.lastGtid() != null && start.getLastAnchor().hasEffect() ? start.lastGtid() : null;
     this.guard = new SourceGuard(context, source, /* isAttaching= */ false);
   }
 
@@ -179,7 +180,10 @@ final class TailSession {
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     boolean hasNoEffect = skipsEvents && !start.getLastAnchor().hasEffect();
     if (event.commitMicros() != start.lastCommitMicros()
-        && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))) {
+        && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))
+        && !(skipsEvents
+            && new AnchorCheck(context, source, guard)
+                .isAppliedSeparately(source, start.getLastAnchor()))) {
       throw ResumeCheck.createReuseError(address, event.gtid());
     }
     new AnchorCheck(context, source, guard).checkLocalPredecessors(event);
@@ -241,7 +245,10 @@ final class TailSession {
     }
     guard.awaitMajority(
         transaction.gtid(), change == null ? null : change.ddl(), computeAgeNanos(transaction));
-    checkOrigin(transaction.gtid());
+    // An empty transaction may be injected for a replica that is no successor.
+    if (transaction.hasEffect()) {
+      checkOrigin(transaction.gtid());
+    }
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
       context.appender().append(new LogRecord.Followed(record));
       if (record.change() != null) {

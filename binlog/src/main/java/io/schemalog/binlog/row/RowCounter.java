@@ -11,6 +11,7 @@ import java.util.BitSet;
 /** Counts the rows in the events of one table map, without a definition. Confined to one thread. */
 public final class RowCounter {
   private final FieldDecoder[] fields;
+  private final RowLayout layout;
   private final ByteWriter scratch = new ByteWriter();
 
   /**
@@ -19,7 +20,13 @@ public final class RowCounter {
    * @throws UnfollowableException if it lacks the full metadata
    */
   public RowCounter(EventReader body, ServerFacts server) throws UnfollowableException {
-    fields = new TableMap(body, server).createDecoders();
+    TableMap map = new TableMap(body, server);
+    fields = map.createDecoders();
+    layout = map.createLayout();
+  }
+
+  public RowLayout getLayout() {
+    return layout;
   }
 
   /** {@code body} is after the table id. */

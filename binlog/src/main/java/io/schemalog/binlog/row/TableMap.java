@@ -95,6 +95,17 @@ final class TableMap {
         .toArray(FieldDecoder[]::new);
   }
 
+  RowLayout createLayout() {
+    return new RowLayout(
+        columns.stream()
+            .filter(column -> !column.isHidden())
+            .map(column ->
+                new RowLayout.Field(
+                    column.name(),
+                    column.type().collation() == null ? List.of() : column.type().labels()))
+            .toList());
+  }
+
   /** Throws unless the columns and the primary key are those of {@code definition}. */
   void checkDefinition(TableDefinition definition) throws UnfollowableException {
     List<MappedColumn> logged =

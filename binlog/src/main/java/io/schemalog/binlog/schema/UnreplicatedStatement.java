@@ -7,18 +7,24 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that only one of two servers has logged: it is errant, or the other has skipped it.
  */
 public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory history) {
+  private static final Pattern VOLATILE_CALL =
+      Pattern.compile(
+          "(?i)\\b(now|sysdate|curtime|utc_time(stamp)?|unix_timestamp|uuid(_short)?|rand|random_bytes)\\(");
+
   /** Returns whether the statement may change a value of the current tables of {@link #history}. */
   public boolean mayChangeRows() {
     return switch (statement.findParsedDdl()) {
@@ -32,6 +38,32 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
       case DdlStatement other ->
           other.listTables().stream().anyMatch(table -> findTable(table) != null);
     };
+  }
+
+  /** Returns the tracked table whose columns or labels the statement may add or move, or null. */
+  public @Nullable String findRearrangedTable() {
+    if (statement.findParsedDdl() instanceof DdlStatement.AlterTable alter
+        && alter.clauses().stream()
+            .anyMatch(clause ->
+                clause instanceof TableClause.AddColumn
+                    || clause instanceof TableClause.ChangeColumn
+                    || clause instanceof TableClause.DropColumn)) {
+      TableName table = statement.getTableNames().normalizeName(alter.newName());
+      return table.database() == null ? table.name() : null;
+    }
+    return null;
+  }
+
+  /** Returns whether the statement fills a new column with values that differ in each execution. */
+  public boolean addsVolatileColumn() {
+    return statement.findParsedDdl() instanceof DdlStatement.AlterTable alter
+        && findTable(alter.table()) != null
+        && alter.clauses().stream()
+            .anyMatch(clause ->
+                clause instanceof TableClause.AddColumn add
+                    && (add.column().defaultValue() instanceof DefaultSpec.CurrentTimestamp
+                        || (add.column().defaultValue() instanceof DefaultSpec.Expression expression
+                            && VOLATILE_CALL.matcher(expression.text()).find())));
   }
 
   /**

@@ -181,6 +181,13 @@ public final class SnapshotOpener {
     if (problem != null) {
       throw new SQLException(problem);
     }
+    List<ServerRecords.RearrangedTable> tables = records.listRearrangedTables(server.uuid());
+    if (!tables.isEmpty()) {
+      throw new SQLException(
+          "it has altered table `"
+              + tables.getFirst().table()
+              + "` separately, which is not yet compared with the primary's");
+    }
   }
 
   private static ServerState checkReplica(MysqlSession session, GtidSet logged)

@@ -4,9 +4,13 @@ import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.control.SystemRecord;
 import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
@@ -17,6 +21,15 @@ public final class ServerRecords {
 
   private final Map<String, ServerRecord> records = new TreeMap<>();
   private final Map<String, GtidSet> errantSets = new TreeMap<>();
+
+  /**
+   * The tables that a server has altered at another position than the primary, until their rows are
+   * compared.
+   */
+  private final Set<RearrangedTable> rearrangedTables = new LinkedHashSet<>();
+
+  /** {@code gtid} is the statement that only one of the two servers has logged. */
+  public record RearrangedTable(String uuid, String table, Gtid gtid) {}
 
   /** Adds the records that a leader has logged. */
   public synchronized void loadRecords(SystemRecords applied) {
@@ -29,7 +42,25 @@ public final class ServerRecords {
       for (int count = reader.remaining() == 0 ? 0 : reader.readLength(); count > 0; count--) {
         errantSets.put(reader.readString(), GtidSet.parse(reader.readString()));
       }
+      if (reader.remaining() > 0) {
+        rearrangedTables.addAll(
+            reader.readList(_ ->
+                new RearrangedTable(
+                    reader.readString(), reader.readString(), Gtid.decode(reader))));
+      }
     }
+  }
+
+  public synchronized void addRearrangedTable(RearrangedTable table) {
+    rearrangedTables.add(table);
+  }
+
+  public synchronized void removeRearrangedTables(List<RearrangedTable> tables) {
+    tables.forEach(rearrangedTables::remove);
+  }
+
+  public synchronized List<RearrangedTable> listRearrangedTables(String uuid) {
+    return rearrangedTables.stream().filter(table -> table.uuid().equals(uuid)).toList();
   }
 
   /** Returns the value of {@link Topology.Observation#errantSet}. */
@@ -61,6 +92,7 @@ public final class ServerRecords {
   /** Removes the servers other than {@code uuids}, except those that need a rebuild. */
   public synchronized void retainServers(Collection<String> uuids) {
     errantSets.keySet().retainAll(uuids);
+    rearrangedTables.removeIf(table -> !uuids.contains(table.uuid()));
     records
         .entrySet()
         .removeIf(
@@ -80,6 +112,13 @@ public final class ServerRecords {
         (entry, _) -> {
           writer.writeString(entry.getKey());
           writer.writeString(entry.getValue().toString());
+        });
+    writer.writeList(
+        rearrangedTables,
+        (table, _) -> {
+          writer.writeString(table.uuid());
+          writer.writeString(table.table());
+          table.gtid().encode(writer);
         });
     return writer.finish();
   }

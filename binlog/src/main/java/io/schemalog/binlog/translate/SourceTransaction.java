@@ -69,6 +69,11 @@ public final class SourceTransaction implements Closeable {
     return change;
   }
 
+  /** Returns whether it changes rows or tables of the database. */
+  public boolean hasEffect() {
+    return change != null || !rows.isEmpty();
+  }
+
   /**
    * Returns the next record, or null after the last. The history must include every change in an
    * earlier record, and none in a later one.

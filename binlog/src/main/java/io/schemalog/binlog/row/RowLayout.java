@@ -1,0 +1,33 @@
+package io.schemalog.binlog.row;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** A replica applies a row by the ordinals of its columns and labels, and ignores their names. */
+public record RowLayout(List<Field> fields) {
+  /** {@code labels} is empty unless the column is an ENUM or SET. */
+  public record Field(String name, List<String> labels) {}
+
+  /**
+   * Returns the columns whose values a replica with the layout {@code applied} drops or misreads.
+   */
+  public List<String> listMisappliedColumns(RowLayout applied) {
+    return IntStream.range(0, fields.size())
+        .filter(ordinal -> !applied.hasField(ordinal, fields.get(ordinal)))
+        .mapToObj(ordinal -> fields.get(ordinal).name())
+        .toList();
+  }
+
+  private boolean hasField(int ordinal, Field expected) {
+    if (ordinal >= fields.size()) {
+      return false;
+    }
+    Field actual = fields.get(ordinal);
+    return (actual.name().equalsIgnoreCase(expected.name())
+            || fields.stream().noneMatch(other -> other.name().equalsIgnoreCase(expected.name())))
+        && actual.labels().stream()
+            .limit(expected.labels().size())
+            .toList()
+            .equals(expected.labels());
+  }
+}
