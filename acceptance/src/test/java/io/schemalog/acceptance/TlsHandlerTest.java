@@ -3,9 +3,11 @@ package io.schemalog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -28,6 +30,7 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -75,6 +78,21 @@ final class TlsHandlerTest {
     assertThat(failure.get(1, TimeUnit.MINUTES)).isInstanceOf(SSLException.class);
   }
 
+  @Test
+  void partialRecordHoldsNoDirectBuffer() throws IOException {
+    UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+    EmbeddedChannel channel =
+        new EmbeddedChannel(new TlsHandler(createServerContext(SslProvider.OPENSSL)));
+    channel.config().setAllocator(allocator);
+    byte[] headerOf16000Bytes = {22, 3, 3, 62, -128};
+
+    channel.writeInbound(allocator.directBuffer().writeBytes(headerOf16000Bytes).writeZero(9000));
+
+    assertThat(channel.isOpen()).isTrue();
+    assertThat(allocator.metric().usedDirectMemory()).isZero();
+    channel.finishAndReleaseAll();
+  }
+
   private void checkEcho(String protocol, int seed) {
     Random random = new Random(seed);
     byte[] content = new byte[12 << 20];
@@ -109,15 +127,18 @@ final class TlsHandlerTest {
         client.context().getSocketFactory().createSocket(address.host(), address.port());
   }
 
-  private void startServer(SslProvider provider) throws IOException {
+  private SslContext createServerContext(SslProvider provider) throws IOException {
     ClusterInitializer.create(
         path, FreePorts.createLayout(1, 1, Settings.DEFAULTS.with("tls", "always")));
-    SslContext server =
-        SslContextBuilder.forServer(
-                ClusterDirectory.getNodeCertificateFile(path).toFile(),
-                ClusterDirectory.getNodeKeyFile(path).toFile())
-            .sslProvider(provider)
-            .build();
+    return SslContextBuilder.forServer(
+            ClusterDirectory.getNodeCertificateFile(path).toFile(),
+            ClusterDirectory.getNodeKeyFile(path).toFile())
+        .sslProvider(provider)
+        .build();
+  }
+
+  private void startServer(SslProvider provider) throws IOException {
+    SslContext server = createServerContext(provider);
     thread.listen(
         address, channel -> channel.pipeline().addLast(new TlsHandler(server), new Echo()));
   }

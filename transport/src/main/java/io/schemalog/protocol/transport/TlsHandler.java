@@ -13,6 +13,7 @@ import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.security.cert.CertificateException;
 import javax.net.ssl.SSLEngine;
@@ -32,6 +33,19 @@ import org.jspecify.annotations.Nullable;
 public final class TlsHandler extends ChannelDuplexHandler {
   private static final ByteBuffer NO_BYTES = ByteBuffer.allocateDirect(0);
 
+  /**
+   * Native memory, like the engine's own buffers. One record for each connection could exceed the
+   * JVM's limit on direct buffers, at which every allocation stalls the loop.
+   */
+  private record PartialRecord(Arena arena, ByteBuffer bytes) {
+    @SuppressWarnings("MustBeClosedChecker") // releasePartialRecord closes it.
+    static PartialRecord copyOf(ByteBuffer source) {
+      Arena arena = Arena.ofConfined();
+      return new PartialRecord(
+          arena, arena.allocate(source.remaining()).asByteBuffer().put(source).flip());
+    }
+  }
+
   private final SslContext sslContext;
 
   @SuppressWarnings("NullAway.Init") // The next three are set when the handler is added.
@@ -49,7 +63,7 @@ public final class TlsHandler extends ChannelDuplexHandler {
   /** Holds the writes that precede the end of the handshake, and is null afterwards. */
   private @Nullable PendingWriteQueue earlyWrites;
 
-  private @Nullable ByteBuf partialRecord;
+  private @Nullable PartialRecord partialRecord;
 
   /** Records that the socket did not take, and that are not yet in the channel's queue. */
   private @Nullable ByteBuf unsent;
@@ -78,9 +92,15 @@ public final class TlsHandler extends ChannelDuplexHandler {
     if (earlyWrites != null) {
       earlyWrites.removeAndFailAll(new SSLException("the connection closed in its TLS handshake"));
     }
-    ReferenceCountUtil.release(partialRecord);
-    partialRecord = null;
+    releasePartialRecord();
     ReferenceCountUtil.release(engine);
+  }
+
+  private void releasePartialRecord() {
+    if (partialRecord != null) {
+      partialRecord.arena.close();
+      partialRecord = null;
+    }
   }
 
   @Override
@@ -97,8 +117,10 @@ public final class TlsHandler extends ChannelDuplexHandler {
     ByteBuf input = (ByteBuf) message;
     if (partialRecord != null) {
       ByteBuf rest = input;
-      input = partialRecord.writeBytes(rest);
-      partialRecord = null;
+      ByteBuffer start = partialRecord.bytes;
+      input = context.alloc().directBuffer(start.remaining() + rest.readableBytes());
+      input.writeBytes(start).writeBytes(rest);
+      releasePartialRecord();
       rest.release();
     }
     SSLException failure = null;
@@ -224,7 +246,7 @@ public final class TlsHandler extends ChannelDuplexHandler {
       advanceHandshake(result.getHandshakeStatus());
     }
     if (status == Status.BUFFER_UNDERFLOW && !closed) {
-      partialRecord = context.alloc().directBuffer(records.remaining()).writeBytes(records);
+      partialRecord = PartialRecord.copyOf(records);
     }
     input.writerIndex(plaintextEnd);
     return status != Status.CLOSED;
