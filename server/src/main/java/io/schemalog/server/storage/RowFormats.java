@@ -26,6 +26,9 @@ final class RowFormats {
   /** Fewer formats suffice if their converters retain more than this. */
   private static final int MAX_SHORT_CHAIN_BYTES = 256 << 10;
 
+  /** Or more than this multiple of the table's limit, which bounds the sum over all tables. */
+  private static final int SHORT_CHAIN_LIMIT_FACTOR = 4;
+
   private static final int MAX_CACHED_CONVERTERS = 256;
 
   /** Shared by all versions of the table. */
@@ -88,7 +91,8 @@ final class RowFormats {
    */
   boolean exceedsConverterLimit(long maxBytes) {
     return (chain.getLength() >= MIN_FORMATS_PER_COMPACTION
-            || chain.getRetainedBytes() > MAX_SHORT_CHAIN_BYTES)
+            || chain.getRetainedBytes()
+                > Math.min(MAX_SHORT_CHAIN_BYTES, SHORT_CHAIN_LIMIT_FACTOR * maxBytes))
         && chain.getRetainedBytes() > maxBytes;
   }
 

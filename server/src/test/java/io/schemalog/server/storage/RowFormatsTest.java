@@ -14,8 +14,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RowFormatsTest {
   @ParameterizedTest
-  @CsvSource({"10, false", "5000, true"})
-  void oneChangeExceedsTheLimitOnlyIfItsDefinitionsAreLarge(int labelCount, boolean expected) {
+  @CsvSource({"10, 4096, false", "5000, 100000, true", "220, 4096, true", "220, 20000, false"})
+  void oneChangeExceedsTheLimitOnlyIfItsDefinitionsAreLarge(
+      int labelCount, long maxBytes, boolean expected) {
     List<String> labels = IntStream.range(0, labelCount).mapToObj(Integer::toString).toList();
     Column category =
         Column.of(1, "category", ColumnType.of(TypeKind.ENUM).withLabels(labels), true);
@@ -28,7 +29,7 @@ class RowFormatsTest {
     RowFormats formats = new RowFormats();
     formats.countRow(formats.encode(new byte[0]), 1);
 
-    assertThat(formats.evolve(change, new ConverterCache(0)).exceedsConverterLimit(0))
+    assertThat(formats.evolve(change, new ConverterCache(0)).exceedsConverterLimit(maxBytes))
         .isEqualTo(expected);
   }
 }
