@@ -51,6 +51,26 @@ class LargeStatementTest {
   }
 
   @Test
+  void writeIsNotLoggedAfterItsConnectionHasClosed() {
+    long lastIndex = server.log.lastIndex();
+    for (int iterationCount = 0; server.log.lastIndex() == lastIndex; iterationCount++) {
+      RouterFixture writer = new RouterFixture(server);
+      var _ = writer.submit(NEGATE);
+      for (int iteration = 0; iteration < iterationCount; iteration++) {
+        server.loop.runIteration();
+      }
+      long indexAtClose = server.log.lastIndex();
+
+      writer.disconnect();
+      server.runUntilIdle();
+
+      assertThat(server.log.lastIndex())
+          .as("after %d iterations", iterationCount)
+          .isEqualTo(indexAtClose);
+    }
+  }
+
+  @Test
   void aSuspendedScanIsChargedForTheRowsThatItRetains() {
     int bodyLength = 1 << 20;
     router.write("UPDATE item SET body = '" + "a".repeat(bodyLength) + "' WHERE id <= 12");

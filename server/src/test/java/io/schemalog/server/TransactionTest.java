@@ -340,6 +340,21 @@ class TransactionTest {
   }
 
   @Test
+  void transactionThatWasRolledBackDuringAHandoverDoesNotBegin() {
+    CompletableFuture<Runnable> resume = new CompletableFuture<>();
+    server.backend.drainRequests(resume::complete);
+    var held = second.begin().submit(createIncrement(2));
+    server.runUntilIdle();
+    second.rollBack();
+
+    server.await(resume).run();
+    server.loop.advanceClock(Duration.ofMillis(10));
+
+    assertThat(server.await(held)).isInstanceOf(QueryResponse.RolledBack.class);
+    first.write(createIncrement(2));
+  }
+
+  @Test
   void shedsNewTransactionsAtTheCountLimitUntilOneEnds() {
     String read = "SELECT balance FROM account WHERE id = 1";
     for (int count = 0; count < 10_000; count++) {

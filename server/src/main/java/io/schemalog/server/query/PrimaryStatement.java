@@ -36,6 +36,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private @Nullable StoredTable table;
   private boolean confirmed;
   private boolean holdsGate;
+  private boolean wasRolledBack;
   private boolean mayTakeSnapshot;
   private @Nullable LockWait lockWait;
   private EventLoop.@Nullable Timer suspensionTimer;
@@ -168,14 +169,20 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
     if (transaction == null) {
       TransactionRegistry registry = path.getTransactions();
-      if (!request.beginsTransaction()) {
+      if (!request.beginsTransaction() || wasRolledBack) {
         rollBack(OpenTransaction.createUnknownTransactionError());
         return false;
       } else if (registry.isFull()) {
         connection.respond(new QueryResponse.Overloaded(request.correlationId()));
         return false;
       } else if (registry.isDraining()) {
-        path.getTerm().retryShortly(this);
+        Set<Long> deferredIds = connection.getDeferredTransactionIds();
+        deferredIds.add(request.transactionId());
+        path.getTerm()
+            .retryShortly(() -> {
+              wasRolledBack = !deferredIds.remove(request.transactionId());
+              run();
+            });
         return false;
       }
       transaction = registry.begin(connection, request.transactionId());
@@ -345,6 +352,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       path.getTerm().writeGates().release(request.table());
     }
     if (!path.getTerm().isActive()
+        || connection.isClosed()
         || !path.prepareProposal(request.requestId())
         || (kind != PlanKind.SELECT && !path.getContext().log().canPropose())
         || (transaction != null && transaction.getAbortReason() != null)) {

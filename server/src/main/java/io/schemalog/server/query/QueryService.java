@@ -164,6 +164,7 @@ public final class QueryService {
         }
       }
       case QueryRequest.Rollback(long transactionId) -> {
+        connection.getDeferredTransactionIds().remove(transactionId);
         OpenTransaction transaction = connection.getTransactions().get(transactionId);
         if (transaction != null) {
           transaction.close();

@@ -6,8 +6,10 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Connection;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One router's query connection and its transactions. Reads wait here while their results could not
@@ -26,6 +28,7 @@ final class RouterConnection {
   private final long openOrder;
   private final QueryCounters counters;
   private final Map<Long, OpenTransaction> transactions = new HashMap<>();
+  private final Set<Long> deferredTransactionIds = new HashSet<>();
   private boolean closed;
 
   RouterConnection(
@@ -58,6 +61,13 @@ final class RouterConnection {
 
   Map<Long, OpenTransaction> getTransactions() {
     return transactions;
+  }
+
+  /**
+   * Returns the transactions whose first statement waits for a handover. A rollback removes one.
+   */
+  Set<Long> getDeferredTransactionIds() {
+    return deferredTransactionIds;
   }
 
   /** Returns the statements that are executing in slices, by correlation id. */
