@@ -156,11 +156,15 @@ public record ColumnResolver(
 
   /**
    * Under {@code CONVERT TO}, MySQL sizes a redefined TEXT or BLOB column by the capacity that it
-   * had.
+   * had, unless it is declared LONGTEXT or LONGBLOB.
    */
   Column resizeConvertedColumn(Column old, Column changed) {
     TypeKind kind = changed.type().kind();
-    if (convertedCollation == null || !kind.isLargeObject() || kind == TypeKind.SPATIAL) {
+    if (convertedCollation == null
+        || !kind.isLargeObject()
+        || kind == TypeKind.SPATIAL
+        || kind == TypeKind.LONGTEXT
+        || kind == TypeKind.LONGBLOB) {
       return changed;
     }
     ColumnType oldType =
@@ -168,7 +172,7 @@ public record ColumnResolver(
     return changed.withType(
         StringTypes.createLargeObjectType(
             StringTypes.countCharacters(oldType),
-            kind.hasCollation() ? convertedCollation : Collations.BINARY));
+            Objects.requireNonNullElse(changed.type().collation(), Collations.BINARY)));
   }
 
   /** Applies {@code SET DEFAULT}, or {@code DROP DEFAULT} if {@code spec} is null. */
