@@ -4,11 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
@@ -25,6 +27,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -144,6 +147,47 @@ final class MysqlStopTest {
     shard.run("cluster", "up").requireSuccess();
 
     assertThat(shard.waitUntilStopped()).contains("another transaction than the saved one", gtid);
+  }
+
+  @Test
+  void readerOfAStoppedShardReachesTheEndOfTheLogAndSurvivesAPrune() throws Exception {
+    shard.execute(
+        "CREATE DATABASE audit",
+        "CREATE TABLE audit.counts (row_count INT)",
+        "INSERT item VALUES (2, 'two')");
+    shard.waitUntilSaved();
+    String lastEvent =
+        shard
+            .runForJson("stream", "--from", "earliest", "--until", "now")
+            .getLast()
+            .findValue("position")
+            .asText();
+    shard.execute("SET binlog_format = STATEMENT", "INSERT audit.counts SELECT COUNT(*) FROM item");
+    shard.waitUntilStopped();
+    LogPosition end =
+        new ObjectMapper()
+                .readTree(shard.run("status", "--json").requireSuccess())
+                .findValuesAsText("applied_position")
+                .stream()
+                .map(LogPosition::parse)
+                .max(Comparator.comparingLong(LogPosition::index))
+                .orElseThrow();
+
+    try (ChangeStreamReader reader =
+        ChangeStreamReader.open(
+            shard.cluster,
+            new ReaderOptions("current")
+                .from(new StartPoint.After(LogPosition.parse(lastEvent))))) {
+      FollowedShard.waitUntil(() -> {
+        assertThat(reader.poll(Duration.ofMillis(100))).isEmpty();
+        LogPosition position = reader.getCheckpoint().findPosition(0);
+        return position != null && position.index() >= end.index();
+      });
+      shard.run("prune", "--through", end.toString()).requireSuccess();
+      shard.execute("GRANT TRIGGER ON audit.* TO schemalog", "INSERT item VALUES (3, 'three')");
+
+      FollowedShard.waitUntil(() -> !reader.poll(Duration.ofSeconds(1)).isEmpty());
+    }
   }
 
   @Test

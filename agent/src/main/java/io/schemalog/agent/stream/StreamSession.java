@@ -392,7 +392,8 @@ final class StreamSession {
       decline("the server does not store entry " + position.index());
     } else if (!stored.equals(position)) {
       channel.finish(new Foreign("the entry at that index is " + stored));
-    } else if (stop != null) {
+    } else if (stop != null && position.index() >= source.getAppliedPosition().index()) {
+      // A reader first passes the entries without events, so that pruning them does not refuse it.
       decline(stop);
     } else {
       Subscription admitted = new Subscription(context, channel, request, position, oldNames);

@@ -108,7 +108,10 @@ final class Subscription {
     return context.readerMemory().tryReserve(filterBytes + snapshotBytes);
   }
 
-  /** {@code acceptanceListener} is called unless the position turns out to be foreign. */
+  /**
+   * {@code acceptanceListener} is called unless the position turns out to be foreign, or a stop
+   * follows it.
+   */
   void start(Consumer<ReaderRecord> acceptanceListener) {
     if (request.origin() != Origin.SNAPSHOT) {
       readStart(acceptanceListener);
@@ -174,8 +177,9 @@ final class Subscription {
       channel.finish(new Foreign(LogMark.MISMATCH_REASON));
     } else {
       channel.send(response);
-      accepted = true;
-      acceptanceListener.accept(createRecord());
+      // On a stopped shard, each record would be another entry for which the reader connects.
+      accepted = source.findStopAfter(position.index()) == null;
+      findRecord().ifPresent(acceptanceListener);
     }
   }
 
@@ -282,6 +286,7 @@ final class Subscription {
       // A reader that is catching up loses nothing on a stale server, so only a live one moves.
       String staleness = context.findStaleness();
       String stop = source.findStopAfter(position.index());
+      accepted |= stop == null;
       if (staleness != null) {
         channel.decline(staleness);
       } else if (stop != null) {
