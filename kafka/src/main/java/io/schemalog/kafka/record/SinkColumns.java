@@ -53,7 +53,7 @@ final class SinkColumns {
           default -> false;
         };
     return switch (old.family()) {
-      case INTEGER, DECIMAL -> !isExact || type.scale() > old.scale();
+      case INTEGER, DECIMAL, BIT -> !isExact || type.scale() > old.scale();
       case DOUBLE -> type.family() != old.family() && type.family() != TypeKind.Family.FLOAT;
       case FLOAT, DATE, YEAR, JSON -> type.family() != old.family();
       case TIME, DATETIME ->
@@ -61,7 +61,7 @@ final class SinkColumns {
               ? type.scale() > old.scale()
               : type.family() != TypeKind.Family.DATE;
       case ENUM, SET -> !old.equals(type);
-      case BIT, STRING, BYTES -> false;
+      case STRING, BYTES -> false;
     };
   }
 
@@ -130,8 +130,7 @@ final class SinkColumns {
         ? isFilledWithNull(column)
         : column.defaultValue() instanceof ColumnDefault.Literal literal
             && literal.value().toString().matches("[\\w .,:/@+-]*")
-            && (type.kind() == TypeKind.CHAR
-                || type.kind() == TypeKind.VARCHAR
+            && (TextLimit.findLimit(column) != null
                 || (type.family() == TypeKind.Family.INTEGER
                     && type.magnitudeBitCount() < Long.SIZE));
   }

@@ -24,6 +24,11 @@ final class SinkTypes {
   /** Beyond this, only the types that are still in an offset are learned again. */
   private static final int MAX_COLUMN_COUNT = 100_000;
 
+  /**
+   * Marks a type with which a column's first row was sent, or a later row that that type rounds.
+   */
+  private static final String ROW_PREFIX = "row ";
+
   private record ColumnKey(String table, String column) {}
 
   private record LimitedColumn(String name, TextLimit limit, SentTypes.Entry entry) {}
@@ -76,7 +81,7 @@ final class SinkTypes {
     List<String> staleTables = new ArrayList<>();
     for (SentTypes.Entry own : state.sentTypes().entries()) {
       for (SentTypes.Entry other : getEntries(own.table(), own.column())) {
-        if (!own.isAccepted() && (roundsValues(own, other) || roundsValues(other, own))) {
+        if (!own.isAccepted() && hasConflict(own, other)) {
           requireAcceptance(own, other);
           unsavedEntries.addAll(List.of(own.withAccepted(true), other.withAccepted(true)));
           if (roundsValues(other, own) && !options.acceptsDdlChange().test(own.table())) {
@@ -124,6 +129,7 @@ final class SinkTypes {
     }
     List<LimitedColumn> columns = new ArrayList<>();
     for (Column column : definition.columns()) {
+      recordRowType(table, column);
       Set<SentTypes.Entry> entries = getEntries(table, foldName(column));
       for (SentTypes.Entry entry : entries) {
         TextLimit limit = TextLimit.parse(entry.type());
@@ -136,6 +142,34 @@ final class SinkTypes {
     return columns;
   }
 
+  /** A shard can narrow a new column before any row has made a sink create it. */
+  private void recordRowType(String table, Column column) {
+    Set<SentTypes.Entry> entries = getEntries(table, foldName(column));
+    if (entries.isEmpty()) {
+      return;
+    }
+    var sent = createEntry(table, column, ROW_PREFIX + ValueType.of(column.type()).format());
+    var rowTypes = entries.stream().filter(SinkTypes::isRowType).toList();
+    if (!entries.contains(sent)
+        && (rowTypes.isEmpty() || rowTypes.stream().anyMatch(first -> roundsValues(first, sent)))) {
+      unsavedEntries.add(sent);
+      addEntries(List.of(sent));
+    }
+  }
+
+  private boolean hasConflict(SentTypes.Entry own, SentTypes.Entry other) {
+    if (isRowType(own)) {
+      return false;
+    } else if (!isRowType(other)) {
+      return roundsValues(own, other) || roundsValues(other, own);
+    }
+    String sentType = ROW_PREFIX + own.type();
+    return !other.type().equals(sentType)
+        && roundsValues(other, own)
+        && getEntries(own.table(), own.column()).stream()
+            .anyMatch(entry -> entry.type().equals(sentType));
+  }
+
   private void requireAcceptance(SentTypes.Entry own, SentTypes.Entry other) {
     if (!options.skipsTypeChecks(own.table()) && !(isAccepted(own) && isAccepted(other))) {
       throw new ConnectException(
@@ -144,8 +178,8 @@ final class SinkTypes {
               .formatted(
                   own.column(),
                   own.table(),
-                  ValueType.parse(own.type()).describe(),
-                  ValueType.parse(other.type()).describe()));
+                  parseType(own).describe(),
+                  parseType(other).describe()));
     }
   }
 
@@ -161,7 +195,15 @@ final class SinkTypes {
     return !sink.type().equals(source.type())
         && TextLimit.parse(sink.type()) == null
         && TextLimit.parse(source.type()) == null
-        && ValueType.parse(sink.type()).roundsValues(ValueType.parse(source.type()));
+        && parseType(sink).roundsValues(parseType(source));
+  }
+
+  private static boolean isRowType(SentTypes.Entry entry) {
+    return entry.type().startsWith(ROW_PREFIX);
+  }
+
+  private static ValueType parseType(SentTypes.Entry entry) {
+    return ValueType.parse(entry.type().substring(isRowType(entry) ? ROW_PREFIX.length() : 0));
   }
 
   private static SentTypes.Entry createEntry(String table, Column column, String type) {

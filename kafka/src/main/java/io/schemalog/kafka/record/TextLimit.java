@@ -8,10 +8,14 @@ import org.jspecify.annotations.Nullable;
 
 /** A sink's CHAR or VARCHAR column of {@code length} characters. */
 record TextLimit(TypeKind kind, int length) {
+  /** The JDBC sink creates a longer VARCHAR as a TEXT type, without its default. */
+  private static final int MAX_LENGTH = 16_383;
+
   /** {@link ColumnSchema} states a length only with a default. Other text becomes a LONGTEXT. */
   static @Nullable TextLimit findLimit(Column column) {
     TypeKind kind = column.type().kind();
     return (kind == TypeKind.CHAR || kind == TypeKind.VARCHAR)
+            && column.type().length() <= MAX_LENGTH
             && !column.nullable()
             && column.defaultValue() instanceof ColumnDefault.Literal
         ? new TextLimit(kind, column.type().length())

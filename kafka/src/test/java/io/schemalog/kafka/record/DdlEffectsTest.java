@@ -336,6 +336,28 @@ final class DdlEffectsTest {
   }
 
   @Test
+  void defaultOfAVarcharThatASinkCreatesAsTextSendsTheRowsAgain() {
+    assertThat(
+            applyChange(
+                "t", TABLE, createTable(ID, AMOUNT, STATUS.withType(ColumnType.varchar(16383)))))
+        .isEmpty();
+    assertThat(
+            applyChange(
+                "t", TABLE, createTable(ID, AMOUNT, STATUS.withType(ColumnType.varchar(16384)))))
+        .containsExactly("t");
+  }
+
+  @Test
+  void bitsThatBecomeAnythingButAnIntegerFail() {
+    TableDefinition bits = createTable(ID, AMOUNT.withType(ColumnType.of(TypeKind.BIT, 16, 0)));
+    for (ColumnType type : List.of(ColumnType.varchar(9), ColumnType.of(TypeKind.DECIMAL, 9, 2))) {
+      assertThatThrownBy(() -> applyChange("t", bits, createTable(ID, AMOUNT.withType(type))))
+          .hasMessageContaining("accept.type.changes");
+    }
+    assertThat(applyChange("t", bits, TABLE)).containsExactly("t");
+  }
+
+  @Test
   void jsonThatBecomesTextFails() {
     TableDefinition before = createTable(ID, AMOUNT.withType(ColumnType.of(TypeKind.JSON)));
     TableDefinition after = createTable(ID, AMOUNT.withType(ColumnType.varchar(9)));

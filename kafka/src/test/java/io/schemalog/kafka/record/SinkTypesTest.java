@@ -18,6 +18,7 @@ import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.Row;
 import io.schemalog.stream.StartPoint;
+import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +131,42 @@ final class SinkTypesTest {
     assertThatThrownBy(() -> second.sendRows("ab ")).hasMessageContaining("as VARCHAR(2)");
   }
 
+  @Test
+  void charThatLosesItsDefaultBeforeItBecomesVarcharApplies() {
+    ColumnType padded = ColumnType.of(TypeKind.CHAR, 9, 0);
+    first.applyChanges(
+        createTextTable(padded),
+        TableDefinition.of(List.of(ID, Column.of(2, "v", padded, true)), KEY),
+        createTextTable(9));
+
+    assertThatThrownBy(() -> first.sendRows("a ")).hasMessageContaining("as CHAR(9)");
+  }
+
+  @Test
+  void columnThatIsNarrowedBeforeItsFirstRowConflictsOnlyWithLaterFinerRows() {
+    first.applyChanges(ONLY_KEY, SCALE_4, SCALE_2);
+    second.applyChanges(ONLY_KEY, SCALE_4);
+    first.sendRows(new BigDecimal("1.23"));
+    assertThat(second.reconcileTypes()).isEqualTo(second.state);
+
+    assertThatThrownBy(() -> second.sendRows(new BigDecimal("1.2345")))
+        .hasMessageContaining("as DECIMAL of scale 4 and as DECIMAL of scale 2");
+    acceptsTypeChange = true;
+    second.sendRows(new BigDecimal("1.2345"));
+    assertThat(second.state.selection().staleTables()).containsExactly("t");
+  }
+
+  @Test
+  void columnThatIsNarrowedAfterItsFirstRowDoesNotConflict() {
+    first.applyChanges(ONLY_KEY, SCALE_4, SCALE_2);
+    second.applyChanges(ONLY_KEY, SCALE_4);
+    second.sendRows(new BigDecimal("1.2345"));
+    first.sendRows(new BigDecimal("1.23"));
+    second.sendRows(new BigDecimal("1.2345"));
+
+    assertThat(second.state.selection().staleTables()).isEmpty();
+  }
+
   /** A shard whose task restarts before each step, so that only its offset carries state. */
   private final class Shard {
     private TopicState state = TopicState.EMPTY;
@@ -150,12 +187,12 @@ final class SinkTypesTest {
       }
     }
 
-    void sendRows(String... values) {
+    void sendRows(Object... values) {
       RecordFactory factory = startTask();
       var position = new LogPosition(0, 1, ++index);
       Map<Integer, StartPoint> shards = Map.of(0, new StartPoint.After(position));
       var offset = new ShardOffset(new Checkpoint("c", new TreeMap<>(shards), Map.of()), false);
-      for (String value : values) {
+      for (Object value : values) {
         Row row = Row.of(definition, Map.of("id", 1L, "v", value));
         factory.onEvent(
             new ChangeEvent.RowChanged(
