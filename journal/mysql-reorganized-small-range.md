@@ -6,6 +6,7 @@ Found by a developer (a model), as the cost of `reorganized-unsigned-range.md`. 
 
 **Fix.** `RangeBounds` asks for such a bound at each connection, and after each statement that may add one.
 
-**Left.** A statement from before the connection has already replaced the bound. See the known issue `reorganized_unsigned_key_refuses_readers`.
+The first version still refused a statement from before the leader's connection. The result is therefore part of the log's `SourceContext`, from the first definitions on.
+A leader of 0.4.0 does not update it; a large bound that it follows is found at the next connection, if it still exists.
 
-**Test.** `ReorganizedRangeTest.acceptsAnUnsignedKeyWithSmallBounds`. **Cost.** One query of `information_schema.partitions` at those times.
+**Test.** `ReorganizedRangeTest.acceptsAnUnsignedKeyWithSmallBounds` and `acceptsSmallBounds*`. **Cost.** One query of `information_schema.partitions` at those times, and a byte in each context. Not measured.

@@ -7,7 +7,7 @@ Found by an independent tester (a model). It followed the upgrade from 0.4.0.
 
 **Fix.** `GenerationSpellings` parses both again, and ignores introducers that give the same bytes.
 
-**Left.** Conversions that MySQL adds between character sets still count as a change, as in 0.4.0. So do a cast or non-ASCII text that 0.4.0
-recorded from a `latin1` connection, since it omitted what decides their bytes. See the known issue `converted_generated_column_refuses_readers`.
+That missed what MySQL itself rewrites, such as a conversion between character sets or `DATE_ADD`. If the texts still differ, the leader compares what `EXPLAIN` makes of both, over a `JSON_TABLE` with the
+columns' former types. Removing each `CONVERT` instead would be wrong for `HEX(CONVERT(a USING utf8mb4))`. A text that `EXPLAIN` does not show exactly counts as a change.
 
-**Tests.** `GenerationSpellingsTest`, `UnchangedRowsTest.commentKeeps*`. **Cost.** None.
+**Tests.** `GenerationSpellingsTest`, `UnchangedRowsTest.commentKeeps*`. **Cost.** Not measured: two `EXPLAIN` statements for each generated column that gets another text.

@@ -6,7 +6,7 @@ Found by an independent tester (a model). After `OPTIMIZE TABLE`, a scan of over
 
 **Fix.** The scan may take as long as the statement, for which saving waits on a replica anyway.
 
-**Left.** A table that stays locked for longer. A replica cannot stand in, since `old_alter_table` is not replicated, and waiting without a limit would
-stall all tables. See the known issue `timed_out_date_scan_refuses_readers`.
+If the table is locked on the primary for 1 s, a replica is scanned instead. It may not have copied the table, since `old_alter_table` is not replicated, so an invalid date there counts like a zero one.
+Only if it has one, or no replica is complete, does the leader wait for the primary as before.
 
-**Test.** `UnchangedRowsTest.scanMayTakeAsLongAsItsStatement`. **Cost.** A longer read on the primary.
+**Test.** `UnchangedRowsTest.scanMayTakeAsLongAsItsStatement`, `MysqlLockedScanTest`. **Cost.** Not measured: a longer read on the primary, or one on a replica.

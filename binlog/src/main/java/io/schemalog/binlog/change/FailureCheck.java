@@ -26,6 +26,7 @@ import io.schemalog.innodb.AlterCost;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.TableStorage;
 import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
@@ -230,6 +231,8 @@ public final class FailureCheck {
     }
     List<Constraint> added = Revert.listAddedConstraints(rows.source(), rows.target());
     added.forEach(this::requireUniqueName);
+    ForeignKeyCheck.listAddedKeys(rows.source(), rows.target())
+        .forEach(key -> requireCurrentSelfReference(rows, statement.newName(), key));
     for (Constraint constraint : rows.target().constraints()) {
       String sql = constraint.sql();
       if (!added.contains(constraint)
@@ -245,6 +248,20 @@ public final class FailureCheck {
             case ENGINE -> List.of();
           },
           "A row violates the restored " + DefinitionParts.formatName(constraint));
+    }
+  }
+
+  /** MySQL looks for the parent of an added foreign key among the names before the statement. */
+  private static void requireCurrentSelfReference(
+      RestoredRows rows, TableName newName, Constraint constraint) {
+    ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
+    if (key.parent().equals(newName)
+        && (!newName.name().equals(rows.table())
+            || key.parentColumns().stream()
+                .anyMatch(name -> rows.source().findColumn(name) == null))) {
+      throw createError(
+          "MySQL cannot restore the self-referencing foreign key %s together with the name of its table or parent column; restore that name yourself first"
+              .formatted(constraint.name()));
     }
   }
 
@@ -333,7 +350,7 @@ public final class FailureCheck {
             .forEach(condition -> messagesByCondition.put(condition, message));
         if (copiesTable && hasDate(old) && hasDate(column)) {
           messagesByCondition.put(
-              RejectedValues.formatInvalidDate(quoteIdentifier(old.name())),
+              SqlText.formatInvalidDate(quoteIdentifier(old.name())),
               "MySQL cannot copy the zero or invalid dates of column " + name);
         }
       } else if (!column.nullable()

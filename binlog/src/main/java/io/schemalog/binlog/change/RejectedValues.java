@@ -10,6 +10,7 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.TypeKind.Family;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.sql.ddl.render.SqlText;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -74,12 +75,6 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
       conditions.add(name + " IS NULL");
     }
     return conditions;
-  }
-
-  /** Returns a condition for a zero or invalid date, which only a lenient session can store. */
-  static String formatInvalidDate(String value) {
-    return "%s IS NOT NULL AND NOT IFNULL(DAY(%1$s) BETWEEN 1 AND DAY(LAST_DAY(%1$s)), FALSE)"
-        .formatted(value);
   }
 
   private List<String> listTypeConditions() {
@@ -194,12 +189,12 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
   private List<String> listDateConditions() {
     List<String> conditions = new ArrayList<>();
     if (hasFamily(Family.DATE, Family.DATETIME) || source == null) {
-      conditions.add(formatInvalidDate(value));
+      conditions.add(SqlText.formatInvalidDate(value));
     } else if (hasFamily(Family.STRING, Family.INTEGER)) {
       conditions.add(
           formatMismatch(
               "^[0-9]{4}-?[0-9]{1,2}-?[0-9]{1,2}([ T]?[0-9]{1,2}(:?[0-9]{1,2}){1,2}([.][0-9]*)?)?$"));
-      conditions.add(formatInvalidDate(value));
+      conditions.add(SqlText.formatInvalidDate(value));
     } else if (!hasFamily(Family.TIME)) {
       return rejectAll();
     }

@@ -48,7 +48,7 @@ record RestoredRows(String table, TableDefinition source, TableDefinition target
     if (generation != null) {
       return old != null && generation.equals(old.generation()) && old.type().equals(column.type())
           ? null
-          : generation.substring(generation.indexOf('('), generation.lastIndexOf(')') + 1);
+          : StoredExpression.getGeneratedSql(generation);
     }
     return old == null && column.defaultValue() instanceof ColumnDefault.Expression(String sql)
         ? "(" + ExpressionText.toSql(sql) + ")"

@@ -1,9 +1,14 @@
 package io.schemalog.binlog.follow;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
+import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.binlog.translate.BinlogTranslator;
@@ -11,7 +16,10 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.replication.LogReader;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The collaborators of one term's tailer.
@@ -49,7 +57,8 @@ record TailerContext(
   BinlogTranslator createTranslator(int server, SourceState start) {
     return new BinlogTranslator(
         shard.getDatabase(),
-        shard.getConnector(server, Tailer.QUERY_TIMEOUT),
+        new ServerFacts(
+            shard.getConnector(server, Tailer.QUERY_TIMEOUT), () -> listCompleteReplicas(server)),
         new DumpScanner(shard.getConnector(server, Tailer.QUERY_TIMEOUT)),
         history,
         () -> applied.get().attempts(),
@@ -57,5 +66,27 @@ record TailerContext(
         new IncompleteTransaction(log, history.get().knownIndex()),
         spoolDirectory,
         rowLimit);
+  }
+
+  /** Returns the replicas that could serve a snapshot, with the least lag first. */
+  private List<MysqlConnector> listCompleteReplicas(int source) {
+    Topology topology = monitor.getTopology();
+    return IntStream.range(0, topology.servers().size())
+        .filter(server -> {
+          ServerState state = topology.findState(server);
+          return server != source
+              && state != null
+              && state.isUsableReplica()
+              && state.isApplying()
+              && state.isReceiving()
+              && topology.servers().get(server).record().findSnapshotProblem(state) == null
+              && applied.get().getSavedSet().containsAll(state.getOwnTransactions());
+        })
+        .boxed()
+        .sorted(
+            Comparator.comparingLong(
+                server -> requireNonNull(topology.findState(server)).lagSeconds()))
+        .map(server -> shard.getConnector(server, Tailer.QUERY_TIMEOUT))
+        .toList();
   }
 }

@@ -24,6 +24,7 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.GenerationSpellings;
 import io.schemalog.sql.ddl.syntax.ShownLabels;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
 import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.List;
@@ -94,11 +95,28 @@ final class ExistingRows {
       return from != null
               && to != null
               && !from.equals(to)
-              && GenerationSpellings.areEquivalent(from, to, session.dialect().pipesAsConcat())
+              && (GenerationSpellings.areEquivalent(from, to, session.dialect().pipesAsConcat())
+                  || isRewritten(from, to, source, session))
           ? old.withGeneration(to)
           : old;
     });
     return columns.equals(source.columns()) ? source : source.withColumns(columns);
+  }
+
+  /**
+   * Returns whether MySQL makes the same of two {@code GENERATED ALWAYS AS} clauses of {@code
+   * table}.
+   */
+  private static boolean isRewritten(
+      String from, String to, TableDefinition table, LoggedSession session) {
+    String first = GenerationSpellings.findExplainableSql(from);
+    String second = GenerationSpellings.findExplainableSql(to);
+    List<Column> inputs =
+        StoredExpression.parse(from).listColumns(table).stream().distinct().toList();
+    return from.endsWith("STORED") == to.endsWith("STORED")
+        && first != null
+        && second != null
+        && session.server().isSameExpression(first, second, inputs);
   }
 
   private static @Nullable Object findFillValue(

@@ -69,8 +69,11 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
               : new Collation(schemas.getFirst().getFirst());
       Map<String, TableDefinition> tables =
           readTables(session, database, new ServerFacts(connector));
+      boolean hasSmallBounds = RangeBounds.queryAreSmall(session, database);
       session.execute("UNLOCK INSTANCE");
-      SourceContext context = new SourceContext(collation, Map.of(), waitForPreparedXa(session));
+      SourceContext context =
+          new SourceContext(collation, Map.of(), waitForPreparedXa(session))
+              .withSmallBounds(hasSmallBounds);
       String changeId = "definitions@" + history.knownIndex();
       String comment = "-- The definitions at GTID set '" + executed + "'";
       return new FirstDefinitions(

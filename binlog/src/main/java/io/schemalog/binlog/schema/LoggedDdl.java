@@ -23,6 +23,7 @@ import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.DefinitionBuilder;
 import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.ParentRenames;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
@@ -201,9 +202,10 @@ public final class LoggedDdl {
     importedNames.removeIf(TableNames::isForeignName);
 
     DdlStatement resolved = parsed;
-    ForeignKeyReferences.updateReferences(
+    ParentRenames.updateReferences(
         changes,
-        history,
+        history::findCurrent,
+        () -> history.catalog().toSortedMap().keySet(),
         parent -> mapMovedParent(names.mapParent(parent), resolved),
         names::findForeignName,
         /* movesParents= */ !importedNames.isEmpty());

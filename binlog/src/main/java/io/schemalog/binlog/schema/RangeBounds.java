@@ -10,6 +10,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.parser.Token;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -34,7 +35,9 @@ public final class RangeBounds {
   private final String database;
   private final ServerFacts server;
 
-  public RangeBounds(String database, ServerFacts server) {
+  /** {@code areSmall} is what the log says of the bounds before the first followed transaction. */
+  public RangeBounds(String database, ServerFacts server, boolean areSmall) {
+    this.inspectedSet = areSmall ? GtidSet.EMPTY : null;
     this.database = database;
     this.server = server;
   }
@@ -47,12 +50,20 @@ public final class RangeBounds {
     boolean areSmall =
         server.query(session ->
             session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", awaitedGtids).equals("0")
-                && session
-                    .queryRows(
-                        "SELECT 1 FROM information_schema.partitions WHERE table_schema = ? AND partition_method LIKE 'RANGE%' AND partition_description REGEXP '^-|[0-9]{19}' LIMIT 1",
-                        database)
-                    .isEmpty());
-    inspectedSet = areSmall ? server.query(MysqlSession::queryExecutedAndOwnedSet) : null;
+                && queryAreSmall(session, database));
+    if (!areSmall) {
+      inspectedSet = null;
+    } else if (inspectedSet == null) {
+      inspectedSet = server.query(MysqlSession::queryExecutedAndOwnedSet);
+    }
+  }
+
+  static boolean queryAreSmall(MysqlSession session, String database) throws SQLException {
+    return session
+        .queryRows(
+            "SELECT 1 FROM information_schema.partitions WHERE table_schema = ? AND partition_method LIKE 'RANGE%' AND partition_description REGEXP '^-|[0-9]{19}' LIMIT 1",
+            database)
+        .isEmpty();
   }
 
   /** Returns whether all bounds were small before the followed transaction {@code gtid}. */
@@ -69,6 +80,7 @@ public final class RangeBounds {
         && statement.mayChangeTrackedTables()
         && (mayHaveLargeBound(statement)
             || (change != null && mayImportTable(statement, change)))) {
+      inspectedSet = null;
       inspectServer(statement.getGtid().toString());
     }
   }

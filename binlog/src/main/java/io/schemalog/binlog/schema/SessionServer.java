@@ -1,9 +1,13 @@
 package io.schemalog.binlog.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.MalformedDataException;
@@ -37,12 +41,9 @@ record SessionServer(
   private static final long MAX_COPIED_ROWS_PER_SECOND = 2_000_000;
 
   private static final int MIN_SCAN_TIMEOUT_MILLIS = 45_000;
-  private static final int NETWORK_MARGIN_MILLIS = 15_000;
 
   /** A later statement has removed the column, table or database. */
   private static final Set<Integer> INCONCLUSIVE_ERRORS = Set.of(1054, 1146, 1049);
-
-  private static final int QUERY_INTERRUPTED_ERROR = 1317;
 
   @Override
   public LocalDateTime toUtc(LocalDateTime sessionTime) {
@@ -105,37 +106,52 @@ record SessionServer(
   }
 
   @Override
-  public RowScan scanRows(String table, String condition, long insertedRowCount) {
+  public RowScan scanRows(
+      String table, String condition, String replicaCondition, long insertedRowCount) {
     // Saving waits about as long for a replica to execute the statement.
     int timeoutMillis =
         Math.clamp(durationSeconds * 1000, MIN_SCAN_TIMEOUT_MILLIS, Integer.MAX_VALUE / 2);
     long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND + insertedRowCount;
-    String sql =
-        "SELECT /*+ MAX_EXECUTION_TIME(%d) */ MAX(is_match), COUNT(*) < %d FROM (SELECT %s AS is_match FROM %s LIMIT %2$d) AS scanned"
-            .formatted(timeoutMillis, maxRowCount, condition, quoteTable(database, table));
-    List<List<String>> rows =
-        server.query(session -> {
-          waitForStatement(session);
-          session
-              .getConnection()
-              .setNetworkTimeout(Runnable::run, timeoutMillis + NETWORK_MARGIN_MILLIS);
-          try {
-            return session.queryRows(sql);
-          } catch (SQLException failure) {
-            // Any other error, such as a timeout or one of the condition, would recur.
-            if (failure.getErrorCode() == QUERY_INTERRUPTED_ERROR
-                || !session.getConnection().isValid(NETWORK_MARGIN_MILLIS / 1000)) {
-              throw failure;
-            }
-            return List.of();
-          }
-        });
-    if (!rows.isEmpty() && rows.getFirst().getLast().equals("0")) {
-      return RowScan.NOT_COPIED;
-    }
-    return rows.isEmpty() || rows.getFirst().getFirst().equals("1")
-        ? RowScan.MAY_MATCH
-        : RowScan.NO_MATCH;
+    CopyScan scan = new CopyScan(quoteTable(database, table), maxRowCount, timeoutMillis);
+    return server.query(session -> {
+      waitForStatement(session);
+      return scan.scanRows(
+          session,
+          condition,
+          replicaCondition.isEmpty() ? List.of() : server.listReplicas(),
+          replicaCondition);
+    });
+  }
+
+  @Override
+  public boolean isSameExpression(String first, String second, List<Column> columns) {
+    // Unlike the real table, this one still has the columns that the statement met.
+    String table =
+        columns.stream()
+            .map(column ->
+                SqlText.quoteIdentifier(column.name())
+                    + " "
+                    + formatType(column.type())
+                    + " PATH '$', ")
+            .collect(
+                joining(
+                    "",
+                    "JSON_TABLE('[]', '$[*]' COLUMNS (",
+                    "`schemalog row` FOR ORDINALITY)) AS t"));
+    return server.query(session -> {
+      String resolved = TableInspector.explainExpression(session, first, table);
+      // MySQL shows "?" for a character that utf8mb3 lacks.
+      return !resolved.contains("?")
+          && resolved.equals(TableInspector.explainExpression(session, second, table));
+    });
+  }
+
+  private static String formatType(ColumnType type) {
+    Collation collation = type.collation();
+    return collation == null
+        ? type.toSql()
+        : "%s CHARACTER SET %s COLLATE %s"
+            .formatted(type.toSql(), collation.charset(), collation.name());
   }
 
   @Override

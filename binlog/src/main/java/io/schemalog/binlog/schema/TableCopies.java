@@ -44,6 +44,9 @@ record TableCopies(
   /** The margin of the scan's row limit covers these inserts. */
   private static final long MAX_UNCOUNTED_ROWS = 200_000;
 
+  /** A replica may not have copied the table, and then has the former values. */
+  private record Conditions(String primary, String replica) {}
+
   /** Returns {@code change}, marked as unlogged if a copy may have changed values. */
   TableChange.Alter markCopy(
       List<TableClause> clauses, TableVersion source, TableChange.Alter change) {
@@ -110,8 +113,8 @@ record TableCopies(
                         .map(Column::name)
                         .allMatch(name ->
                             name.equals(trace.findColumnName(name, /* requiresDefinition= */ true)))
-                    ? condition
-                    : "TRUE")
+                    ? new Conditions(condition, "")
+                    : new Conditions("TRUE", ""))
         != RowScan.MAY_MATCH;
   }
 
@@ -128,19 +131,24 @@ record TableCopies(
     return "NOT (%s <=> %s)"
         .formatted(
             conversion.formatted(SqlText.quoteIdentifier(column.name())),
-            conversion.formatted(
-                generation.substring(generation.indexOf('('), generation.lastIndexOf(')') + 1)));
+            conversion.formatted(StoredExpression.getGeneratedSql(generation)));
   }
 
   /**
-   * Returns the condition that one of {@code dates} is zero, or an empty one if all are dropped.
+   * Returns the conditions that one of {@code dates} is zero, and that it is invalid. They are
+   * empty if all are dropped.
    */
-  private static String formatZeroTest(List<Column> dates, TableTrace trace) {
-    return dates.stream()
-        .flatMap(date ->
-            Stream.ofNullable(trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
-        .map(name -> SqlText.quoteIdentifier(name) + " = 0")
-        .collect(joining(" OR "));
+  private static Conditions formatZeroTest(List<Column> dates, TableTrace trace) {
+    List<String> names =
+        dates.stream()
+            .flatMap(date ->
+                Stream.ofNullable(
+                    trace.findColumnName(date.name(), /* requiresDefinition= */ false)))
+            .map(SqlText::quoteIdentifier)
+            .toList();
+    return new Conditions(
+        names.stream().map(name -> name + " = 0").collect(joining(" OR ")),
+        names.stream().map(SqlText::formatInvalidDate).collect(joining(" OR ")));
   }
 
   /** Returns why the rows of {@code change} may have other dates than {@code source}'s, or null. */
@@ -180,7 +188,8 @@ record TableCopies(
   }
 
   /** Scans the table under its current name. A table that is gone has no rows to differ. */
-  private RowScan scanRows(TableChange.Alter change, Function<TableTrace, String> conditionMapper) {
+  private RowScan scanRows(
+      TableChange.Alter change, Function<TableTrace, Conditions> conditionMapper) {
     long insertedRowCount = 0;
     while (true) {
       long assumedRowCount = insertedRowCount;
@@ -188,10 +197,13 @@ record TableCopies(
           lookahead.queryTable(
               change.name(),
               conditionMapper,
-              (table, condition) ->
-                  condition.isEmpty()
+              (table, conditions) ->
+                  conditions.primary().isEmpty()
                       ? RowScan.NO_MATCH
-                      : session.server().scanRows(table, condition, assumedRowCount));
+                      : session
+                          .server()
+                          .scanRows(
+                              table, conditions.primary(), conditions.replica(), assumedRowCount));
       if (scan == RowScan.NOT_COPIED) {
         // An inserted row has at least one byte.
         insertedRowCount = lookahead.countInsertedBytes(lookahead.traceTable(change.name()));

@@ -154,12 +154,12 @@ public final class TableInspector {
         ? partSql
         : Pattern.compile(alternatives)
             .matcher(partSql)
-            .replaceAll(
-                match -> Matcher.quoteReplacement(explainExpression(match.group(), quotedTable)));
+            .replaceAll(match ->
+                Matcher.quoteReplacement(explainExpression(session, match.group(), quotedTable)));
   }
 
   /** The last note of EXPLAIN is the query as MySQL has parsed it. */
-  private String explainExpression(String sql, String quotedTable) {
+  static String explainExpression(MysqlSession session, String sql, String quotedTable) {
     try {
       session.execute(
           "EXPLAIN FORMAT=TRADITIONAL SELECT %s AS e FROM %s WHERE FALSE"

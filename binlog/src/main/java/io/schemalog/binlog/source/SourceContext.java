@@ -21,27 +21,38 @@ import org.jspecify.annotations.Nullable;
  * @param emptyXa the keys of {@code preparedXa} whose transactions have no rows of the database
  * @param attachedSet includes the end of each XA transaction that was prepared before the first
  *     definitions were read
+ * @param hasSmallBounds whether all partitions are known to have bounds below 2^63
  */
 public record SourceContext(
     Collation databaseCollation,
     Map<String, Gtid> preparedXa,
     Set<String> emptyXa,
     GtidSet attachedSet,
-    ScannedTables scannedTables) {
+    ScannedTables scannedTables,
+    boolean hasSmallBounds) {
 
   public SourceContext(
       Collation databaseCollation, Map<String, Gtid> preparedXa, GtidSet attachedSet) {
-    this(databaseCollation, preparedXa, Set.of(), attachedSet, ScannedTables.EMPTY);
+    this(databaseCollation, preparedXa, Set.of(), attachedSet, ScannedTables.EMPTY, false);
   }
 
   public SourceContext withScannedTables(ScannedTables tables) {
     return tables.equals(scannedTables)
         ? this
-        : new SourceContext(databaseCollation, preparedXa, emptyXa, attachedSet, tables);
+        : new SourceContext(
+            databaseCollation, preparedXa, emptyXa, attachedSet, tables, hasSmallBounds);
+  }
+
+  public SourceContext withSmallBounds(boolean areSmall) {
+    return areSmall == hasSmallBounds
+        ? this
+        : new SourceContext(
+            databaseCollation, preparedXa, emptyXa, attachedSet, scannedTables, areSmall);
   }
 
   public SourceContext withDatabaseCollation(Collation collation) {
-    return new SourceContext(collation, preparedXa, emptyXa, attachedSet, scannedTables);
+    return new SourceContext(
+        collation, preparedXa, emptyXa, attachedSet, scannedTables, hasSmallBounds);
   }
 
   /** Returns the context in which {@code xid} is prepared by {@code gtid}, or ended if null. */
@@ -51,7 +62,12 @@ public record SourceContext(
     Set<String> empty = new HashSet<>(emptyXa);
     var _ = isEmpty ? empty.add(xid) : empty.remove(xid);
     return new SourceContext(
-        databaseCollation, Map.copyOf(prepared), Set.copyOf(empty), attachedSet, scannedTables);
+        databaseCollation,
+        Map.copyOf(prepared),
+        Set.copyOf(empty),
+        attachedSet,
+        scannedTables,
+        hasSmallBounds);
   }
 
   public byte[] toBytes() {
@@ -66,6 +82,7 @@ public record SourceContext(
         });
     writer.writeString(attachedSet.toString());
     scannedTables.encode(writer);
+    writer.writeBoolean(hasSmallBounds);
     return writer.finish();
   }
 
@@ -84,6 +101,7 @@ public record SourceContext(
         Map.copyOf(prepared),
         Set.copyOf(empty),
         GtidSet.parse(reader.readString()),
-        reader.remaining() > 0 ? ScannedTables.decode(reader) : ScannedTables.EMPTY);
+        reader.remaining() > 0 ? ScannedTables.decode(reader) : ScannedTables.EMPTY,
+        reader.remaining() > 0 && reader.readBoolean());
   }
 }

@@ -13,7 +13,6 @@ import io.schemalog.binlog.schema.LogLookahead;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.schema.RangeBounds;
 import io.schemalog.binlog.source.Attempts;
-import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.binlog.source.ServerFacts;
@@ -95,7 +94,7 @@ public final class BinlogTranslator implements Closeable {
    */
   public BinlogTranslator(
       String database,
-      MysqlConnector connector,
+      ServerFacts server,
       BinlogScanner scanner,
       Supplier<SchemaHistory> history,
       Supplier<Attempts> attempts,
@@ -104,9 +103,11 @@ public final class BinlogTranslator implements Closeable {
       Path spoolDirectory,
       RowLimit limit) {
     this.database = database;
-    this.server = new ServerFacts(connector);
+    this.server = server;
     this.lookahead = new LogLookahead(database, server, scanner);
-    this.rangeBounds = new RangeBounds(database, server);
+    this.rangeBounds =
+        new RangeBounds(
+            database, server, start.context().hasSmallBounds() && !start.isInsideTransaction());
     this.history = history;
     this.attempts = attempts;
     this.start = start;
@@ -376,6 +377,12 @@ public final class BinlogTranslator implements Closeable {
       unloggedWrites.addScan(finished.scannedTables);
       context = context.withScannedTables(unloggedWrites.getScannedTables());
     }
+    // A changed context would give an effect to a transaction that has none.
+    boolean mayHaveSmallBounds =
+        context.hasSmallBounds() || finished.change != null || !finished.rows.isEmpty();
+    context =
+        context.withSmallBounds(
+            mayHaveSmallBounds && rangeBounds.areSmallBefore(finished.header.gtid()));
     byte[] changedContext = context.equals(returnedContext) ? null : context.toBytes();
     returnedContext = context;
     group = null;

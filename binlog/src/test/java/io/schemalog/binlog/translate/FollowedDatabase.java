@@ -17,6 +17,7 @@ import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
+import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.LogPosition;
@@ -136,7 +137,7 @@ final class FollowedDatabase implements AutoCloseable {
     translator =
         new BinlogTranslator(
             "orders",
-            mysql,
+            new ServerFacts(mysql),
             this::scanEvents,
             () -> history,
             () -> Attempts.EMPTY,

@@ -41,6 +41,22 @@ final class ReorganizedRangeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"9", "3 * 3"})
+  void acceptsSmallBoundsThatAnEarlierLeaderHasSeen(String bound, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n BIGINT UNSIGNED KEY) PARTITION BY RANGE (n) (PARTITION p VALUES LESS THAN ("
+            + bound
+            + "))",
+        "INSERT t VALUES (1), (8)");
+    database.execute(
+        "ALTER TABLE t REORGANIZE PARTITION p INTO (PARTITION q VALUES LESS THAN (5), PARTITION p VALUES LESS THAN (9))");
+    database.resume();
+    database.check();
+    assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})
   void marksAnImportedLargeBoundAfterAnyResume(int resumeIndex, FollowedDatabase database)
       throws Exception {

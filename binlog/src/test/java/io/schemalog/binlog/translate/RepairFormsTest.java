@@ -31,6 +31,7 @@ final class RepairFormsTest {
       strings = {
         "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE p ADD note TEXT",
         "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE p DROP n",
+        "CREATE TABLE u (id INT KEY); CREATE TABLE v (n INT, FOREIGN KEY (n) REFERENCES u (id)); RENAME TABLE u TO t",
         "ALTER TABLE p ADD KEY USING BTREE (n), ADD storage INT COLUMN_FORMAT FIXED FIRST",
         "ALTER TABLE p ADD (a INT STORAGE DISK UNIQUE, KEY k (a, n) using btree COMMENT 'k')",
         "CREATE INDEX k USING BTREE ON p (n); ALTER TABLE p RENAME INDEX k TO j",
@@ -60,6 +61,7 @@ final class RepairFormsTest {
                   (_, table) -> UnrecordedClauses.readClauses(expected.get(table)))
               .planRepair(Map.of())
               .format(_ -> "");
+      assertThat(repair).startsWith("-- shard 2");
       database.execute(repair.replaceAll("(?m)^-- .*", "").strip().split(";"));
       assertThat(readDefinitions(database)).as(repair).isEqualTo(expected);
       database.check();

@@ -471,6 +471,20 @@ final class RevertFormsTest {
         .contains("ROW_FORMAT");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"RENAME COLUMN id TO number", "RENAME TO u"})
+  void refusesASelfReferenceToARestoredName(String clause, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT UNIQUE, up INT, CONSTRAINT k FOREIGN KEY (up) REFERENCES t (id))");
+    assertThat(
+            runRevert(
+                planRevert("ALTER TABLE t DROP FOREIGN KEY k, " + clause, database),
+                false,
+                database))
+        .contains("self-referencing");
+  }
+
   @Test
   void refusesToGiveAReferencedColumnsNameToAnother(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (id INT PRIMARY KEY, c INT)");

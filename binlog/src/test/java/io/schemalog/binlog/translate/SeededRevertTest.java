@@ -92,9 +92,11 @@ final class SeededRevertTest {
           outcomeCounts.merge(
               runRound(database, statements, 1 + round % 3, allowBreaking), 1, Integer::sum);
         }
-      } catch (UnfollowableException stop) {
-        assertThat(stop).hasMessageContaining("the bytes of the labels");
       } catch (Exception | AssertionError failure) {
+        if (failure instanceof UnfollowableException
+            && failure.getMessage().contains("the bytes of the labels")) {
+          continue;
+        }
         failures.add("Seed %d:\n%s\n%s\n".formatted(seed, String.join(";\n", executed), failure));
         if (!database.session.getConnection().isValid(0)) {
           database.mysql.restart();

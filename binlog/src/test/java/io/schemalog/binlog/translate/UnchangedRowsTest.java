@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement that changes no row without an event refuses no reader, and its neighbours do. */
@@ -39,7 +40,18 @@ final class UnchangedRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CONCAT(a, ' ', b)", "CONCAT(a, N'x')", "CONCAT('#', CAST(n AS CHAR))"})
+  @ValueSource(
+      strings = {
+        "CONCAT(a, ' ', b)",
+        "CONCAT(a, N'x')",
+        "CONCAT('#', CAST(n AS CHAR))",
+        "CONCAT(a, CAST(n AS CHAR))",
+        "CONCAT(a, CONVERT(b USING ucs2), n)",
+        "a NOT LIKE 'x%'",
+        "CASE WHEN n > 0 THEN a END",
+        "DATE_ADD('2027-01-01', INTERVAL n DAY)",
+        "ISNULL(a) + MOD(n, 2)"
+      })
   void commentKeepsAGeneratedColumnThatMysqlSpellsDifferently(
       String expression, FollowedDatabase database) throws Exception {
     String column = "g VARCHAR(50) AS (" + expression + ")";
@@ -51,6 +63,28 @@ final class UnchangedRowsTest {
     database.checkMirror();
 
     assertThat(database.unloggedCauses).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          HEX(CONVERT(a USING utf8mb4)) | HEX(a)
+          HEX(CONCAT(n, _utf16'xy'))    | HEX(CONCAT(n, 'xy'))
+          HEX(CONCAT(n, '👍'))          | HEX(CONCAT(n, '👎'))
+          n * 1.0                       | n * 1.00
+          a = 'É'                       | a COLLATE latin1_bin = 'É'
+          """)
+  void similarExpressionWithOtherValuesIsMarked(
+      String first, String second, FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE t (a TEXT CHARSET latin1, n INT, g TEXT AS (" + first + "))",
+        "INSERT t (a, n) VALUES ('é', 1)",
+        "ALTER TABLE t MODIFY g TEXT AS (" + second + ")");
+    database.checkMirror();
+    assertThat(database.unloggedCauses).containsExactly("t: computing column g");
   }
 
   @Test

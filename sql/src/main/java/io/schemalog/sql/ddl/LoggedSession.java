@@ -1,9 +1,11 @@
 package io.schemalog.sql.ddl;
 
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Column;
 import io.schemalog.sql.parser.SqlDialect;
 import java.time.Instant;
 import java.time.LocalDateTime;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,9 +67,15 @@ public record LoggedSession(
     /**
      * Looks in {@code table} for a row that satisfies {@code condition}, the effect of a copy.
      *
+     * @param replicaCondition matches also the rows that a copy would change, so that a replica can
+     *     answer while the table is locked; empty if there is none
      * @param insertedRowCount at least the rows that the table has gained since the statement
      */
-    RowScan scanRows(String table, String condition, long insertedRowCount);
+    RowScan scanRows(
+        String table, String condition, String replicaCondition, long insertedRowCount);
+
+    /** Returns whether MySQL resolves two expressions over {@code columns} to the same one. */
+    boolean isSameExpression(String first, String second, List<Column> columns);
 
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);

@@ -8,12 +8,15 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.ParentRenames;
 import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -156,7 +159,15 @@ public final class SchemaReplay {
     DdlRules rules = databases.getRules();
     List<TableChange> changes = new DdlResolver(statement, rules).resolve(tables, Instant.EPOCH);
     if (preferredRules == null || preferredRules.isOffline()) {
-      return changes;
+      List<TableChange> withChildren = new ArrayList<>(changes);
+      ParentRenames.updateReferences(
+          withChildren,
+          tables::get,
+          tables::keySet,
+          UnaryOperator.identity(),
+          name -> new TableName(null, name),
+          /* movesParents= */ false);
+      return withChildren;
     }
     try {
       DdlRules clusterRules =

@@ -163,4 +163,10 @@ public final class SqlText {
         + (part.prefixLength() == 0 ? "" : "(" + part.prefixLength() + ")")
         + (part.descending() ? " DESC" : "");
   }
+
+  /** Returns a condition for a zero or invalid date, which only a lenient session can store. */
+  public static String formatInvalidDate(String value) {
+    return "%s IS NOT NULL AND NOT IFNULL(DAY(%1$s) BETWEEN 1 AND DAY(LAST_DAY(%1$s)), FALSE)"
+        .formatted(value);
+  }
 }

@@ -8,6 +8,7 @@ import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement, {@code SHOW CREATE TABLE} and release 0.4.0 can spell one generated column
@@ -31,6 +32,27 @@ public final class GenerationSpellings {
     } catch (SqlException _) {
       return false;
     }
+  }
+
+  /**
+   * Returns the expression of {@code clause} with all strings in utf8mb4. Returns null if one has
+   * other bytes, which EXPLAIN may not show, or if it has a {@code ||}.
+   */
+  public static @Nullable String findExplainableSql(String clause) {
+    StringBuilder sql = new StringBuilder(StoredExpression.getGeneratedSql(clause));
+    List<Token> tokens = StoredExpression.parse(sql.toString()).tokens();
+    for (int index = tokens.size() - 1; index > 0; index--) {
+      Token previous = tokens.get(index - 1);
+      Token token = tokens.get(index);
+      boolean isString =
+          token.kind() == Token.Kind.STRING && ExpressionTokens.isIntroducer(previous);
+      if (isString && hasUtf8Bytes(previous, token.value())) {
+        sql.replace(previous.start(), previous.end(), "_utf8mb4");
+      } else if (isString || (previous.matches("|") && token.matches("|"))) {
+        return null;
+      }
+    }
+    return sql.toString();
   }
 
   private static List<Token> normalizeClause(String clause, SqlDialect dialect) {

@@ -59,6 +59,11 @@ public record StoredExpression(List<Token> tokens) {
         && !Collections.disjoint(listSql(from), listSql(to));
   }
 
+  /** Returns the expression of a {@code GENERATED ALWAYS AS} clause, in its parentheses. */
+  public static String getGeneratedSql(String generation) {
+    return generation.substring(generation.indexOf('('), generation.lastIndexOf(')') + 1);
+  }
+
   /** MySQL wraps other operands in CONVERT for a character set that is no superset of ASCII. */
   public static boolean forcesConversion(Collation collation) {
     return collation.charset().matches("ucs2|utf16.*|utf32|swe7");

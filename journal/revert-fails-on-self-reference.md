@@ -1,0 +1,7 @@
+# A revert failed on a self-referencing foreign key
+
+**Found by** an independent tester (a model): a revert that restored such a key and the name of its parent column passed its check, and got error 1215.
+
+**Cause.** MySQL looks for the parent under the names that precede the statement. A restored table name or column fails likewise. **Fix.** `FailureCheck` refuses all three first.
+
+**Test.** `RevertFormsTest.refusesASelfReferenceToARestoredName`. **Cost.** None: it reads only definitions.
