@@ -42,6 +42,10 @@ public final class Leader {
   private final long firstIndex;
   private final HedgeTimer hedgeTimer;
   private final boolean electedByTransfer;
+
+  /** Times how long committed entries take to reach this member's own disk. */
+  private final ApplyLag syncLag;
+
   private long heartbeatDeadlineMillis;
   private long lastReplyMillis;
   private int activePeer;
@@ -60,6 +64,7 @@ public final class Leader {
     this.electedByTransfer = electedByTransfer;
     this.context = context;
     this.log = context.log;
+    syncLag = new ApplyLag(3 * context.settings.electionTimeoutMillis());
     activePeer = context.peers[0];
     standbyPeer = context.peers[1];
     lastConfirmingPeer = activePeer;
@@ -352,6 +357,11 @@ public final class Leader {
     return context.nowMillis() >= backlogDeadlineMillis;
   }
 
+  /** A checkpoint that hangs in a sync eventually keeps the state machine from applying entries. */
+  private boolean isBlockedByDisk() {
+    return syncLag.isLagging() && context.applyLag.isLagging();
+  }
+
   /** Returns whether {@code peer} answers, has recovered, and reports no backlog. */
   private boolean canServeAtOnce(int peer) {
     FollowerProgress follower = followers[peer];
@@ -370,7 +380,8 @@ public final class Leader {
   }
 
   private void continueTransfer() {
-    if (!(transferring || hasBacklogTimedOut())
+    syncLag.update(log.durableIndex(), context.commitIndex, context.nowMillis());
+    if (!(transferring || hasBacklogTimedOut() || isBlockedByDisk())
         || timeoutNowSent
         || context.commitIndex < log.lastIndex()) {
       return;

@@ -17,6 +17,7 @@ public final class SimulatedProcess implements MemberEnvironment {
 
   private final Simulation simulation;
   private final int memberIndex;
+  private int extraSyncMillis;
   private final SimulatedThread loop = new SimulatedThread(() -> 0);
   private final SimulatedThread syncThread;
   private final SimulatedThread backgroundThread;
@@ -36,12 +37,18 @@ public final class SimulatedProcess implements MemberEnvironment {
     this.simulation = simulation;
     memberIndex = config.member();
     syncThread =
-        new SimulatedThread(() -> random().nextInt(simulation.conditions().maxSyncMillis() + 1));
+        new SimulatedThread(
+            () -> extraSyncMillis + random().nextInt(simulation.conditions().maxSyncMillis() + 1));
     backgroundThread =
         new SimulatedThread(
             () -> random().nextInt(simulation.conditions().maxBackgroundMillis() + 1));
     clockSkewMillis = random().nextInt(200);
     member = new Member(config, disk, this);
+  }
+
+  /** Delays the syncs that do not run on the event loop. */
+  void delayBackgroundSyncs(int delayMillis) {
+    extraSyncMillis = delayMillis;
   }
 
   public int memberIndex() {

@@ -119,6 +119,22 @@ final class SlowMemberTest extends ScriptedScenario {
     });
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, true, false", "true, false, true", "false, true, true"})
+  void primaryHandsItsRoleOverIfAHungDiskKeepsItFromApplying(
+      boolean hangsSyncs, boolean blocksApply, boolean keepsRole) {
+    runScenario(() -> {
+      application.stopPruning();
+      runFor(3 * TIMEOUT);
+      primary.delayBackgroundSyncs(hangsSyncs ? 100 * TIMEOUT : 0);
+      if (blocksApply) {
+        application.blockApply(primary);
+      }
+      runFor(10 * TIMEOUT);
+      assertThat(primary.member().role() == Role.PRIMARY).isEqualTo(keepsRole);
+    });
+  }
+
   /** Returns the other replica. */
   private Member delayOneReplica() {
     int index = simulation.random().nextInt(2);
