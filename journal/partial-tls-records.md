@@ -6,7 +6,7 @@
 
 **Cause.** Each partial record held a direct buffer. Their limit equals the heap, and at that limit every allocation sleeps for half a second on the event loop before it fails.
 
-**Fix.** They are kept in native memory, like BoringSSL's own buffers.
+**Fix.** They are kept in native memory, like BoringSSL's own buffers. The same run then exhausted the heap; see [idle connections](idle-connections-end-small-router.md).
 
 **Test.** `TlsHandlerTest.partialRecordHoldsNoDirectBuffer`.
 

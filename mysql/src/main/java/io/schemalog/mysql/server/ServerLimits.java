@@ -22,12 +22,15 @@ public record ServerLimits(
   /** What an idle router keeps, and the pages that its collector needs for relocation. */
   private static final long PROCESS_BYTES = 24 << 20;
 
-  /** The limits leave a quarter of this to caches and to the worker thread's temporary copies. */
+  /** About three times what an idle TLS connection takes. */
+  private static final int BYTES_PER_CONNECTION = 20 << 10;
+
+  /** The limits leave a quarter of this to connections, caches and the worker thread's copies. */
   private static final long DIVISIBLE_BYTES = Runtime.getRuntime().maxMemory() - PROCESS_BYTES;
 
   public static final ServerLimits DEFAULT =
       new ServerLimits(
-          10_000,
+          Math.clamp(DIVISIBLE_BYTES / BYTES_PER_CONNECTION, 1, 10_000),
           16 * 1024 * 1024,
           HandleTable.MAX_SIZE,
           DIVISIBLE_BYTES / 2,
