@@ -3,7 +3,6 @@ package io.schemalog.launcher;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.codec.file.FileOwners;
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ClusterFile;
@@ -123,7 +122,7 @@ public final class ClusterInitializer {
       String secret = secrets.getOrDefault(credential, HexFormat.of().formatHex(randomBytes));
       PrivateFiles.write(ClusterDirectory.getSecretFile(directory, credential), secret + "\n");
       if (credential == Credential.APPLICATION) {
-        writeClientOptions(directory, config, secret);
+        ClientOptionsFile.writeOptions(directory, config, secret);
       }
     }
     if (config.usesTls()) {
@@ -179,21 +178,5 @@ public final class ClusterInitializer {
         ClusterFile.parse(
             ClusterDirectory.getClusterFile(cluster.path()) + " after this change",
             ClusterFile.format(config).getBytes(UTF_8));
-  }
-
-  private static void writeClientOptions(Path directory, ClusterConfig config, String password)
-      throws IOException {
-    Address router = config.routers().getFirst().address();
-    PrivateFiles.write(
-        directory.resolve("client.cnf"),
-        """
-        [client]
-        host=%s
-        port=%d
-        user=%s
-        password=%s
-        default-character-set=utf8mb4
-        """
-            .formatted(router.host(), router.port(), ClusterDirectory.APPLICATION_USER, password));
   }
 }

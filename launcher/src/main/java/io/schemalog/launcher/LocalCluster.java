@@ -192,6 +192,7 @@ public final class LocalCluster {
     for (NodeName node : nodes) {
       runFiles.setStopped(node, false);
     }
+    updateClientOptions(nodes.getFirst());
     ProcessBuilder builder =
         NodeCommand.createBuilder(directory, nodes, classPath, getAotOptions(nodes.getFirst()));
     if (Files.isExecutable(SETPRIV)) {
@@ -378,6 +379,7 @@ public final class LocalCluster {
 
   private Process launch(List<NodeName> nodes, List<NodeName> started, List<String> aotOptions) {
     nodes.forEach(this::requirePortsFree);
+    updateClientOptions(nodes.getFirst());
     try {
       for (NodeName node : nodes) {
         runFiles.setStopped(node, !started.contains(node));
@@ -432,6 +434,12 @@ public final class LocalCluster {
   private boolean isJvm(NodeName node, Process process) {
     return process.info().command().orElse("").endsWith("/java")
         && runFiles.findHostProcess(node).isPresent();
+  }
+
+  private void updateClientOptions(NodeName startedNode) {
+    if (!startedNode.isServer()) {
+      ClientOptionsFile.updatePassword(directory.path());
+    }
   }
 
   private void requirePortsFree(NodeName node) {

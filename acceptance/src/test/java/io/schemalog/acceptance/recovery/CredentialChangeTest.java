@@ -4,6 +4,8 @@ import static io.schemalog.acceptance.CommandResult.runSchemalog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -59,6 +61,23 @@ final class CredentialChangeTest {
       cluster.runCommand("cluster", "restart", "--timeout", "1m").requireSuccess();
       cluster.execute("orders", "INSERT INTO item VALUES (1)");
       assertThat(cluster.queryRows("orders", "SELECT id FROM item")).containsExactly("1");
+    }
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.MYSQL_CLIENT)
+  void clientFileFollowsTheApplicationSecret() throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1)) {
+      Path directory = cluster.getDirectory().path();
+      Files.writeString(
+          ClusterDirectory.getSecretFile(directory, Credential.APPLICATION), "a #\"b\\n$1'\n");
+      cluster.runCommand("cluster", "stop", "router0").requireSuccess();
+      cluster.runCommand("cluster", "up").requireSuccess();
+
+      CommandResult.run(
+              List.of(
+                  "mysql", "--defaults-file=" + directory.resolve("client.cnf"), "-e", "SELECT 1"))
+          .requireSuccess();
     }
   }
 }
