@@ -51,6 +51,29 @@ final class SeveralMachinesTest {
   }
 
   @Test
+  void restoredMachineReadsNoShardWhoseServersAreAllUnrestored() {
+    machines.killAll();
+    machines.copyTemplate("restored");
+    machines.runCommand("restored", "restore " + root.resolve("backup")).requireSuccess();
+    for (NodeName server : NodeName.serversOf(0)) {
+      machines.getNodes(HOSTS.get(server.member())).start(server);
+    }
+    LocalCluster restored = machines.getNodes("restored");
+    restored.start(NodeName.router(0));
+
+    for (NodeName server : NodeName.serversOf(0)) {
+      waitUntil(
+          "the router refuses " + server,
+          () ->
+              Files.readString(restored.getLogFile(NodeName.router(0)))
+                  .contains(server + " is older"));
+    }
+    CommandResult stream = machines.runCommand("restored", "stream --from earliest --until now");
+    assertThat(stream.output()).isEmpty();
+    assertThat(stream.errors()).contains("was not restored");
+  }
+
+  @Test
   void unrestoredServerExitsAndCanBeRebuilt() throws SQLException {
     restoreAndStartAll();
     machines.execute("INSERT INTO item VALUES (2)");

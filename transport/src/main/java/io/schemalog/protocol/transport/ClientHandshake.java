@@ -11,14 +11,21 @@ final class ClientHandshake implements FrameReceiver {
   private final Hello hello;
   private final String secret;
   private final int shardCount;
+  private final int generation;
   private final NettyConnection<?> connection;
 
   ClientHandshake(
-      Channel channel, Hello hello, String secret, int shardCount, NettyConnection<?> connection) {
+      Channel channel,
+      Hello hello,
+      String secret,
+      int shardCount,
+      int generation,
+      NettyConnection<?> connection) {
     this.channel = channel;
     this.hello = hello;
     this.secret = secret;
     this.shardCount = shardCount;
+    this.generation = generation;
     this.connection = connection;
   }
 
@@ -45,6 +52,13 @@ final class ClientHandshake implements FrameReceiver {
       throw new HandshakeException(
           "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
               .formatted(hello.serverName(), peerShardCount, shardCount));
+    }
+    // Peers and commands must still reach such a server, to fence or stop it.
+    boolean readsData = hello.service() == Service.TRACKER || hello.service() == Service.STREAM;
+    if (readsData && frame.remaining() > 0 && frame.readVarInt() < generation) {
+      throw new HandshakeException(
+          "%s is older than its generation %d in this cluster.yaml; it has been replaced, or its machine was not restored"
+              .formatted(hello.serverName(), generation));
     }
     Hello.sendFrame(
         channel,

@@ -178,7 +178,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         .thenAcceptAsync(
             address -> {
               if (scope.hasConnection(connection)) {
-                dial(connection, hello, address);
+                dial(connection, node, hello, address);
               }
             },
             this)
@@ -189,7 +189,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return connection;
   }
 
-  private void dial(NettyConnection<?> connection, Hello hello, InetSocketAddress address) {
+  private void dial(
+      NettyConnection<?> connection, NodeName node, Hello hello, InetSocketAddress address) {
     thread
         .createBootstrap()
         .handler(
@@ -208,6 +209,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                               hello,
                               directory.getSecret(credential),
                               directory.config().shardCount(),
+                              directory.config().getNode(node).generation(),
                               connection)));
             }))
         .connect(address)

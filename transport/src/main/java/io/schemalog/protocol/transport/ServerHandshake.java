@@ -71,12 +71,16 @@ final class ServerHandshake implements FrameReceiver {
     if (!hello.serverName().equals(node.toString())) {
       throw new HandshakeException("the node at this address is " + node);
     }
-    NettyConnection<?> connection = createConnection(hello);
-    if (connection == null) {
+    HostedNode.Instance instance =
+        hello.service() == Service.PROCESS
+            ? new HostedNode.Instance(loop.getScope(), processServices, 0)
+            : dialedNode.findInstance();
+    if (instance == null) {
       // Not a refusal, which would tell the client that retrying cannot help.
       channel.close();
       return null;
     }
+    NettyConnection<?> connection = createConnection(instance, hello);
     String secret = loop.getDirectory().getSecret(hello.credential());
     byte[] nonce = Hello.createNonce();
     Hello.sendFrame(
@@ -87,19 +91,12 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
           writer.writeVarInt(Protocol.REVISION);
           writer.writeVarInt(loop.getDirectory().config().shardCount());
+          writer.writeVarInt(instance.generation());
         });
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }
 
-  /** Returns null if the dialed node is not running. */
-  private @Nullable NettyConnection<?> createConnection(Hello hello) {
-    HostedNode.Instance instance =
-        hello.service() == Service.PROCESS
-            ? new HostedNode.Instance(loop.getScope(), processServices)
-            : dialedNode.findInstance();
-    if (instance == null) {
-      return null;
-    }
+  private static NettyConnection<?> createConnection(HostedNode.Instance instance, Hello hello) {
     ServiceRegistry.Binding<?> binding = instance.services().find(hello.service());
     if (binding == null || !hello.service().accepts(hello.credential())) {
       throw new HandshakeException(
