@@ -11,12 +11,8 @@ ADD_INDEX = "ALTER TABLE item ADD KEY by_code (code) USING BTREE"
 
 
 def check_revert(arguments):
-    class PreparedCluster(Cluster):
-        def start_mysql(self):
-            super().start_mysql()
-            self.get_primary().execute("CREATE TABLE item (id INT PRIMARY KEY, code INT)", "DO 0" if arguments.control else ADD_INDEX)
-
-    with PreparedCluster(os.environ["PREVIOUS_SCHEMALOG"], arguments.base_port, 1, uses_mysql=True) as cluster:
+    statements = ["CREATE TABLE item (id INT PRIMARY KEY, code INT)", "DO 0" if arguments.control else ADD_INDEX]
+    with Cluster(os.environ["PREVIOUS_SCHEMALOG"], arguments.base_port, 1, uses_mysql=True, first_statements=statements) as cluster:
         primary = cluster.get_primary()
         cluster.wait_for_history()
         primary.execute(ADD_INDEX if arguments.control else "DO 0")

@@ -88,8 +88,9 @@ public final class FailureCheck {
 
   private final MysqlSession session;
   private final TableInspector inspector;
-  private final boolean allowsTimeout;
+  private final boolean allowsBreaking;
   private final Map<String, TableVersion> before;
+  private final InMemorySchema after;
   private final Map<String, String> foreignKeyProblems;
 
   /** By the name after the revert. */
@@ -104,19 +105,20 @@ public final class FailureCheck {
   /**
    * Prepares to check {@code changes}, which must apply to {@code history} in their order.
    *
-   * @param allowsTimeout whether a scan that times out counts as having found nothing
+   * @param allowsBreaking whether views and triggers may break, and a scan that times out counts as
+   *     having found nothing
    */
   public FailureCheck(
       MysqlSession session,
       TableInspector inspector,
       SchemaHistory history,
       List<SchemaChange> changes,
-      boolean allowsTimeout) {
+      boolean allowsBreaking) {
     this.session = session;
     this.inspector = inspector;
-    this.allowsTimeout = allowsTimeout;
+    this.allowsBreaking = allowsBreaking;
     before = history.getVersionsAt(history.knownIndex());
-    InMemorySchema after = new InMemorySchema(before);
+    after = new InMemorySchema(before);
     before.keySet().forEach(name -> namesAfter.put(name, name));
     Set<String> restoredNames = new HashSet<>();
     for (SchemaChange change : changes) {
@@ -191,6 +193,25 @@ public final class FailureCheck {
         }
         case TableChange.Drop _ -> {}
       }
+    }
+    // Last, so that a problem which --allow-breaking does not remove is reported first.
+    for (TableChange table : allowsBreaking ? List.<TableChange>of() : change.tables()) {
+      checkDependents(table.name());
+    }
+  }
+
+  /** A view needs a table's name, and a trigger follows its renames. */
+  private void checkDependents(String table) throws SQLException {
+    TableVersion version = before.get(table);
+    if (version == null) {
+      return;
+    }
+    DependentObjects dependents = new DependentObjects(session, table, version.definition());
+    TableVersion namesake = after.getTables().get(table);
+    dependents.checkViews(namesake == null ? null : namesake.definition());
+    RestoredRows rows = alteredTables.get(namesAfter.get(table));
+    if (rows != null) {
+      dependents.checkTriggers(rows.target());
     }
   }
 
@@ -518,7 +539,7 @@ public final class FailureCheck {
                 .formatted(failure.getErrorCode(), TopologyMonitor.describeFailure(failure)));
       } else if (!RowScan.isTimeout(failure)) {
         throw failure;
-      } else if (!allowsTimeout) {
+      } else if (!allowsBreaking) {
         throw createError(
             "MySQL cannot show in %d s that the rows fit the restored definition; reverting without that check needs --allow-breaking"
                 .formatted(SCAN_TIMEOUT.toSeconds()));

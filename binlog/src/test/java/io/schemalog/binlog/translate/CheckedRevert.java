@@ -44,7 +44,9 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
     } catch (SqlException refusal) {
       // MySQL 8.4.2 overlooks exactly four bytes that are no number, in a VARCHAR of over 255
       // bytes.
-      if (!allowBreaking && !refusal.getMessage().endsWith("incorrect DOUBLE value: 'true'")) {
+      if (!allowBreaking
+          && !refusal.getMessage().endsWith("pass --allow-breaking")
+          && !refusal.getMessage().endsWith("incorrect DOUBLE value: 'true'")) {
         assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", refusal.getMessage())
             .isInstanceOf(SQLException.class);
       }

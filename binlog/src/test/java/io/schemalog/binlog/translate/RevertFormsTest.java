@@ -485,6 +485,30 @@ final class RevertFormsTest {
         .contains("self-referencing");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | ADD fee INT            | TRIGGER x BEFORE INSERT ON t FOR EACH ROW SET @n = new.`FEE`
+          true  | RENAME COLUMN c TO fee | TRIGGER x AFTER DELETE ON t FOR EACH ROW SET @n = OLD.fee
+          true  | ADD fee INT            | VIEW x AS SELECT * FROM t
+          true  | ADD fee INT            | VIEW x AS SELECT a.c FROM t a WHERE fee > 0
+          true  | RENAME TO u            | VIEW x AS SELECT c FROM u
+          false | RENAME TO u            | TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET @n = NEW.c
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = NEW.fees
+          false | ADD fee INT            | VIEW x AS SELECT log.fee, fees FROM t, log
+          """)
+  void breakingALaterTriggerOrViewNeedsTheFlag(
+      boolean isRefused, String clause, String object, FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (c INT, fees INT)", "CREATE TABLE log (fee INT)");
+    Revert revert = planRevert("ALTER TABLE t " + clause, database, "CREATE " + object);
+    if (isRefused) {
+      assertThat(runRevert(revert, false, database)).contains(" x uses column ");
+    }
+    assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
+  }
+
   @Test
   void refusesToGiveAReferencedColumnsNameToAnother(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (id INT PRIMARY KEY, c INT)");

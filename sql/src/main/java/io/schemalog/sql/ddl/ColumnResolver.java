@@ -342,6 +342,10 @@ public record ColumnResolver(
     Collation collation =
         Collations.resolveCollation(spec.characterSet(), spec.collation(), tableCollation, rules);
     if (convertedCollation != null && !collation.equals(Collations.BINARY)) {
+      if (spec.characterSet() != null) {
+        // MySQL's parser makes BINARY a collation of that character set, which is replaced too.
+        return convertedCollation;
+      }
       collation = convertedCollation;
     }
     return spec.binaryCollation() && spec.collation() == null

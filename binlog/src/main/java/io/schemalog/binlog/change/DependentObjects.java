@@ -1,0 +1,83 @@
+package io.schemalog.binlog.change;
+
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.render.SqlText;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the views and triggers that need a column of {@code table}, whose definition is {@code
+ * before}. MySQL shows them only to an account with {@code SHOW VIEW} and {@code TRIGGER}.
+ */
+record DependentObjects(MysqlSession session, String table, TableDefinition before) {
+  /**
+   * Throws an {@link SqlException} if a view fails once the table's name means {@code after}, or
+   * nothing.
+   */
+  void checkViews(@Nullable TableDefinition after) throws SQLException {
+    for (List<String> view :
+        queryIfColumnIsRemoved(
+            "SELECT v.table_name, view_definition FROM information_schema.view_table_usage u JOIN information_schema.views v ON v.table_schema = view_schema AND v.table_name = view_name WHERE u.table_schema = DATABASE() AND u.table_name = ?",
+            after)) {
+      // MySQL stores a reference as `database`.`table` `alias`.
+      Stream<String> aliases =
+          Pattern.compile(
+                  Pattern.quote("." + SqlText.quoteIdentifier(table)) + "(?![.])(?: `([^`]+)`)?")
+              .matcher(view.getLast())
+              .results()
+              .map(match -> Objects.requireNonNullElse(match.group(1), table));
+      checkText("view " + view.getFirst(), view.getLast(), aliases.toList(), after);
+    }
+  }
+
+  /**
+   * Throws an {@link SqlException} if a trigger of the table fails once that is altered to {@code
+   * after}.
+   */
+  void checkTriggers(TableDefinition after) throws SQLException {
+    for (List<String> trigger :
+        queryIfColumnIsRemoved(
+            "SELECT trigger_name, action_statement FROM information_schema.triggers WHERE event_object_schema = DATABASE() AND event_object_table = ?",
+            after)) {
+      checkText("trigger " + trigger.getFirst(), trigger.getLast(), List.of("NEW", "OLD"), after);
+    }
+  }
+
+  private List<List<String>> queryIfColumnIsRemoved(String sql, @Nullable TableDefinition after)
+      throws SQLException {
+    return listRemovedNames(after).isEmpty() ? List.of() : session.queryRows(sql, table);
+  }
+
+  private List<String> listRemovedNames(@Nullable TableDefinition after) {
+    return before.columns().stream()
+        .map(Column::name)
+        .filter(name -> after == null || after.findColumn(name) == null)
+        .toList();
+  }
+
+  private void checkText(
+      String object, String sql, List<String> qualifiers, @Nullable TableDefinition after) {
+    for (String column : listRemovedNames(after)) {
+      for (String qualifier : qualifiers) {
+        if (Pattern.compile(
+                "(?iU)(?<![\\w$])%s[`\"]?\\s*[.]\\s*[`\"]?%s(?![\\w$])"
+                    .formatted(Pattern.quote(qualifier), Pattern.quote(column)))
+            .matcher(sql)
+            .find()) {
+          throw new SqlException(
+              SqlError.ROLLOUT_STOPPED,
+              "The %s uses column %s.%s, and would fail; change it first, or pass --allow-breaking"
+                  .formatted(object, table, column));
+        }
+      }
+    }
+  }
+}
