@@ -12,10 +12,18 @@ public record RowLayout(List<Field> fields) {
    * Returns the columns whose values a replica with the layout {@code applied} drops or misreads.
    */
   public List<String> listMisappliedColumns(RowLayout applied) {
+    if (applied.startsWithGeneratedKey() && !startsWithGeneratedKey()) {
+      return listMisappliedColumns(new RowLayout(applied.fields.subList(1, applied.fields.size())));
+    }
     return IntStream.range(0, fields.size())
         .filter(ordinal -> !applied.hasField(ordinal, fields.get(ordinal)))
         .mapToObj(ordinal -> fields.get(ordinal).name())
         .toList();
+  }
+
+  /** An applier skips a primary key that it has generated itself. */
+  private boolean startsWithGeneratedKey() {
+    return !fields.isEmpty() && fields.getFirst().name().equals("my_row_id");
   }
 
   private boolean hasField(int ordinal, Field expected) {

@@ -9,6 +9,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.parser.TableName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -23,14 +24,22 @@ final class ForeignKeyReferences {
   static boolean renamesParentColumn(
       TableName parent, TableTrace.Alteration alteration, SchemaHistory history) {
     TableTrace trace = new TableTrace(parent.name(), Set.of(), List.of(alteration));
-    return history.catalog().toSortedMap().values().stream()
-        .flatMap(table -> table.constraints().stream())
-        .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
-        .map(constraint -> ForeignKeySpec.parse(constraint.sql()))
+    return listKeys(history).stream()
         .filter(key -> key.parent().equals(parent))
         .flatMap(key -> key.parentColumns().stream())
         .anyMatch(
             name -> !name.equals(trace.findColumnName(name, /* requiresDefinition= */ false)));
+  }
+
+  static List<ForeignKeySpec> listKeys(SchemaHistory history) {
+    List<ForeignKeySpec> keys = new ArrayList<>();
+    history
+        .catalog()
+        .forEach((_, table) ->
+            table.constraints().stream()
+                .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+                .forEach(constraint -> keys.add(ForeignKeySpec.parse(constraint.sql()))));
+    return keys;
   }
 
   /** MySQL does not show whether it created an index for a foreign key, or the user did. */

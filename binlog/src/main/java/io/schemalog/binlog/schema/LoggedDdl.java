@@ -201,14 +201,14 @@ public final class LoggedDdl {
     changes.replaceAll(change -> CutOverPartitions.markCutOver(change, history, lookahead));
     importedNames.removeIf(TableNames::isForeignName);
 
-    DdlStatement resolved = parsed;
+    ForeignParents parents = ForeignParents.findEffect(parsed, names);
     ParentRenames.updateReferences(
         changes,
         history::findCurrent,
         () -> history.catalog().toSortedMap().keySet(),
-        parent -> mapMovedParent(names.mapParent(parent), resolved),
+        names::mapParent,
         names::findForeignName,
-        /* movesParents= */ !importedNames.isEmpty());
+        parents == null ? null : parents::mapKey);
     importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
     changes.removeIf(change -> TableNames.isForeignName(change.name()));
     return changes;
@@ -329,30 +329,6 @@ public final class LoggedDdl {
             .anyMatch(other -> other.kind() == Constraint.Kind.ENGINE)
         ? change.markUnlogged("REPAIR TABLE")
         : change;
-  }
-
-  /**
-   * Returns the name that {@code statement} gives a foreign key's {@code parent} in another
-   * database.
-   */
-  private TableName mapMovedParent(TableName parent, DdlStatement statement) {
-    if (parent.database() == null || importedNames.isEmpty()) {
-      return parent;
-    }
-    List<RenameTables.Step> steps =
-        switch (statement) {
-          case RenameTables rename -> rename.steps();
-          case AlterTable alter -> List.of(new RenameTables.Step(alter.table(), alter.newName()));
-          default -> List.of();
-        };
-    TableName current = parent;
-    for (RenameTables.Step step : steps) {
-      current =
-          names.normalizeName(step.from()).equals(current)
-              ? names.normalizeName(step.to())
-              : current;
-    }
-    return current;
   }
 
   private boolean isUnknownTable(TableName table, SchemaHistory history) {

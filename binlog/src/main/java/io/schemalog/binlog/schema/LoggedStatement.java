@@ -160,7 +160,8 @@ public final class LoggedStatement {
               .<TableChange>map(
                   table -> new TableChange.Drop(table.getKey(), table.getValue().index()))
               .toList();
-    } else if (subject == Subject.TABLE && mayNameTrackedTable()) {
+    } else if (subject == Subject.TABLE
+        && (mayNameTrackedTable() || renamesForeignParent(history))) {
       if (event.errorCode() != 0) {
         throw createUnreadable(
             "it failed with error " + event.errorCode() + " after taking effect in part");
@@ -330,6 +331,18 @@ public final class LoggedStatement {
   private boolean mayNameTrackedTable() {
     return names.isTrackedDatabase(null)
         || streamTokens().anyMatch(token -> names.isTrackedDatabase(token.value()));
+  }
+
+  private boolean renamesForeignParent(SchemaHistory history) {
+    if (!mayRenameTables() || !isValidText || event.errorCode() != 0) {
+      return false;
+    }
+    return ForeignKeyReferences.listKeys(history).stream()
+        .filter(key -> key.parent().database() != null)
+        .anyMatch(key -> {
+          ForeignParents parents = ForeignParents.findEffect(findParsedDdl(), names);
+          return parents != null && !parents.mapKey(key).equals(key);
+        });
   }
 
   Stream<Token> streamTokens() {

@@ -48,6 +48,12 @@ public final class ComparedConstants {
           """
               .formatted(IDENTIFIER, LITERAL, "(?:<=>|[<>!]?=|<>?|>)"));
 
+  /** Has a {@code text} with the same bytes in utf8mb4, or matches another string or identifier. */
+  private static final Pattern ASCII_LITERAL =
+      Pattern.compile(
+          "\\b_(?!binary|ucs2|utf16|utf32|swe7)\\w++(?<text>'[ -~&&[^'\\\\]]*+')|'(?:[^'\\\\]++|\\\\.)*+'|"
+              + IDENTIFIER);
+
   private static final Pattern OPERAND = Pattern.compile(IDENTIFIER + "|" + LITERAL);
   private static final ColumnType EXACT_DATETIME = ColumnType.of(TypeKind.DATETIME, 0, 6);
 
@@ -55,7 +61,7 @@ public final class ComparedConstants {
 
   /** Returns {@code table} with one spelling for all such literals that have the same value. */
   public static TableDefinition normalizeSpellings(TableDefinition table) {
-    return mapExpressions(table, sql -> normalizeSql(sql, table));
+    return mapExpressions(table, sql -> normalizeSql(normalizeIntroducers(sql), table));
   }
 
   /** Returns {@code target} with the spelling that {@code source} has for an equal expression. */
@@ -95,6 +101,13 @@ public final class ComparedConstants {
               : null;
         };
     return mapExpressions(source, sql -> convertSql(sql, source, converter));
+  }
+
+  /** MySQL also gives a string the character set of the operands beside it. */
+  private static String normalizeIntroducers(String sql) {
+    return ASCII_LITERAL
+        .matcher(sql)
+        .replaceAll(match -> match.group("text") == null ? "$0" : "_utf8mb4${text}");
   }
 
   private static Family getComparedFamily(Column column) {

@@ -2,6 +2,7 @@ package io.schemalog.sql.ddl;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -57,8 +58,8 @@ final class ColumnListBuilder {
         moveColumn(change);
       }
     }
-    // MySQL keeps a generated primary key first.
-    if (!oldColumns.isEmpty() && isGeneratedKey(oldColumns.getFirst())) {
+    // MySQL keeps a generated primary key first in InnoDB.
+    if (!oldColumns.isEmpty() && isGeneratedKey(oldColumns.getFirst()) && staysInInnoDb(old)) {
       columns.sort(Comparator.comparing(column -> !isGeneratedKey(column)));
     }
     for (RenameColumn rename : clauses.takeAll(RenameColumn.class)) {
@@ -82,6 +83,14 @@ final class ColumnListBuilder {
   /** The columns whose definition in this statement says {@code NULL} or {@code DEFAULT NULL}. */
   Set<Integer> getExplicitlyNullableIds() {
     return explicitlyNullableIds;
+  }
+
+  private boolean staysInInnoDb(TableDefinition old) {
+    return old.constraints().stream().noneMatch(other -> other.kind() == Constraint.Kind.ENGINE)
+        && clauses.getAll().stream()
+            .noneMatch(clause ->
+                clause instanceof TableClause.SetEngine(String engine)
+                    && !engine.matches("(?i)inno(db|base)"));
   }
 
   private static boolean isGeneratedKey(Column column) {

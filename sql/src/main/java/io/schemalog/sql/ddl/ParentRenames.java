@@ -28,7 +28,7 @@ public final class ParentRenames {
    *
    * @param parentMapper gives a parent as written its stored name
    * @param nameMapper gives the name of a changed table as a parent
-   * @param movesParents whether {@code parentMapper} renames tables of other databases
+   * @param foreignMapper updates a key whose parent is in another database; null if none can change
    */
   public static void updateReferences(
       List<TableChange> changes,
@@ -36,7 +36,7 @@ public final class ParentRenames {
       Supplier<Set<String>> tableNames,
       UnaryOperator<TableName> parentMapper,
       Function<String, TableName> nameMapper,
-      boolean movesParents) {
+      @Nullable UnaryOperator<ForeignKeySpec> foreignMapper) {
     Map<String, TableChange.Alter> altersBySource = new HashMap<>();
     Map<String, TableDefinition> changed = new HashMap<>();
     for (TableChange change : changes) {
@@ -51,6 +51,9 @@ public final class ParentRenames {
         key -> {
           TableName parent = parentMapper.apply(key.parent());
           boolean isTracked = parent.database() == null;
+          if (!isTracked && foreignMapper != null) {
+            return foreignMapper.apply(key);
+          }
           TableChange.Alter alter = isTracked ? altersBySource.get(parent.name()) : null;
           TableVersion version = isTracked ? tables.apply(parent.name()) : null;
           TableDefinition before = version == null ? null : version.definition();
@@ -79,7 +82,7 @@ public final class ParentRenames {
                   alter.fillValues());
           case TableChange.Drop drop -> drop;
         });
-    if (movesParents
+    if (foreignMapper != null
         || altersBySource.values().stream().anyMatch(alter -> renamesAnything(alter, tables))) {
       Map<String, TableDefinition> children = new TreeMap<>();
       tableNames

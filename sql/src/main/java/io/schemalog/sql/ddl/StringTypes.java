@@ -160,8 +160,10 @@ final class StringTypes {
             && Arrays.equals(CharacterSets.encode(text, from), CharacterSets.encode(text, to)));
   }
 
+  /** Returns the capacity that CONVERT TO keeps. MySQL takes a declared length for bytes here. */
   static long countCharacters(ColumnType type) {
-    return type.maxByteLength() / StorageSize.getBytesPerCharacter(type);
+    return (type.kind().isLargeObject() ? type.maxByteLength() : type.length())
+        / StorageSize.getBytesPerCharacter(type);
   }
 
   private static ColumnType applyCollation(TypeKind kind, int length, Collation collation) {

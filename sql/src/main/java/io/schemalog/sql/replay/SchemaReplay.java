@@ -166,7 +166,7 @@ public final class SchemaReplay {
           tables::keySet,
           UnaryOperator.identity(),
           name -> new TableName(null, name),
-          /* movesParents= */ false);
+          /* foreignMapper= */ null);
       return withChildren;
     }
     try {
