@@ -4,6 +4,8 @@ import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.kafka.shard.RowCounts;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.kafka.shard.TableSelection;
@@ -11,10 +13,13 @@ import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.ChangeEvent;
+import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AutoClose;
@@ -79,6 +84,25 @@ final class CopyCheckTest implements ShardPoller.Listener {
     acceptsPartialCopy = true;
     pollUntil(failed, () -> false);
     assertThat(failure).contains("of table u with the 0 rows");
+  }
+
+  @Test
+  void cutOverWithAFutureCommitTimeIsChecked() throws Exception {
+    cluster.execute(
+        "orders", "CREATE TABLE _t_new (id INT PRIMARY KEY)", "RENAME TABLE _t_new TO t");
+    pollUntil(null, () -> !offsets.isEmpty() && !offsets.getLast().needsSnapshot());
+    Checkpoint checkpoint = offsets.getLast().checkpoint();
+    ByteWriter uncheckedCopy = new ByteWriter();
+    uncheckedCopy.writeStrings(List.of());
+    uncheckedCopy.writeVarInt(1);
+    List.of("t", "_t_new").forEach(uncheckedCopy::writeString);
+    checkpoint.findPosition(0).encode(uncheckedCopy);
+    uncheckedCopy.writeVarLong(Instant.now().plus(Duration.ofHours(1)).toEpochMilli());
+    uncheckedCopy.writeVarLong(5);
+    var counts = new RowCounts(Base64.getEncoder().encodeToString(uncheckedCopy.toByteArray()), "");
+
+    pollUntil(new ShardOffset(checkpoint, false, TopicState.EMPTY, counts), () -> false);
+    assertThat(failure).contains("at least 5 rows of table t with the 0 rows");
   }
 
   /** Polls from {@code stored} until {@code condition} holds or {@link #failure} is set. */

@@ -99,7 +99,8 @@ final class CopyCheck implements AutoCloseable {
       if (polled == null || polled.index() < copy.position().index()) {
         return false;
       }
-    } catch (PositionPrunedException _) {
+    } catch (PositionPrunedException | IllegalArgumentException _) {
+      // The start is pruned, or in the future by the shard's clock.
       hasCreation = false;
     }
     if (!hasCreation && !starts.isEmpty()) {
