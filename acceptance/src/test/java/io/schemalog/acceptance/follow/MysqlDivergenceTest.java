@@ -177,6 +177,37 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
+  void skippedReplacementOfAColumnIsDetected() throws Exception {
+    shard.execute("ALTER TABLE item ADD total INT", "INSERT item VALUES (1, 'one', 100)");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+
+    String skipped = skipOnReplica("ALTER TABLE item DROP total, ADD total INT");
+
+    shard.waitUntilSaved();
+    waitUntilRebuildIsRequested(skipped);
+  }
+
+  @Test
+  void failoverDirectlyAfterSeparatelyAppliedDdlIsNoFork() throws Exception {
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item ADD KEY (name)";
+    shard.executeOnReplicas(
+        "STOP REPLICA", "SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
+    otherReplica.execute("SET gtid_next = '" + skipOnReplica(sql) + "'", "BEGIN", "COMMIT");
+    shard.waitUntilSaved();
+    // Only the replica whose applier runs gives it, once the leader has compared that replica.
+    runSnapshot("item").requireSuccess();
+
+    primary.kill();
+    shard.mysql.promote(replica);
+    otherReplica.replicateFrom(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
   void eitherServerMayHaveTheEmptyTransactionForMaintenance() throws Exception {
     shard.startCluster();
     shard.executeOnReplicas("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
@@ -193,9 +224,11 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     assertThat(writeAndAwaitOutcome().problem()).isNull();
   }
 
-  private void skipOnReplica(String sql) throws SQLException {
+  private String skipOnReplica(String sql) throws SQLException {
     replica.execute("STOP REPLICA", "SET GLOBAL super_read_only = OFF");
-    replica.execute("SET gtid_next = '" + shard.execute(sql) + "'", "BEGIN", "COMMIT");
+    String gtid = shard.execute(sql);
+    replica.execute("SET gtid_next = '" + gtid + "'", "BEGIN", "COMMIT");
     replica.execute("START REPLICA");
+    return gtid;
   }
 }

@@ -250,6 +250,13 @@ final class AnchorCheck {
   boolean isAppliedSeparately(int server, Anchor anchor)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     ServerState state = guard.checkSource().findState(server);
+    if (state != null
+        && context.monitor().getRecords().isSeparateDdl(state.uuid(), anchor.gtid())) {
+      SourceState saved = requireNonNull(context.applied().get().state());
+      if (!readTransaction(server, anchor.gtid(), (_, dump) -> hasEffect(dump, saved))) {
+        return true;
+      }
+    }
     for (int other : findOtherServers(anchor.gtid())) {
       if (state != null
           && readTransaction(

@@ -182,7 +182,7 @@ final class ReplicaComparison {
     Gtid gtid = summary.header().gtid();
     String table = ddl.findRearrangedTable();
     if (ddl.addsVolatileColumn()) {
-      records.updateRecord(replicaUuid, record -> record.addDivergent(GtidSet.EMPTY.add(gtid)));
+      recordDivergent(gtid);
     } else if (table != null) {
       records.addRearrangedTable(new ServerRecords.RearrangedTable(replicaUuid, table, gtid));
     }
@@ -251,13 +251,28 @@ final class ReplicaComparison {
     }
     try (MysqlSession sourceSession = context.openSession(source);
         MysqlSession replicaSession = context.openSession(replica)) {
-      return new UnreplicatedStatement(statement, context.history().get())
-          .isAppliedSeparately(
-              database,
-              sourceSession,
-              replicaSession,
-              /* isDeliberate= */ !actual.header().isReplicated());
+      UnreplicatedStatement ddl = new UnreplicatedStatement(statement, context.history().get());
+      if (!ddl.isAppliedSeparately(
+          database,
+          sourceSession,
+          replicaSession,
+          /* isDeliberate= */ !actual.header().isReplicated())) {
+        return false;
+      }
+      if (ddl.dropsExistingColumn(database, replicaSession)) {
+        recordDivergent(actual.header().gtid());
+      } else {
+        context.monitor().getRecords().addSeparateDdl(replicaUuid, actual.header().gtid());
+      }
+      return true;
     }
+  }
+
+  private void recordDivergent(Gtid gtid) {
+    context
+        .monitor()
+        .getRecords()
+        .updateRecord(replicaUuid, record -> record.addDivergent(GtidSet.EMPTY.add(gtid)));
   }
 
   /** Returns whether {@code expected} is an empty transaction for the errant {@code actual}. */
@@ -284,12 +299,7 @@ final class ReplicaComparison {
     if (isInjected(expected, actual)) {
       // The replica can lose nothing of an empty transaction, so saving need not wait.
       if (mayChangeRows(actual)) {
-        context
-            .monitor()
-            .getRecords()
-            .updateRecord(
-                replicaUuid,
-                record -> record.addDivergent(GtidSet.EMPTY.add(actual.header().gtid())));
+        recordDivergent(actual.header().gtid());
       }
       return true;
     }

@@ -100,6 +100,26 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
   }
 
   /**
+   * Returns whether {@code replica} has a column that the statement drops, and so perhaps its old
+   * values.
+   */
+  public boolean dropsExistingColumn(String database, MysqlSession replica) throws SQLException {
+    if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
+        || findRearrangedTable() == null) {
+      return false;
+    }
+    List<List<String>> columns =
+        replica.queryRows(
+            "SELECT column_name FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND generation_expression = ''",
+            database,
+            alter.newName().name());
+    return alter.clauses().stream()
+        .anyMatch(clause ->
+            clause instanceof TableClause.DropColumn(String name)
+                && columns.stream().anyMatch(row -> row.getFirst().equalsIgnoreCase(name)));
+  }
+
+  /**
    * Returns the lines of the definition, with only the columns in their order; none if {@code
    * table} is absent.
    */

@@ -23,6 +23,11 @@ public final class ServerRecords {
   private final Map<String, GtidSet> errantSets = new TreeMap<>();
 
   /**
+   * For each origin, the last DDL that a server has skipped and was seen to have applied anyway.
+   */
+  private final Map<String, GtidSet> separateDdlSets = new TreeMap<>();
+
+  /**
    * The tables that a server has altered at another position than the primary, until their rows are
    * compared.
    */
@@ -39,16 +44,39 @@ public final class ServerRecords {
       for (int count = reader.readLength(); count > 0; count--) {
         records.put(reader.readString(), ServerRecord.decode(reader));
       }
-      for (int count = reader.remaining() == 0 ? 0 : reader.readLength(); count > 0; count--) {
-        errantSets.put(reader.readString(), GtidSet.parse(reader.readString()));
-      }
+      readSets(reader, errantSets);
       if (reader.remaining() > 0) {
         rearrangedTables.addAll(
             reader.readList(_ ->
                 new RearrangedTable(
                     reader.readString(), reader.readString(), Gtid.decode(reader))));
       }
+      readSets(reader, separateDdlSets);
     }
+  }
+
+  private static void readSets(ByteReader reader, Map<String, GtidSet> sets) {
+    for (int count = reader.remaining() == 0 ? 0 : reader.readLength(); count > 0; count--) {
+      sets.put(reader.readString(), GtidSet.parse(reader.readString()));
+    }
+  }
+
+  private static void writeSets(Map<String, GtidSet> sets, ByteWriter writer) {
+    writer.writeList(
+        sets.entrySet(),
+        (entry, _) -> {
+          writer.writeString(entry.getKey());
+          writer.writeString(entry.getValue().toString());
+        });
+  }
+
+  public synchronized void addSeparateDdl(String uuid, Gtid gtid) {
+    separateDdlSets.put(
+        uuid, separateDdlSets.getOrDefault(uuid, GtidSet.EMPTY).add(gtid).selectLatest(1));
+  }
+
+  public synchronized boolean isSeparateDdl(String uuid, Gtid gtid) {
+    return separateDdlSets.getOrDefault(uuid, GtidSet.EMPTY).contains(gtid);
   }
 
   public synchronized void addRearrangedTable(RearrangedTable table) {
@@ -92,6 +120,7 @@ public final class ServerRecords {
   /** Removes the servers other than {@code uuids}, except those that need a rebuild. */
   public synchronized void retainServers(Collection<String> uuids) {
     errantSets.keySet().retainAll(uuids);
+    separateDdlSets.keySet().retainAll(uuids);
     rearrangedTables.removeIf(table -> !uuids.contains(table.uuid()));
     records
         .entrySet()
@@ -107,12 +136,7 @@ public final class ServerRecords {
           writer.writeString(entry.getKey());
           entry.getValue().encode(writer);
         });
-    writer.writeList(
-        errantSets.entrySet(),
-        (entry, _) -> {
-          writer.writeString(entry.getKey());
-          writer.writeString(entry.getValue().toString());
-        });
+    writeSets(errantSets, writer);
     writer.writeList(
         rearrangedTables,
         (table, _) -> {
@@ -120,6 +144,7 @@ public final class ServerRecords {
           writer.writeString(table.table());
           table.gtid().encode(writer);
         });
+    writeSets(separateDdlSets, writer);
     return writer.finish();
   }
 }

@@ -1,0 +1,9 @@
+# A replica that skipped DROP c, ADD c was trusted
+
+Found by an independent tester (a model), from the code. The replica keeps the old values.
+
+**Cause.** Equal definitions counted as proof that it had run the statement separately.
+
+**Fix.** A replica that has a stored column which the skipped statement drops needs a rebuild. Saving continues.
+
+**Test.** `MysqlDivergenceTest.skippedReplacementOfAColumnIsDetected`. **Cost.** One that did run such a statement separately needs it too.
