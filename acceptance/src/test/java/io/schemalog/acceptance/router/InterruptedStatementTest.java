@@ -14,6 +14,7 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLTimeoutException;
 import java.sql.Statement;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -160,6 +161,29 @@ class InterruptedStatementTest {
       writer.commit();
       assertThat(cluster.queryRows("orders", "SELECT total FROM pipelined ORDER BY id"))
           .containsExactly("0", "1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void commitReportsARollbackThatASyntaxErrorHid(boolean usesMariadb) throws Exception {
+    String table = createCounters("unparsed_" + usesMariadb);
+    try (Connection writer = usesMariadb ? connectWithMariadb() : cluster.connect("orders");
+        Statement batch = writer.createStatement()) {
+      writer.setAutoCommit(false);
+      execute(writer, createIncrement(table, 1));
+      cluster.execute("orders", "ALTER TABLE " + table + " ADD UNIQUE (id, total)");
+      // MariaDB Connector/J reports the first error, and MySQL Connector/J the last.
+      String invalid = "UPDATE " + table + " SET";
+      String setting = "SET unique_checks = 1";
+      for (String sql : List.of(invalid, setting, createIncrement(table, 2), setting, invalid)) {
+        batch.addBatch(sql);
+      }
+      assertThatThrownBy(batch::executeBatch)
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getErrorCode()).isEqualTo(1064));
+
+      assertThatThrownBy(writer::commit).hasMessageContaining("has rolled back the transaction");
     }
   }
 

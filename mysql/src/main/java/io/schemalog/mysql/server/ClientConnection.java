@@ -202,6 +202,8 @@ public final class ClientConnection {
     if (error.error().isRetryable()) {
       commands.getSession().rollBackTransaction(error.error());
       hasRolledBackSinceSuccess = true;
+    } else {
+      commands.getSession().onStatementFailed();
     }
     PacketWriter writer = beginReply();
     if (clearsReplayBuffer) {

@@ -56,6 +56,9 @@ public interface SessionHandler {
   /** Called before a retryable error is sent, which promises that no transaction is left. */
   void rollBackTransaction(SqlError cause);
 
+  /** Called before any error that rolls nothing back is sent. */
+  default void onStatementFailed() {}
+
   /** Returns the session to its state after connecting, but keeps its database. */
   void reset();
 

@@ -21,7 +21,7 @@ final class RollbackGuard {
   /** MySQL Connector/J ends a batch only for error 1213, so one refusal suffices. */
   private boolean mayContinueBatch;
 
-  /** Whether a write has failed since the last statement that cannot be part of a batch. */
+  /** Whether a statement has failed since the last one that cannot be part of a batch. */
   private boolean hasBatchFailed;
 
   /** MariaDB Connector/J reports only the first error of a batch. */
@@ -97,9 +97,13 @@ final class RollbackGuard {
   void onQueryFailed(boolean isWrite, SqlError error, boolean isAutocommit) {
     if (error.isRetryable()) {
       onRolledBack(isWrite, error, isAutocommit);
-    } else {
-      hasBatchFailed = isWrite;
     }
+  }
+
+  /** Called for any other error. MySQL Connector/J reports only the last one of a batch. */
+  void onStatementFailed() {
+    hasBatchFailed = true;
+    isRollbackHidden |= mayContinueBatch;
   }
 
   /** Without {@code isAutocommit}, queued writes begin a transaction, which ROLLBACK undoes. */
@@ -111,13 +115,14 @@ final class RollbackGuard {
     }
   }
 
-  void onOtherStatement() {
+  /** Called for a statement that returns rows, which no batch contains. */
+  void onBatchEnded() {
     mayContinueBatch = false;
     hasBatchFailed = false;
   }
 
   void reset() {
-    onOtherStatement();
+    onBatchEnded();
     isRollbackHidden = false;
     queueDeadlineNanos = null;
   }

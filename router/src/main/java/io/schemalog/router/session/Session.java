@@ -125,8 +125,11 @@ final class Session implements SessionHandler {
               .bind(arguments, prepared.collation(), state.getVariables().allowsDivisionByZero()),
           prepared.defaultTarget());
     } else {
-      rollbackGuard.onOtherStatement();
-      ((OtherStatement) statement).action().accept(arguments);
+      OtherStatement other = (OtherStatement) statement;
+      if (!other.labels().isEmpty()) {
+        rollbackGuard.onBatchEnded();
+      }
+      other.action().accept(arguments);
     }
   }
 
@@ -164,6 +167,11 @@ final class Session implements SessionHandler {
           /* mayBeWrite= */ true, cause, state.getVariables().isAutocommit());
     }
     state.rollBack();
+  }
+
+  @Override
+  public void onStatementFailed() {
+    rollbackGuard.onStatementFailed();
   }
 
   @Override
