@@ -53,6 +53,25 @@ class LargeResultTest {
   }
 
   @Test
+  void refusedLockingReadDoesNotPermitALostUpdate() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE stock (id INT AUTO_INCREMENT PRIMARY KEY, quantity INT, body MEDIUMTEXT)");
+    try (Connection connection = cluster.connect("orders:0")) {
+      String insert =
+          "INSERT INTO stock (quantity, body) VALUES (0, '" + "x".repeat(100_000) + "')";
+      execute(connection, Collections.nCopies(30, insert).toArray(String[]::new));
+      execute(connection, "BEGIN", "SELECT quantity FROM stock");
+      cluster.execute("orders:0", "UPDATE stock SET quantity = 5");
+
+      assertFails(
+          SqlError.RESULT_TOO_LARGE, () -> execute(connection, "SELECT * FROM stock FOR UPDATE"));
+
+      assertFails(SqlError.CONFLICT, () -> execute(connection, "UPDATE stock SET quantity = 1"));
+    }
+  }
+
+  @Test
   void resultLargerThanTheHeapLeavesOtherTransactionsOpen() throws SQLException {
     cluster.execute("orders", "CREATE TABLE entry (id INT AUTO_INCREMENT PRIMARY KEY)");
     List<Connection> writers = new ArrayList<>();

@@ -67,6 +67,7 @@ public final class ClientConnection {
   private boolean wasLastSuccessOk;
   private boolean hasRolledBackSinceSuccess;
   private boolean statementTranscoded;
+  private @Nullable Runnable errorListener;
 
   /** Whether the client decodes every result of a statement with the types of the first. */
   private boolean cachesColumnTypes;
@@ -193,6 +194,11 @@ public final class ClientConnection {
     finishReply(writer);
   }
 
+  /** Runs {@code listener} if the current command gets an error that keeps its transaction open. */
+  public void setErrorListener(Runnable listener) {
+    errorListener = listener;
+  }
+
   public void sendError(SqlException error) {
     sendError(error, /* clearsReplayBuffer= */ false);
   }
@@ -204,6 +210,9 @@ public final class ClientConnection {
       hasRolledBackSinceSuccess = true;
     } else {
       commands.getSession().onStatementFailed();
+      if (errorListener != null) {
+        errorListener.run();
+      }
     }
     PacketWriter writer = beginReply();
     if (clearsReplayBuffer) {
@@ -442,6 +451,7 @@ public final class ClientConnection {
     firstSequence = replySequence;
     binaryRows = binary;
     replyPending = true;
+    errorListener = null;
     statementTranscoded = false;
   }
 

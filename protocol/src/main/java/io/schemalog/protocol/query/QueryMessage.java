@@ -67,6 +67,11 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryResponse.UnconfirmedKeys.class,
               QueryResponse.UnconfirmedKeys::encode,
               QueryResponse.UnconfirmedKeys::decode)
+          .add(
+              74,
+              QueryRequest.ResultLost.class,
+              QueryRequest.ResultLost::encode,
+              QueryRequest.ResultLost::decode)
           .build();
 
   Protocol<QueryMessage> PROTOCOL = new Protocol<>(Service.QUERY, CODEC);

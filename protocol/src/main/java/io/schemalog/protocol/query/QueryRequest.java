@@ -136,6 +136,20 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /**
+   * The client got an error instead of a locking read's rows, so it still has their older values.
+   * It has no response. Since revision 2.
+   */
+  record ResultLost(long transactionId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(transactionId);
+    }
+
+    static ResultLost decode(ByteReader reader) {
+      return new ResultLost(reader.readVarLong());
+    }
+  }
+
   /** Asks a server for its term: a ping, or the witness of a {@link ReadMode#TERM_WITNESS} read. */
   record GetTerm(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {

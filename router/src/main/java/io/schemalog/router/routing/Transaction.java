@@ -114,4 +114,13 @@ public final class Transaction {
   TableUses getTableUses() {
     return tableUses;
   }
+
+  /** Tells the primaries that the client did not get the rows of a locking read. */
+  public void reportLostResult() {
+    for (Branch branch : branches.values()) {
+      if (!branch.isLost() && branch.link.getPeerRevision() >= 2) {
+        branch.link.send(new QueryRequest.ResultLost(branch.id));
+      }
+    }
+  }
 }

@@ -237,6 +237,9 @@ final class Session implements SessionHandler {
     }
     connection.reserveCommandMemory(query.estimateHeapBytes());
     Transaction transaction = state.joinTransaction();
+    if (transaction != null && query.getKind() == PlanKind.SELECT_FOR_UPDATE) {
+      connection.setErrorListener(transaction::reportLostResult);
+    }
     QueryOptions options =
         new QueryOptions(
             target,

@@ -170,6 +170,13 @@ public final class QueryService {
           transaction.close();
         }
       }
+      case QueryRequest.ResultLost(long transactionId) -> {
+        OpenTransaction transaction = connection.getTransactions().get(transactionId);
+        ReadSnapshot snapshot = transaction == null ? null : transaction.getSnapshot();
+        if (snapshot != null) {
+          snapshot.ignoreLockingReads();
+        }
+      }
       case QueryRequest.Cancel(long correlationId) -> {
         StatementRun statement = connection.getSlicedStatements().get(correlationId);
         if (statement != null) {

@@ -80,6 +80,7 @@ final class ReadSnapshot {
   private long internedBytes;
   private long maxInternedBytes;
   private long readKeyBytes;
+  private boolean ignoresLockingReads;
   private @Nullable ConvertedSnapshot lastConverted;
 
   ReadSnapshot(RowStore rows) {
@@ -98,6 +99,11 @@ final class ReadSnapshot {
 
   long getReadKeyBytes() {
     return readKeyBytes + maxInternedBytes;
+  }
+
+  /** From now on, no locking read counts as having returned a row's latest values. */
+  void ignoreLockingReads() {
+    ignoresLockingReads = true;
   }
 
   boolean canRead(TableLayout layout) {
@@ -224,7 +230,8 @@ final class ReadSnapshot {
       return false;
     }
     byte[] latestRow = new TableView(layout, latest).getRow(primaryKey);
-    return !reads.isRefreshed()
+    return ignoresLockingReads
+        || !reads.isRefreshed()
         || latestRow == null
         || hasStaleColumn(
             layout.getVersion(), new TableView(layout, view).getRow(primaryKey), latestRow, reads);
