@@ -6,7 +6,7 @@
 It crashes at the next `UNLOCK TABLES` (seed 276) or `ADD INDEX` on the child (seed 242). Only reverts refused that statement. In seed 276 the test ran a refused revert to
 see whether MySQL rejects it; in seed 242 it was the rollout's own statement.
 
-**Fix.** `InstantRenameCheck` refuses it in a rollout's check, and again on each shard just before it runs. The account may not see a child's database, so it asks with an `ALTER TABLE` that MySQL
+**Fix.** `RenameCheck` refuses it in a rollout's check, and again on each shard just before it runs. The account may not see a child's database, so it asks with an `ALTER TABLE` that MySQL
 always rejects, and reads the reason. A repair adds `FORCE` if the renamed column is in any index, since a rebuild is correct.
 
 **Tests.** `MysqlInspectionTest.refusesAnInstantStatementThatBreaksAForeignKey` and `refusesARevert*`, `RepairFormsTest`, and both seeds.

@@ -2,14 +2,15 @@ package io.schemalog.innodb;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.innodb.Operations.Kind;
 import io.schemalog.sql.ddl.syntax.TableClause;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -143,12 +144,27 @@ record ColumnOperations(
 
   private static boolean appendsLabels(ColumnType from, ColumnType to) {
     int count = from.labels().size();
-    Comparator<String> order = requireNonNull(to.collation()).getLabelOrder();
     return count <= to.labels().size()
         && countLabelBytes(from) == countLabelBytes(to)
-        && IntStream.range(0, count)
-            .allMatch(
-                index -> order.compare(from.labels().get(index), to.labels().get(index)) == 0);
+        && IntStream.range(0, count).allMatch(index -> keepsLabel(from, to, index));
+  }
+
+  /** MySQL compares the old label's bytes with the new label, in the new collation. */
+  private static boolean keepsLabel(ColumnType from, ColumnType to, int index) {
+    String charset = requireNonNull(from.collation()).charset();
+    Collation collation = requireNonNull(to.collation());
+    String label = from.labels().get(index);
+    if (!charset.equals(collation.charset())
+        && !(CharacterSets.isUtf8Subset(charset)
+            && CharacterSets.isUtf8Subset(collation.charset()))) {
+      byte[] bytes =
+          CharacterSets.canEncode(label, charset) ? CharacterSets.encode(label, charset) : null;
+      label =
+          (bytes != null && CharacterSets.canDecode(bytes, collation.charset()))
+              ? CharacterSets.decode(bytes, collation.charset())
+              : null;
+    }
+    return label != null && collation.getLabelOrder().compare(label, to.labels().get(index)) == 0;
   }
 
   private static int countLabelBytes(ColumnType type) {

@@ -139,6 +139,15 @@ record TableOperations(
       case UNIQUE -> operations.add(Kind.OTHER_IN_PLACE, "adding index " + index.name());
       case NON_UNIQUE -> operations.add(Kind.ADD_INDEX, "adding index " + index.name());
     }
+    // MySQL sorts the hidden columns by the names of their indexes.
+    if (isFunctional(index)
+        && target.indexes().stream()
+            .anyMatch(other ->
+                isFunctional(other)
+                    && isRetained(other, source)
+                    && index.name().compareToIgnoreCase(other.name()) < 0)) {
+      operations.add(Kind.COPY, "a functional index whose name sorts before that of another");
+    }
     if (isFunctional(index) || index.parts().stream().anyMatch(this::isNewVirtualColumn)) {
       operations.addLocking(
           Kind.ADD_VIRTUAL_COLUMN, "adding index " + index.name() + " on a new expression");

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.Keys;
 
 /** Drift, the states of rollouts and the stability of the view, on enough shards for a majority. */
@@ -211,12 +213,15 @@ final class DriftPageTest extends PageFixture {
     }
   }
 
-  @Test
-  void typeThatDriftedOnTheOnlyReachedShardIsShown() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "CREATE TABLE waivers (id INT PRIMARY KEY); "})
+  void typeThatDriftedOnTheOnlyReachedShardIsShown(String firstStatement) throws SQLException {
     cluster.execute("orders", "CREATE TABLE fees (id INT PRIMARY KEY, fee INT, label TEXT)");
     String id =
         runRollout(
-            "ALTER TABLE fees ADD note TEXT DEFAULT ('none'), ADD KEY (fee)", "--pause-after", "1");
+            firstStatement + "ALTER TABLE fees ADD note TEXT DEFAULT ('none'), ADD KEY (fee)",
+            "--pause-after",
+            "1");
     cluster.execute("orders:0", "ALTER TABLE fees MODIFY fee BIGINT");
     try {
       openPage(0, "#table=fees");
@@ -225,7 +230,7 @@ final class DriftPageTest extends PageFixture {
       browser.waitForCount(DRIFT, 0);
     } finally {
       cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
-      cluster.execute("orders", "DROP TABLE fees");
+      cluster.execute("orders", "DROP TABLE IF EXISTS fees, waivers");
     }
   }
 

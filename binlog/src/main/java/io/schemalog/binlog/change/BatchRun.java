@@ -168,7 +168,7 @@ final class BatchRun {
 
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
-    InstantRenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
+    RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
     ValueCheck check =
         request.requiresExactValues() && Revert.isUndo(change.changeId())
             ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)

@@ -122,7 +122,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         }
         if (!change.ddl().isEmpty()) {
           // FailureCheck knows which tracked foreign keys a revert drops first.
-          InstantRenameCheck.checkChange(
+          RenameCheck.checkChange(
               primary.getSession(),
               history,
               change,

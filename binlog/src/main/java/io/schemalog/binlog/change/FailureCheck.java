@@ -238,9 +238,8 @@ public final class FailureCheck {
         AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm();
     if (algorithm == AlterAlgorithm.COPY) {
       requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ true, "copies the table");
-    } else if (algorithm == AlterAlgorithm.INSTANT
-        && InstantRenameCheck.addsOrDropsColumn(statement)) {
-      // Unlike InstantRenameCheck, this omits the foreign keys that the revert drops first.
+    } else if (algorithm == AlterAlgorithm.INSTANT && RenameCheck.addsOrDropsColumn(statement)) {
+      // Unlike RenameCheck, this omits the foreign keys that the revert drops first.
       requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ false, "adds or drops a column");
     }
     checkColumns(

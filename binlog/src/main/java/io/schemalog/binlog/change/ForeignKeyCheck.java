@@ -1,7 +1,5 @@
 package io.schemalog.binlog.change;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
@@ -111,17 +109,8 @@ record ForeignKeyCheck(
         : "columns of the same types in its parent";
   }
 
-  /** Lengths of strings may differ, and MySQL takes all other types for binary strings. */
   private static List<String> listTypeClasses(List<Column> columns) {
-    return columns.stream()
-        .map(Column::type)
-        .map(type ->
-            switch (type.family()) {
-              case INTEGER, FLOAT, DOUBLE -> type.kind() + " " + type.unsigned();
-              case STRING -> requireNonNull(type.collation()).name();
-              default -> "";
-            })
-        .toList();
+    return columns.stream().map(Column::type).map(ForeignKeySpec::getTypeClass).toList();
   }
 
   private static boolean hasIndex(TableDefinition table, List<Column> columns) {

@@ -35,7 +35,12 @@ record RestoredRows(String table, TableDefinition source, TableDefinition target
       if (expression != null) {
         sql =
             "(SELECT r.*, %s AS %s FROM %s AS r)"
-                .formatted(expression, quoteIdentifier(column.name()), sql);
+                .formatted(
+                    column.type().family() == TypeKind.Family.STRING
+                        ? "CONCAT" + expression
+                        : expression,
+                    quoteIdentifier(column.name()),
+                    sql);
       }
     }
     return sql;

@@ -3,7 +3,7 @@ package io.schemalog.binlog.translate;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.binlog.change.FailureCheck;
-import io.schemalog.binlog.change.InstantRenameCheck;
+import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.catalog.SchemaChange;
@@ -59,7 +59,7 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
   private void executeChanges() throws Exception {
     for (SchemaChange change : changes) {
       try {
-        InstantRenameCheck.checkChange(database.session, database.history, change);
+        RenameCheck.checkChange(database.session, database.history, change);
       } catch (SqlException refusal) {
         throw new SQLException("not executed, since it would crash mysqld", refusal);
       }

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A repair gives MySQL the definition that the migration gives it. */
@@ -45,9 +46,7 @@ final class RepairFormsTest {
   void repairGivesMysqlsOwnDefinition(String migration, FollowedDatabase database)
       throws Exception {
     String script = TABLES + "; " + migration;
-    IntendedSchema intended = new IntendedSchema();
-    new SchemaReplay(DdlRules.OFFLINE, intended::applyChanges)
-        .applyScript(MigrationScript.parse(script));
+    IntendedSchema intended = replayScript(script);
     RepairPlanner.Shard migrated = createShard(script, database);
     Map<String, String> expected = readDefinitions(database);
 
@@ -66,6 +65,35 @@ final class RepairFormsTest {
       assertThat(readDefinitions(database)).as(repair).isEqualTo(expected);
       database.check();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          ALTER TABLE p MODIFY id BIGINT | foreign key c_ibfk_1 of table c needs column id
+          ALTER TABLE c MODIFY n BIGINT  | foreign key c_ibfk_1 of table c needs column n
+          DROP TABLE v; CREATE TABLE v (a INT, b TEXT, g INT) | whether column g is virtual
+          ALTER TABLE v RENAME COLUMN b TO c; ALTER TABLE v RENAME COLUMN a TO b | , FORCE;
+          """)
+  void printsNoStatementThatFailsOrCorruptsTheTable(
+      String migration, String expected, FollowedDatabase database) throws Exception {
+    String tables = TABLES + "; CREATE TABLE v (a INT, b TEXT, g INT AS (1))";
+    RepairPlanner planner =
+        new RepairPlanner(
+            new TreeMap<>(Map.of(0, createShard(tables, database))),
+            replayScript(tables + "; " + migration),
+            DdlRules.OFFLINE,
+            true);
+    assertThat(planner.planRepair(Map.of()).format()).contains(expected);
+  }
+
+  private static IntendedSchema replayScript(String script) {
+    IntendedSchema intended = new IntendedSchema();
+    new SchemaReplay(DdlRules.OFFLINE, intended::applyChanges)
+        .applyScript(MigrationScript.parse(script));
+    return intended;
   }
 
   private static RepairPlanner.Shard createShard(String script, FollowedDatabase database)

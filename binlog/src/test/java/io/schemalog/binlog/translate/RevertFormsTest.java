@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.schemalog.binlog.change.FormerClauses;
+import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.binlog.source.UnfollowableException;
@@ -507,6 +508,41 @@ final class RevertFormsTest {
       assertThat(runRevert(revert, false, database)).contains(" x uses column ");
     }
     assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"b", "c"})
+  void keepsTheValuesOfColumnsThatPassTheirNamesOn(String name, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT KEY, a INT, b INT)", "INSERT t VALUES (1, 10, 20)");
+    String alter =
+        "ALTER TABLE t RENAME COLUMN a TO " + name + ", RENAME COLUMN b TO a, ADD KEY k (id)";
+    assertThatThrownBy(() ->
+            RenameCheck.checkChange(
+                database.session, database.history, new SchemaChange("", alter, null, List.of())))
+        .hasMessageContaining("add FORCE");
+
+    assertThat(
+            runRevert(
+                planRevert(alter + ", FORCE", database, "ALTER TABLE t ADD later INT"),
+                false,
+                database))
+        .isNull();
+    database.executeAndCheck("FLUSH TABLES", "ALTER TABLE t ADD last INT");
+    assertThat(database.session.queryRows("SELECT a, b FROM t"))
+        .containsExactly(List.of("10", "20"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP KEY a", "MODIFY c ENUM('é') CHARSET latin1"})
+  void refusesAnUnobviousCopyOfAZeroDate(String clause, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (n INT, d DATE, c ENUM('é'), KEY a ((n + 1)), KEY b ((n + 2)))");
+    Revert revert =
+        planRevert("ALTER TABLE t " + clause, database, "INSERT IGNORE t (d) VALUES (0)");
+    assertThat(runRevert(revert, false, database)).contains("cannot copy the zero");
   }
 
   @Test

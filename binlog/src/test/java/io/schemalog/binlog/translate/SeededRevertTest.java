@@ -3,7 +3,7 @@ package io.schemalog.binlog.translate;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.binlog.change.InstantRenameCheck;
+import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
@@ -63,7 +63,10 @@ final class SeededRevertTest {
     "169, false, false",
     "178, false, false",
     "242, false, false",
-    "276, false, false"
+    "276, false, false",
+    "498, false, false",
+    "506, false, false",
+    "574, false, false"
   })
   void revertIsExactForSeedsThatOnceFailed(
       int seed, boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database)
@@ -192,8 +195,7 @@ final class SeededRevertTest {
       List<TableChange> changes =
           DdlResolver.parse(sql.replaceFirst("`?orders`?\\.", ""), DdlRules.OFFLINE)
               .resolve(history.getVersionsAt(history.knownIndex()), Instant.EPOCH);
-      InstantRenameCheck.checkChange(
-          database.session, history, new SchemaChange("", sql, "r1", changes));
+      RenameCheck.checkChange(database.session, history, new SchemaChange("", sql, "r1", changes));
       return false;
     } catch (SqlException failure) {
       return failure.error() == SqlError.ROLLOUT_STOPPED;

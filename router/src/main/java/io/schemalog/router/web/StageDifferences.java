@@ -27,8 +27,10 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +66,7 @@ final class StageDifferences {
       Rollout rollout, Set<String> tables, Catalog unreached, Catalog saved) {
     Map<String, List<DdlStatement>> statements = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
     try {
-      for (String sql : listComparableStatements(rollout, tables)) {
+      for (String sql : listStatements(rollout, tables)) {
         DdlStatement statement = DdlParser.parseStatement(sql);
         statement
             .listTableNames()
@@ -74,7 +76,7 @@ final class StageDifferences {
     } catch (SqlException _) {
       return List.of();
     }
-    return tables.stream()
+    return selectComparableTables(rollout, tables).stream()
         .filter(table ->
             statements.containsKey(table)
                 && hasOtherAttribute(table, statements.get(table), unreached, saved))
@@ -121,11 +123,10 @@ final class StageDifferences {
 
   List<String> findUnexplainedTables(
       Rollout rollout, Set<String> tables, NavigableMap<Integer, Catalog> catalogs) {
-    String script =
-        String.join(";", listComparableStatements(rollout, tables)).toLowerCase(Locale.ROOT);
+    String script = String.join(";", listStatements(rollout, tables)).toLowerCase(Locale.ROOT);
     return script.isEmpty()
         ? List.of()
-        : tables.stream()
+        : selectComparableTables(rollout, tables).stream()
             .filter(table -> {
               TableDrift drift = TableDrift.compareShards(table, catalogs, Catalog::find);
               return drift.variants().stream()
@@ -135,13 +136,25 @@ final class StageDifferences {
             .toList();
   }
 
-  private List<String> listComparableStatements(Rollout rollout, Set<String> tables) {
+  /** Omits the tables that the rollout creates, drops or renames. */
+  private Set<String> selectComparableTables(Rollout rollout, Set<String> tables) {
+    Set<String> replaced = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    try {
+      listStatements(rollout, tables).stream()
+          .filter(TABLE_REPLACEMENT.asPredicate())
+          .forEach(sql -> replaced.addAll(DdlParser.parseStatement(sql).listTableNames()));
+    } catch (SqlException _) {
+      return Set.of();
+    }
+    return tables.stream().filter(table -> !replaced.contains(table)).collect(Collectors.toSet());
+  }
+
+  private List<String> listStatements(Rollout rollout, Set<String> tables) {
     if (rollout.status().needsDriver() || tables.isEmpty()) {
       return List.of();
     }
     try {
-      List<String> statements = scripts.get(rollout.id());
-      return statements.stream().anyMatch(TABLE_REPLACEMENT.asPredicate()) ? List.of() : statements;
+      return scripts.get(rollout.id());
     } catch (RuntimeException e) {
       LOG.warn("cannot read rollout {} to find drift: {}", rollout.id(), e.toString());
       return List.of();

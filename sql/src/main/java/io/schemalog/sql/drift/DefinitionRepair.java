@@ -33,6 +33,10 @@ final class DefinitionRepair {
 
   private final String table;
   private final NavigableMap<Integer, Shard> shards;
+
+  /** Each shard with all of its tables, before the repair. */
+  private final Map<Integer, Shard> wholeShards;
+
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
   private final RepairScript script;
@@ -52,6 +56,7 @@ final class DefinitionRepair {
   DefinitionRepair(
       String table,
       NavigableMap<Integer, Shard> shards,
+      Map<Integer, Shard> wholeShards,
       @Nullable IntendedSchema schema,
       DdlRules rules,
       RepairScript script,
@@ -59,6 +64,7 @@ final class DefinitionRepair {
     this.clauseReader = clauseReader;
     this.table = table;
     this.shards = shards;
+    this.wholeShards = wholeShards;
     this.schema = schema;
     this.rules = rules;
     this.script = script;
@@ -117,6 +123,12 @@ final class DefinitionRepair {
       List<String> comments = new ArrayList<>(repair.losses());
       List<String> statements = repair.statements();
       if (rules.isOffline() && !statements.isEmpty()) {
+        if (actual != null) {
+          MysqlRepair.checkAlteration(
+              requireNonNull(wholeShards.get(number)).tables(),
+              getCurrentName(shard),
+              repair.result());
+        }
         if (intendedClauses == null) {
           comments.add(
               "omits clauses such as USING BTREE, since the other shard's MySQL primary could not be asked");

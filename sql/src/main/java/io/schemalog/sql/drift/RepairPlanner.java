@@ -145,7 +145,8 @@ public final class RepairPlanner {
     }
     for (String name : names) {
       try {
-        new DefinitionRepair(name, renamed, schema, rules, script, clauseReader).repairShards();
+        new DefinitionRepair(name, renamed, shards, schema, rules, script, clauseReader)
+            .repairShards();
       } catch (UnrepairableException e) {
         script.addOmission(group.firstKey(), List.of(name), e.getReason());
       }

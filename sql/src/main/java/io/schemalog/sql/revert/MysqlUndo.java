@@ -188,7 +188,11 @@ final class MysqlUndo {
 
   /** Returns the statements that turn {@code from} into {@code to}; one, if that is possible. */
   static List<String> listAlterStatements(
-      String name, String newName, TableDefinition from, TableDefinition to) {
+      String name,
+      String newName,
+      TableDefinition from,
+      TableDefinition to,
+      boolean forcesRebuild) {
     List<String> clauses =
         new ArrayList<>(AlterClauses.listClauses(from, declareImplicitIndexes(from, to)));
     for (Constraint constraint : listMissing(from, to)) {
@@ -206,6 +210,9 @@ final class MysqlUndo {
           constraint.kind() == Constraint.Kind.ENGINE
               ? constraint.sql()
               : "ADD CONSTRAINT " + quoteIdentifier(constraint.name()) + " " + constraint.sql());
+    }
+    if (forcesRebuild) {
+      clauses.add("FORCE");
     }
     if (clauses.isEmpty()) {
       return List.of();

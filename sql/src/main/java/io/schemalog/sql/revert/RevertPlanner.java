@@ -226,7 +226,10 @@ final class RevertPlanner {
       } else {
         namespace.alterTable(source.name(), target, 0);
         String newName = isMysqlTable ? requireNonNull(undo.targetName()) : source.name();
-        MysqlUndo.listAlterStatements(source.name(), newName, source.definition(), target)
+        boolean forcesRebuild =
+            rules.isOffline() && AlterClauses.reusesColumnName(source.definition(), target);
+        MysqlUndo.listAlterStatements(
+                source.name(), newName, source.definition(), target, forcesRebuild)
             .forEach(sql -> statements.add(UnrecordedClauses.addClauses(sql, clauses)));
         if (!source.name().equals(undo.targetName())) {
           targetsByName.put(source.name(), requireNonNull(undo.targetName()));

@@ -14,16 +14,17 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.sql.SQLException;
+import java.util.EnumSet;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Refuses an instant ALTER TABLE that adds or drops a column, and renames one that a foreign key
- * references. MySQL 8.4.2 applies it, reports error 1146, and then fails all writes to the child
- * table. It crashes at the next UNLOCK TABLES, or at DDL for that child.
+ * Refuses the column renames by which MySQL 8.4.2 corrupts a table, and then crashes. See
+ * journal/instant-rename-crashes-mysql.md and journal/exchanged-column-names.md.
  */
-public final class InstantRenameCheck {
+public final class RenameCheck {
   private static final String ROLE_QUERY =
       """
       SELECT IF(table_schema = DATABASE(), 'tracked child', 'untracked child') FROM information_schema.key_column_usage
@@ -32,7 +33,7 @@ public final class InstantRenameCheck {
       WHERE table_schema = DATABASE() AND table_name = ? AND column_name = ? AND referenced_table_name IS NOT NULL
       """;
 
-  private InstantRenameCheck() {}
+  private RenameCheck() {}
 
   /**
    * Throws an {@link SqlException} if {@code change} is such a statement in {@code session}'s
@@ -49,29 +50,42 @@ public final class InstantRenameCheck {
       SchemaChange change,
       boolean includesTrackedChildren)
       throws SQLException {
-    if (!(DdlParser.parseStatement(change.ddl()) instanceof DdlStatement.AlterTable statement)
-        || !addsOrDropsColumn(statement)
-        || !mayBeInstant(statement.clauses(), history, change)) {
+    if (!(DdlParser.parseStatement(change.ddl()) instanceof DdlStatement.AlterTable statement)) {
       return;
     }
     String table = statement.table().name();
+    Map<String, String> newNames = mapNewNames(statement);
+    boolean reusesName = newNames.values().stream().anyMatch(newNames::containsKey);
+    boolean addsOrDropsColumn = addsOrDropsColumn(statement);
+    if (newNames.isEmpty() || !(reusesName || addsOrDropsColumn)) {
+      return;
+    }
+    Set<AlterAlgorithm> algorithms = listPossibleAlgorithms(statement, history, change);
+    boolean mayBeInPlace = algorithms.contains(AlterAlgorithm.IN_PLACE);
     for (String column :
-        statement.clauses().stream()
-            .flatMap(clause -> Stream.ofNullable(findRenamedColumn(clause)))
-            .toList()) {
+        algorithms.contains(AlterAlgorithm.INSTANT) ? newNames.keySet() : Set.<String>of()) {
       List<String> roles =
           session.queryRows(ROLE_QUERY, table, column, table, column).stream()
               .map(List::getFirst)
               .toList();
-      if (roles.isEmpty()
-          ? isInForeignKey(session, table, column)
-          : roles.contains("untracked child")
-              || (includesTrackedChildren && roles.contains("tracked child"))) {
+      boolean isReferenced =
+          roles.isEmpty()
+              ? isInForeignKey(session, table, column)
+              : roles.contains("untracked child")
+                  || (includesTrackedChildren && roles.contains("tracked child"));
+      if (isReferenced && addsOrDropsColumn) {
         throw new SqlException(
             SqlError.ROLLOUT_STOPPED,
             "MySQL breaks the foreign key that references %s.%s, and can crash, if one instant statement renames that column and adds or drops another; rename it in a statement of its own"
                 .formatted(table, column));
       }
+      mayBeInPlace |= isReferenced;
+    }
+    if (reusesName && mayBeInPlace) {
+      throw new SqlException(
+          SqlError.ROLLOUT_STOPPED,
+          "MySQL can exchange values or corrupt table %s if a column takes another's name in place; use a statement for each rename, or add FORCE"
+              .formatted(table));
     }
   }
 
@@ -105,34 +119,46 @@ public final class InstantRenameCheck {
   /**
    * {@code history} lacks the table's definition if an earlier statement of the script changes it.
    */
-  private static boolean mayBeInstant(
-      List<TableClause> clauses, SchemaHistory history, SchemaChange change) {
+  private static Set<AlterAlgorithm> listPossibleAlgorithms(
+      DdlStatement.AlterTable statement, SchemaHistory history, SchemaChange change) {
+    List<TableClause> clauses = statement.clauses();
     for (TableChange table : change.tables()) {
       if (table instanceof TableChange.Alter alter) {
         TableVersion source = history.findCurrent(alter.sourceName());
         if (source != null && source.index() == alter.expectedIndex()) {
-          return AlterCost.predict(clauses, source.definition(), alter.definition(), null)
-                  .algorithm()
-              == AlterAlgorithm.INSTANT;
+          return Set.of(
+              AlterCost.predict(clauses, source.definition(), alter.definition(), null)
+                  .algorithm());
         }
       }
     }
-    return clauses.stream()
-        .noneMatch(clause ->
-            clause instanceof TableClause.AddIndex
-                || (clause instanceof TableClause.StorageOption(String name, String value)
-                    && (name.equals("FORCE") || value.equals("INPLACE"))));
+    Set<AlterAlgorithm> algorithms = EnumSet.allOf(AlterAlgorithm.class);
+    if (addsOrDropsColumn(statement)
+        || clauses.stream().allMatch(TableClause.RenameColumn.class::isInstance)) {
+      algorithms.remove(AlterAlgorithm.IN_PLACE);
+    }
+    for (TableClause clause : clauses) {
+      if (clause instanceof TableClause.StorageOption option && option.name().equals("FORCE")) {
+        return Set.of(AlterAlgorithm.REBUILD, AlterAlgorithm.COPY);
+      } else if (clause instanceof TableClause.AddIndex
+          || clause.equals(new TableClause.StorageOption("ALGORITHM", "INPLACE"))) {
+        algorithms.remove(AlterAlgorithm.INSTANT);
+      }
+    }
+    return algorithms;
   }
 
-  private static @Nullable String findRenamedColumn(TableClause clause) {
-    return switch (clause) {
-      case TableClause.RenameColumn rename
-          when !rename.oldName().equalsIgnoreCase(rename.newName()) ->
-          rename.oldName();
-      case TableClause.ChangeColumn change
-          when !change.oldName().equalsIgnoreCase(change.column().name()) ->
-          change.oldName();
-      default -> null;
-    };
+  /** Returns the new name of each renamed column, by its old name in any case. */
+  private static Map<String, String> mapNewNames(DdlStatement.AlterTable statement) {
+    Map<String, String> names = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    for (TableClause clause : statement.clauses()) {
+      if (clause instanceof TableClause.RenameColumn rename) {
+        names.put(rename.oldName(), rename.newName());
+      } else if (clause instanceof TableClause.ChangeColumn change) {
+        names.put(change.oldName(), change.column().name());
+      }
+    }
+    names.entrySet().removeIf(entry -> entry.getKey().equalsIgnoreCase(entry.getValue()));
+    return names;
   }
 }

@@ -1,0 +1,11 @@
+# Two table copies were not predicted
+
+**Found by** seed 498 of `SeededRevertTest`, whose revert failed on a zero date after its check, and by tracing seed 307.
+
+**Cause.** MySQL copies a table to add a functional index whose name sorts before another's, and to give an `ENUM` or `SET` a character set in which a label has other bytes.
+
+**Fix.** `AlterCost` knows both, so a rollout calls them `blocking` too. Seed 574 was refused needlessly, because the check gave a generated text column the type of its expression; it is now text.
+
+**Left.** Seeds 307 and 394 are refused although MySQL would accept them: the bytes of a non-ASCII label in `hp8` or `cp1256` are unknown offline, so a copy is assumed.
+
+**Tests.** `RevertFormsTest.refusesAnUnobviousCopyOfAZeroDate`, and seeds 498 and 574. **Cost.** None: it reads only definitions.
