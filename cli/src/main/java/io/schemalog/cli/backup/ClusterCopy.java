@@ -54,7 +54,12 @@ final class ClusterCopy implements AutoCloseable {
    */
   List<LogPosition> copyShards(List<NodeName> sources, Path backup) {
     for (NodeName source : sources) {
-      copies.add(new ShardCopy(rpc, source, Manifest.getShardDirectory(backup, source.shard())));
+      copies.add(
+          new ShardCopy(
+              rpc,
+              source,
+              Manifest.getShardDirectory(backup, source.shard()),
+              () -> fetchStatus(source.shard()).oldestPosition().index()));
     }
     for (int pass = 0; pass < MAX_PASS_COUNT; pass++) {
       copyBulkData();
@@ -98,12 +103,15 @@ final class ClusterCopy implements AutoCloseable {
       ControlResponse.Tables confirmed =
           control.callPrimary(
               shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class);
-      ControlResponse.Status status =
-          control.callPrimary(shard, new ControlRequest.GetStatus(), ControlResponse.Status.class);
+      ControlResponse.Status status = fetchStatus(shard);
       if (status.appliedPosition().index() >= confirmed.position().index()) {
         return new ConsistentCut.Observation(
             status.appliedPosition(), status.schemaPosition().index());
       }
     }
+  }
+
+  private ControlResponse.Status fetchStatus(int shard) {
+    return control.callPrimary(shard, new ControlRequest.GetStatus(), ControlResponse.Status.class);
   }
 }

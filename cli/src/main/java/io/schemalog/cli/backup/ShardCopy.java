@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * Copies one shard's log and checkpoint. Committed entries are identical on all servers, so it
@@ -31,12 +32,18 @@ final class ShardCopy implements AutoCloseable {
 
   private final RpcClient<BackupRequest, BackupResponse> rpc;
   private final LogCopy files;
+  private final LongSupplier pruneFloorIndex;
   private NodeName source;
 
   /** Multiplies the timeouts. It grows when a source that may only be busy has cost a download. */
   private int timeoutFactor = 1;
 
-  ShardCopy(RpcClient<BackupRequest, BackupResponse> rpc, NodeName source, Path directory) {
+  ShardCopy(
+      RpcClient<BackupRequest, BackupResponse> rpc,
+      NodeName source,
+      Path directory,
+      LongSupplier pruneFloorIndex) {
+    this.pruneFloorIndex = pruneFloorIndex;
     this.rpc = rpc;
     this.source = source;
     this.files = new LogCopy(directory);
@@ -49,8 +56,7 @@ final class ShardCopy implements AutoCloseable {
   boolean copyLogThrough(long index) {
     long baseIndex = files.getBaseIndex();
     while (files.getLastIndex() < index) {
-      LogPage page =
-          call(new BackupRequest.ReadLog(files.getLastIndex() + 1, index), LogPage.class);
+      LogPage page = readPage(new BackupRequest.ReadLog(files.getLastIndex() + 1, index));
       List<LogEntry> entries = new ArrayList<>();
       for (BackupResponse.Entry entry : page.entries()) {
         entries.add(
@@ -97,6 +103,37 @@ final class ShardCopy implements AutoCloseable {
     files.close();
   }
 
+  /** A server of release 0.4.0 that has lost a segment answers as if it had pruned it. */
+  private LogPage readPage(BackupRequest.ReadLog request) {
+    LogPage page = call(request, LogPage.class);
+    if (page.firstIndex() == request.firstIndex()) {
+      return page;
+    }
+    long requiredIndex = Math.max(request.firstIndex(), pruneFloorIndex.getAsLong() + 1);
+    NodeName bestSource = source;
+    for (int attempt = 1;
+        attempt < NodeName.MEMBER_COUNT && page.firstIndex() > requiredIndex;
+        attempt++) {
+      selectNextSource();
+      LogPage alternative = call(request, LogPage.class);
+      if (alternative.firstIndex() < page.firstIndex()) {
+        page = alternative;
+        bestSource = source;
+      }
+    }
+    source = bestSource;
+    if (page.firstIndex() > requiredIndex) {
+      System.err.printf(
+          "warning: no reachable server of shard %d has entries %d to %d; the backup has all rows, but streams from it must start later%n",
+          source.shard(), requiredIndex, page.firstIndex() - 1);
+    }
+    return page;
+  }
+
+  private void selectNextSource() {
+    source = NodeName.server(source.shard(), (source.member() + 1) % NodeName.MEMBER_COUNT);
+  }
+
   private <R extends BackupResponse> R call(BackupRequest request, Class<R> responseType) {
     Duration shardTimeout = SHARD_TIMEOUT.multipliedBy(timeoutFactor);
     Deadline deadline = Deadline.after(shardTimeout);
@@ -118,7 +155,7 @@ final class ShardCopy implements AutoCloseable {
             "no server of shard %d supplied its data within %s (%s)"
                 .formatted(source.shard(), Durations.format(shardTimeout), problem));
       }
-      source = NodeName.server(source.shard(), (source.member() + 1) % NodeName.MEMBER_COUNT);
+      selectNextSource();
       Futures.sleep(RETRY_DELAY);
     }
   }
