@@ -199,7 +199,12 @@ final class Consensus implements RaftHost, Peers {
 
   @Override
   public void saveTerm(long term) {
-    memberFile.saveTerm(term);
+    if (areAllDisksCopies()) {
+      // The copies may be current, as after a move to other disks, so routers must not exit.
+      memberFile.saveContinuedTerm(term);
+    } else {
+      memberFile.saveTerm(term);
+    }
   }
 
   /**
@@ -297,10 +302,14 @@ final class Consensus implements RaftHost, Peers {
 
   @Override
   public long computeTermAfterCopy(long term) {
-    return memberFile.isCopy() && copiedPeers.cardinality() == MEMBER_COUNT - 1
+    return areAllDisksCopies()
         ? RestoreMarker.computeStartTerm(
             term, Instant.ofEpochMilli(wallClockMillis()), environment.random())
         : ReplicatedLog.NO_TERM;
+  }
+
+  private boolean areAllDisksCopies() {
+    return memberFile.isCopy() && copiedPeers.cardinality() == MEMBER_COUNT - 1;
   }
 
   long getLastJumpTerm() {

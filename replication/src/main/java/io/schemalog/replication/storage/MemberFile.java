@@ -105,8 +105,12 @@ public final class MemberFile {
   public void saveTerm(long newTerm) {
     if (newTerm < term || newTerm - term >= MIN_TERM_JUMP) {
       lastJumpTerm = newTerm;
-      isCopy = false;
     }
+    saveContinuedTerm(newTerm);
+  }
+
+  /** Saves a term that is known not to be a restore's, however high it is. */
+  public void saveContinuedTerm(long newTerm) {
     term = newTerm;
     save();
   }
@@ -156,7 +160,10 @@ public final class MemberFile {
     if (reader.remaining() > 0) {
       lastJumpTerm = reader.readLong();
       long identity = reader.readLong();
-      isCopy = identity != UNKNOWN_IDENTITY && identity != disk.readFileIdentity(FILE_NAME);
+      isCopy =
+          restoreMarker == null
+              && identity != UNKNOWN_IDENTITY
+              && identity != disk.readFileIdentity(FILE_NAME);
     }
   }
 
