@@ -85,6 +85,26 @@ class PredicateLockTest {
     assertThat(server.await(first)).isInstanceOf(Written.class);
   }
 
+  @ParameterizedTest
+  @CsvSource({"'ADD note TEXT', 40, 4000", "'ADD note TEXT, ADD KEY (state)', 4000, 1"})
+  void manyConditionsBlockNoUnrelatedWrite(String clauses, int statementCount, int noteLength) {
+    server.applyDdl("ALTER TABLE job " + clauses);
+    server.runUntilIdle();
+    reader.begin();
+    for (int count = 0; count < statementCount; count++) {
+      reader.call("UPDATE job SET note = '" + "x".repeat(noteLength) + "' WHERE state = 1 LIMIT 1");
+    }
+    assertWaitsForCommit(writer.submit("UPDATE job SET note = 'y' WHERE id = 30"), reader, false);
+  }
+
+  @ParameterizedTest
+  @CsvSource(delimiter = '|', textBlock = CASES)
+  void indexDoesNotChangeWhichWriteWaits(String selection, String write, boolean waits) {
+    server.applyDdl("ALTER TABLE job ADD KEY (state)");
+    server.runUntilIdle();
+    writeWaitsOnlyIfItsRowWouldHaveBeenSelected(selection, write, waits);
+  }
+
   @Test
   void aWriteThatIsTooLargeToCheckWaits() {
     reader.begin().call("SELECT * FROM job WHERE state = 7 FOR UPDATE");

@@ -531,6 +531,18 @@ class NumericDifferentialTest {
     }
   }
 
+  @Test
+  void coalesceOfADateAndANumberKeepsItsStringArguments() {
+    InMemoryCluster engine = createSamples(1);
+    for (String sql :
+        List.of(
+            "SELECT id FROM sample WHERE IFNULL(day, 0) < ?",
+            "SELECT id FROM sample WHERE COALESCE(?, added, 0) > '2021-01'",
+            "UPDATE sample SET day = COALESCE(?, day, 0)")) {
+      assertSameOutcome(engine, sql, List.of("2021-03-04"));
+    }
+  }
+
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {
     assertThat(engine.execute(sql, arguments).sortRows())
         .as("%s with %s", sql, arguments)

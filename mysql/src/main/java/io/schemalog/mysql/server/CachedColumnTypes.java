@@ -48,23 +48,29 @@ record CachedColumnTypes(List<ColumnType> types) {
     while (reader.remaining() > 0) {
       int length = reader.readLength();
       Object value = row.reset(rows, reader.skip(length), length).seek(ordinal).getValue(current);
-      if (value != null
-          && !(value instanceof Number number && fitsType(number, types.get(ordinal)))) {
+      if (value != null && !fitsBuffer(value, types.get(ordinal))) {
         return false;
       }
     }
     return true;
   }
 
-  private static boolean fitsType(Number number, ColumnType type) {
-    BigDecimal exact = new BigDecimal(number.toString());
+  private static boolean fitsBuffer(Object value, ColumnType type) {
+    ColumnType buffer =
+        switch (type.kind()) {
+          case MEDIUMINT -> ColumnType.INT.withUnsigned(type.unsigned());
+          case YEAR -> ColumnType.of(TypeKind.SMALLINT).withUnsigned(true);
+          default -> ColumnType.of(type.kind()).withUnsigned(type.unsigned());
+        };
     try {
-      Object converted =
-          ValueCoercion.coerce(
-              number, ColumnType.of(type.kind()).withUnsigned(type.unsigned()), "");
+      if (!(value instanceof Number number)) {
+        return value instanceof String
+            && ValueCoercion.coerce(value, buffer, "").toString().equals(value);
+      }
+      Number converted = (Number) ValueCoercion.coerce(number, buffer, "");
       return type.kind() == TypeKind.FLOAT
-          ? ((Number) converted).doubleValue() == number.doubleValue()
-          : exact.compareTo(new BigDecimal(converted.toString())) == 0;
+          ? converted.doubleValue() == number.doubleValue()
+          : new BigDecimal(number.toString()).compareTo(new BigDecimal(converted.toString())) == 0;
     } catch (SqlException outOfRange) {
       return false;
     }

@@ -32,6 +32,7 @@ public final class RowPredicate {
   private final byte[] parameters;
   private final byte @Nullable [] lastRow;
   private final IndexDefinition scannedIndex;
+  private final KeyRange scannedRange;
   private final boolean isDescendingScan;
 
   /** {@code lastRow} is the row at which a LIMIT ended the selection, or null if none did. */
@@ -39,20 +40,50 @@ public final class RowPredicate {
       CompiledPlan compiled,
       byte[] parameters,
       byte @Nullable [] lastRow,
-      IndexDefinition scannedIndex,
+      AccessPath path,
       boolean isDescendingScan) {
-    this.scannedIndex = scannedIndex;
+    this.scannedIndex = path.index();
+    List<KeyRange> ranges = path.ranges();
+    this.scannedRange =
+        ranges.isEmpty()
+            ? KeyRange.ALL
+            : new KeyRange(ranges.getFirst().from(), ranges.getLast().to());
     this.isDescendingScan = isDescendingScan;
     this.compiled = compiled;
     this.parameters = parameters;
     this.lastRow = lastRow;
   }
 
+  /** Encodes {@code all} with NULL for each value that {@code selection} does not compare. */
+  static byte[] encodeUsedParameters(Parameters all, Plan.Selection selection) {
+    @Nullable Object[] used = new Object[all.values().length];
+    selection.conditions().forEach(condition -> copyParameters(condition, all.values(), used));
+    selection.order().forEach(key -> copyParameters(key.expression(), all.values(), used));
+    return all.withValues(used, List.of()).toBytes();
+  }
+
+  private static void copyParameters(
+      Expression expression, @Nullable Object[] source, @Nullable Object[] target) {
+    if (expression instanceof Expression.Parameter(int index) && index < source.length) {
+      target[index] = source[index];
+    } else if (expression instanceof Expression.Call call) {
+      call.operands().forEach(operand -> copyParameters(operand, source, target));
+    }
+  }
+
   public long getSizeBytes() {
     return (long) OVERHEAD_BYTES
         + parameters.length
+        + 2L * scannedRange.from().length
         + compiled.bytes().length
         + (lastRow == null ? 0 : lastRow.length);
+  }
+
+  /**
+   * Returns false if {@code keys} rule out a match, which costs far less than {@link #mayMatch}.
+   */
+  public boolean mayCover(WrittenKeys keys) {
+    return keys.mayIntersect(compiled.keys().definition(), scannedIndex, scannedRange);
   }
 
   /**

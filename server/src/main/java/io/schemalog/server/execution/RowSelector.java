@@ -3,6 +3,7 @@ package io.schemalog.server.execution;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.plan.Evaluator;
+import io.schemalog.plan.Plan;
 import io.schemalog.plan.ResultRows;
 import io.schemalog.plan.SortOrder;
 import io.schemalog.plan.WorkMeter;
@@ -103,8 +104,12 @@ final class RowSelector {
     if (foundEveryKey || (reachedLimit && lastSelectedRow == null)) {
       return null;
     }
+    byte[] usedParameters =
+        compiled.plan() instanceof Plan.Update
+            ? RowPredicate.encodeUsedParameters(evaluator.getParameters(), compiled.selection())
+            : parameters;
     return new RowPredicate(
-        compiled, parameters, reachedLimit ? lastSelectedRow : null, path.index(), isDescending);
+        compiled, usedParameters, reachedLimit ? lastSelectedRow : null, path, isDescending);
   }
 
   private void selectRow(Sink sink, StoredRow stored) {

@@ -5,6 +5,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.plan.WorkMeter;
 import io.schemalog.server.execution.RowChange;
 import io.schemalog.server.execution.RowPredicate;
+import io.schemalog.server.execution.WrittenKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -50,10 +51,13 @@ final class PredicateLocks {
       return null;
     }
     WorkMeter meter = WorkMeter.createPreemptible();
+    WrittenKeys keys = new WrittenKeys(definition, changes, meter);
     for (Map.Entry<OpenTransaction, List<RowPredicate>> holder : holders.entrySet()) {
       if (!holder.getKey().equals(writer)
           && holder.getValue().stream()
-              .anyMatch(predicate -> predicate.mayMatch(definition, changes, null, meter))) {
+              .anyMatch(predicate ->
+                  predicate.mayCover(keys)
+                      && predicate.mayMatch(definition, changes, null, meter))) {
         return holder.getKey();
       }
     }

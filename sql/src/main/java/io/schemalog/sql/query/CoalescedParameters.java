@@ -202,6 +202,9 @@ final class CoalescedParameters {
   }
 
   private static @Nullable ColumnType combineTypes(List<ColumnType> types) {
+    if (types.stream().map(CoalescedParameters::isNumber).distinct().count() > 1) {
+      return TEXT;
+    }
     return Stream.concat(
             Stream.of(TEXT, FRACTIONAL, ColumnType.BIGINT).filter(types::contains), types.stream())
         .findFirst()
