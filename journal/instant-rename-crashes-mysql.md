@@ -9,6 +9,8 @@ see whether MySQL rejects it; in seed 242 it was the rollout's own statement.
 **Fix.** `RenameCheck` refuses it in a rollout's check, and again on each shard just before it runs. The account may not see a child's database, so it asks with an `ALTER TABLE` that MySQL
 always rejects, and reads the reason. A repair adds `FORCE` if the renamed column is in any index, since a rebuild is correct.
 
+A second tester (a model) found that a backup lock made that question time out, which refused the rollout. The check now leaves it to the shard, which waits; see `combinedRenamePassesItsCheckDuringABackup`.
+
 **Tests.** `MysqlInspectionTest.refusesAnInstantStatementThatBreaksAForeignKey` and `refusesARevert*`, `RepairFormsTest`, and both seeds.
 
 **Cost.** Not measured: two statements for each column that such a statement renames. The repair rebuilds the table.

@@ -13,9 +13,13 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest.ApplySchemaChanges;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** A command is refused if its check would be outdated, or if a node's release lacks it. */
@@ -72,6 +76,32 @@ final class OutdatedCheckTest extends RolloutFixture {
       }
       outdated.sendCommand(new RouterRequest.CancelRollout(id));
       assertThat(outdated.getRollout(id).status()).isEqualTo(RolloutStatus.CANCELLED);
+    }
+  }
+
+  @Test
+  void routerThatReturnsDuringTheSearchIsNotCalledOutdated() {
+    ClusterConfig config = cluster.getDirectory().config();
+    try (NettyEventLoop loop = startLoop()) {
+      // A search connects to the preferred router, and then to all.
+      AtomicInteger refusalCount = new AtomicInteger(1 + config.routerCount());
+      EventLoop refusing =
+          (EventLoop)
+              Proxy.newProxyInstance(
+                  EventLoop.class.getClassLoader(),
+                  new Class<?>[] {EventLoop.class},
+                  (_, method, arguments) -> {
+                    Object result = method.invoke(loop, arguments);
+                    if (result instanceof Connection<?> connection
+                        && refusalCount.getAndDecrement() > 0) {
+                      loop.execute(connection::close);
+                    }
+                    return result;
+                  });
+      assertThatThrownBy(() ->
+              new RolloutClient(refusing, config)
+                  .sendCommand(new RouterRequest.RevertRollout("r999", Duration.ZERO, false)))
+          .hasMessageContaining("r999");
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.MysqlSession;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -225,6 +226,23 @@ final class MysqlInspectionTest {
     assertThat(shard.run("rollout", "revert", id, "--wait").errors())
         .contains("cannot revert", "references buyer.number");
     shard.execute("INSERT buyer (number) VALUES (1)", "INSERT billing.bill VALUES (1)");
+  }
+
+  @Test
+  void combinedRenamePassesItsCheckDuringABackup() throws Exception {
+    createTable("parcel (id INT KEY)");
+    try (MysqlSession backup = new MysqlSession(shard.mysql.getPrimary())) {
+      backup.execute("LOCK INSTANCE FOR BACKUP");
+      shard
+          .run(
+              "rollout",
+              "start",
+              "--dry-run",
+              "--allow-breaking",
+              "--sql",
+              "ALTER TABLE parcel RENAME COLUMN id TO number, ADD note INT")
+          .requireSuccess();
+    }
   }
 
   @Test

@@ -177,13 +177,21 @@ public final class RolloutClient {
   }
 
   private NodeName getRouter(int minRevision) {
-    return findRouter(minRevision)
-        .orElseThrow(() ->
-            minRevision > 0 && findRouter(0).isPresent()
-                ? new RolloutException(
-                    "no router of release 0.4.1 or later answers, and earlier ones lack this command's checks; nothing was changed, so upgrade a router first")
-                : new UncheckedIOException(
+    return findRouter(minRevision).orElseGet(() -> getFallbackRouter(minRevision));
+  }
+
+  /** Tells an outdated router from one that has only just returned. */
+  private NodeName getFallbackRouter(int minRevision) {
+    NodeName router =
+        (minRevision > 0 ? findRouter(0) : Optional.<NodeName>empty())
+            .orElseThrow(() ->
+                new UncheckedIOException(
                     "no router answers; see 'schemalog status'", new IOException()));
+    if (Futures.await(rpc.getPeerRevision(router, STATUS_TIMEOUT)) < minRevision) {
+      throw new RolloutException(
+          "no router of release 0.4.1 or later answers, and earlier ones lack this command's checks; nothing was changed, so upgrade a router first");
+    }
+    return router;
   }
 
   private boolean hasRevision(NodeName router, int minRevision) {

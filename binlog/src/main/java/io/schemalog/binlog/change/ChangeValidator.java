@@ -121,12 +121,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
           failures.checkChange(change);
         }
         if (!change.ddl().isEmpty()) {
-          // FailureCheck knows which tracked foreign keys a revert drops first.
-          RenameCheck.checkChange(
-              primary.getSession(),
-              history,
-              change,
-              /* includesTrackedChildren= */ !Revert.isUndo(change.changeId()));
+          checkRenames(primary, history, change);
         }
         outcomes.add(new ChangeOutcome.NoEffect());
       } catch (SqlException refusal) {
@@ -134,5 +129,22 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
       }
     }
     return outcomes;
+  }
+
+  private static void checkRenames(
+      PrimarySession primary, SchemaHistory history, SchemaChange change) throws SQLException {
+    try {
+      // FailureCheck knows which tracked foreign keys a revert drops first.
+      RenameCheck.checkChange(
+          primary.getSession(),
+          history,
+          change,
+          /* includesTrackedChildren= */ !Revert.isUndo(change.changeId()));
+    } catch (SQLException failure) {
+      // The statement waits for that lock, and is checked once it is free.
+      if (failure.getErrorCode() != BatchRun.LOCK_WAIT_TIMEOUT_ERROR) {
+        throw failure;
+      }
+    }
   }
 }

@@ -103,9 +103,9 @@ public final class MysqlSnapshot implements AutoCloseable {
     MysqlSnapshot snapshot = new MysqlSnapshot(connector, database, tables, check, memory);
     try (MysqlSession lockSession = new MysqlSession(connector)) {
       try {
-        MysqlSession watchdog = new MysqlSession(connector);
-        snapshot.runAfterClose(() -> ReplicaSnapshot.THREADS.execute(watchdog::abort));
-        SessionLease.acquireLease(snapshot.session, snapshot.probeSession, watchdog);
+        Runnable closer =
+            SessionLease.acquireLease(snapshot.session, snapshot.probeSession, connector);
+        snapshot.runAfterClose(() -> ReplicaSnapshot.THREADS.execute(closer));
         snapshot.startTransaction(lockSession);
       } catch (SnapshotRefusedException refusal) {
         snapshot.refusal = refusal;

@@ -2,6 +2,8 @@ package io.schemalog.binlog.source;
 
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Ends a session whose owner is paused or cut off. MySQL's timeouts cannot, since the session may
@@ -10,21 +12,25 @@ import java.util.List;
  */
 public final class SessionLease {
   private static final int UNKNOWN_THREAD_ERROR = 1094;
+  private static final int REPLY_TIMEOUT_SECONDS = 15;
 
   private SessionLease() {}
 
   /**
-   * Makes {@code leased} expire when {@code holder} ends, as it does once it is idle for 10 s.
-   * {@code watchdog} waits for that inside MySQL, so it needs no further packet. The caller aborts
-   * it.
+   * Makes {@code leased} expire when {@code holder} ends, as it does once it is idle for 10 s. A
+   * watchdog session waits for that inside MySQL, so it needs no further packet.
+   *
+   * @return a blocking task that closes the watchdog, once {@code holder} is closed
    */
-  public static void acquireLease(MysqlSession leased, MysqlSession holder, MysqlSession watchdog)
-      throws SQLException {
+  public static Runnable acquireLease(
+      MysqlSession leased, MysqlSession holder, MysqlConnector connector) throws SQLException {
     String id = leased.queryValue("SELECT CONNECTION_ID()");
     holder.execute("SET wait_timeout = 10");
     holder.execute("DO GET_LOCK('schemalog.lease." + id + "', 0)");
     leased.execute("DO GET_LOCK('schemalog.leased." + id + "', 0)");
+    MysqlSession watchdog = new MysqlSession(connector);
     watchdog.getConnection().setNetworkTimeout(Runnable::run, 0);
+    CompletableFuture<Boolean> ended = new CompletableFuture<>();
     Thread.ofVirtual()
         .name("mysql-lease-watchdog")
         .start(() -> {
@@ -34,7 +40,14 @@ public final class SessionLease {
           } catch (SQLException _) {
             // The leased session has ended, or else killExpiredSessions ends it.
           }
+          ended.complete(true);
         });
+    // To abort a running statement, the driver kills its session. MySQL can then send the reply to
+    // the next client that gets the same file descriptor.
+    return () -> {
+      var _ = ended.completeOnTimeout(false, REPLY_TIMEOUT_SECONDS, TimeUnit.SECONDS).join();
+      watchdog.abort();
+    };
   }
 
   /** Ends the sessions on the server of {@code session} whose leases have expired. */

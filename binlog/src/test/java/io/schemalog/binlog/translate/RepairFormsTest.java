@@ -33,6 +33,7 @@ final class RepairFormsTest {
         "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE p ADD note TEXT",
         "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE p DROP n",
         "CREATE TABLE u (id INT KEY); CREATE TABLE v (n INT, FOREIGN KEY (n) REFERENCES u (id)); RENAME TABLE u TO t",
+        "ALTER TABLE p RENAME COLUMN id TO number; ALTER TABLE c ADD note TEXT",
         "ALTER TABLE p ADD KEY USING BTREE (n), ADD storage INT COLUMN_FORMAT FIXED FIRST",
         "ALTER TABLE p ADD (a INT STORAGE DISK UNIQUE, KEY k (a, n) using btree COMMENT 'k')",
         "CREATE INDEX k USING BTREE ON p (n); ALTER TABLE p RENAME INDEX k TO j",

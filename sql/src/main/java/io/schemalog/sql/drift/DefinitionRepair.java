@@ -2,11 +2,15 @@ package io.schemalog.sql.drift;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
 import io.schemalog.sql.ddl.render.UnrecordedClauses;
+import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +22,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one table its intended definition on all shards. Confined to one thread. */
@@ -118,7 +124,10 @@ final class DefinitionRepair {
       }
       TableRepair repair =
           repairs.computeIfAbsent(
-              new Source(actual, isSameTable, Set.copyOf(shardCounts.keySet())),
+              new Source(
+                  actual == null ? null : followParentRenames(actual, intended),
+                  isSameTable,
+                  Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
       List<String> comments = new ArrayList<>(repair.losses());
       List<String> statements = repair.statements();
@@ -148,6 +157,56 @@ final class DefinitionRepair {
   /** Returns the table's name before the renames of the repair. */
   private String getCurrentName(Shard shard) {
     return shard.origins().getOrigin(table).names().getLast();
+  }
+
+  /**
+   * Returns {@code actual} with the foreign keys that it has once its parents have their intended
+   * names.
+   */
+  private TableDefinition followParentRenames(TableDefinition actual, TableDefinition intended) {
+    List<Constraint> constraints = new ArrayList<>(actual.constraints());
+    for (Constraint key : intended.constraints()) {
+      constraints.replaceAll(old ->
+          (key.kind() == Constraint.Kind.FOREIGN_KEY
+                  && old.kind() == key.kind()
+                  && old.name().equals(key.name())
+                  && !old.equals(key)
+                  && isRenamedReference(
+                      ForeignKeySpec.parse(old.sql()), ForeignKeySpec.parse(key.sql())))
+              ? key
+              : old);
+    }
+    return actual.withConstraints(constraints);
+  }
+
+  private boolean isRenamedReference(ForeignKeySpec old, ForeignKeySpec key) {
+    String name = key.parent().name();
+    BiPredicate<@Nullable TableDefinition, List<String>> hadOldNames =
+        (parent, tableNames) ->
+            parent != null
+                && tableNames.getLast().equals(name)
+                && tableNames.contains(old.parent().name())
+                && IntStream.range(0, key.parentColumns().size())
+                    .allMatch(index -> {
+                      Column column = parent.findColumn(key.parentColumns().get(index));
+                      return column != null
+                          && Lineages.listNames(column).stream()
+                              .anyMatch(old.parentColumns().get(index)::equalsIgnoreCase);
+                    });
+    return old.columns().equals(key.columns())
+        && old.actions().equals(key.actions())
+        && old.parentColumns().size() == key.parentColumns().size()
+        && old.parent().database() == null
+        && key.parent().database() == null
+        && (schema != null
+            ? schema
+                .listRenames()
+                .anyMatch(names -> hadOldNames.test(schema.findDefinition(name), names))
+            : wholeShards.values().stream()
+                .anyMatch(shard ->
+                    shard.tables().containsKey(name)
+                        && hadOldNames.test(
+                            shard.tables().get(name), shard.origins().getOrigin(name).names())));
   }
 
   private TableRepair computeRepair(Source source, TableDefinition intended) {
