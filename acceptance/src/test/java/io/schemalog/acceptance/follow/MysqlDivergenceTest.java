@@ -9,6 +9,7 @@ import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -205,6 +206,39 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     otherReplica.replicateFrom(replica);
 
     assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
+  void textInAnotherCharacterSetIsDetectedBeforeThePrimarysConversion() throws Exception {
+    shard.execute("ALTER TABLE item MODIFY name TEXT CHARSET latin1");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    replica.execute(
+        "SET GLOBAL super_read_only = OFF",
+        "ALTER TABLE shop.item MODIFY name TEXT CHARSET utf8mb4");
+    shard.execute("RENAME TABLE item TO product", "INSERT product VALUES (1, 'tea')");
+
+    waitUntilRebuildIsRequested(shard.execute("INSERT product VALUES (2, 'café')"));
+  }
+
+  @Test
+  void rowsThatUseNoLateLabelOrColumnNeedNoRebuild() throws Exception {
+    shard.execute("ALTER TABLE item MODIFY name ENUM('new', 'paid')");
+    shard.mysql.waitForReplicas();
+    String sql = "ALTER TABLE shop.item MODIFY name ENUM('new', 'paid', 'refunded'), ADD total INT";
+    skipOnReplica(sql);
+    shard.execute("INSERT item VALUES (1, 'paid', NULL)");
+    shard.mysql.waitForReplicas();
+    replica.execute("SET sql_log_bin = 0", sql);
+    otherReplica.execute("STOP REPLICA");
+    shard.startCluster();
+
+    try (ChangeStreamReader reader = openSnapshot("item")) {
+      while (!reader.isFinished()) {
+        var _ = reader.poll(Duration.ofSeconds(1));
+        assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
+      }
+    }
   }
 
   @Test

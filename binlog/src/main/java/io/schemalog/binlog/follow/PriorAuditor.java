@@ -1,7 +1,6 @@
 package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
-import io.schemalog.binlog.row.RowLayout;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
@@ -9,16 +8,12 @@ import io.schemalog.binlog.topology.ServerRecord;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.codec.MalformedDataException;
-import io.schemalog.sql.ddl.syntax.StoredExpression;
-import io.schemalog.sql.parser.Token;
+import io.schemalog.protocol.rpc.Deadline;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +30,11 @@ final class PriorAuditor {
    */
   private static final long MAX_TRANSACTION_COUNT = 1_000_000;
 
+  /** A repeated comparison is followed by a pause of this many times its duration. */
+  private static final int IDLE_FACTOR = 10;
+
+  private static final Duration MAX_IDLE_TIME = Duration.ofSeconds(30);
+
   @FunctionalInterface
   private interface Search {
     GtidSet findDivergent(
@@ -45,6 +45,8 @@ final class PriorAuditor {
   private final TailerContext context;
   private final ServerRecords records;
   private final int server;
+  private GtidSet comparedSet = GtidSet.EMPTY;
+  private Deadline comparisonDue = Deadline.after(Duration.ZERO);
 
   PriorAuditor(TailerContext context, int server) {
     this.context = context;
@@ -77,74 +79,63 @@ final class PriorAuditor {
           state.uuid(),
           record -> record.withPrior(GtidSet.EMPTY).addDivergent(divergent).addUnverified(errant));
     }
-    resolveRearranged(state.uuid(), source);
+    resolveRearranged(state, source);
   }
 
   /**
-   * Waits until the server applies new rows of its rearranged tables correctly, and then checks the
-   * earlier ones.
+   * Compares the server's rows, before they are purged, until its rearranged tables fit the
+   * primary's.
    */
-  private void resolveRearranged(String uuid, VerifiedSource source)
+  private void resolveRearranged(ServerState state, VerifiedSource source)
       throws IOException, SQLException {
-    List<ServerRecords.RearrangedTable> tables = records.listRearrangedTables(uuid);
-    if (!tables.isEmpty() && server != source.server()) {
-      Map<String, Set<String>> storedColumns = new HashMap<>();
-      GtidSet executed;
-      try (MysqlSession replica = context.openSession(server);
-          MysqlSession primary = context.openSession(source.server())) {
-        for (ServerRecords.RearrangedTable rearranged : tables) {
-          String table = rearranged.table();
-          List<List<String>> columns = queryColumns(primary, table);
-          if (!toLayout(columns)
-              .listMisappliedColumns(toLayout(queryColumns(replica, table)))
-              .isEmpty()) {
-            throw new IOException("its table `" + table + "` has other columns than the primary's");
-          }
-          storedColumns.put(
-              table,
-              columns.stream()
-                  .filter(row -> row.getLast().isEmpty())
-                  .map(List::getFirst)
-                  .collect(Collectors.toSet()));
-        }
-        executed = primary.queryExecutedSet();
-        if (!replica
-            .queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", executed.toString())
-            .equals("0")) {
-          throw new IOException("it lags behind");
-        }
-      }
-      GtidSet divergent =
-          findDivergent(
-              uuid,
-              executed,
-              source,
-              (comparison, selected, isCancelled) ->
-                  comparison.findMisapplied(selected, storedColumns, isCancelled));
-      records.updateRecord(uuid, record -> record.addDivergent(divergent));
+    List<ServerRecords.RearrangedTable> tables = records.listRearrangedTables(state.uuid());
+    if (tables.isEmpty() || server == source.server()) {
+      records.removeRearrangedTables(tables);
+      comparedSet = GtidSet.EMPTY;
+      return;
+    } else if (!comparisonDue.hasPassed()) {
+      return;
     }
-    records.removeRearrangedTables(tables);
+    long startNanos = System.nanoTime();
+    ServerColumns columns = new ServerColumns(context, source.server());
+    boolean isFitting = true;
+    for (ServerRecords.RearrangedTable table : tables) {
+      isFitting &= columns.isAppliedCorrectly(table.table(), new ServerColumns(context, server));
+      // The two servers may have logged it far apart, as they may an errant transaction.
+      comparedSet = comparedSet.add(table.gtid());
+    }
+    GtidSet executed = waitForPrimarySet(source);
+    GtidSet divergent =
+        findDivergent(
+            state.uuid(),
+            executed.subtract(comparedSet).subtract(state.getOwnTransactions()),
+            source,
+            (comparison, selected, isCancelled) ->
+                columns.selectStored(comparison.findMisapplied(selected, isCancelled)));
+    records.updateRecord(state.uuid(), record -> record.addDivergent(divergent));
+    comparedSet = executed;
+    if (isFitting || !divergent.isEmpty()) {
+      records.removeRearrangedTables(tables);
+    } else {
+      comparisonDue =
+          Deadline.after(
+              Duration.ofNanos(
+                  Math.min(
+                      IDLE_FACTOR * (System.nanoTime() - startNanos), MAX_IDLE_TIME.toNanos())));
+    }
   }
 
-  /** Returns the name, the labels and the generation expression of each column. */
-  private List<List<String>> queryColumns(MysqlSession session, String table) throws SQLException {
-    return session.queryRows(
-        "SELECT column_name, IF(data_type IN ('enum', 'set'), column_type, ''), generation_expression FROM information_schema.columns WHERE table_schema = ? AND table_name = ? ORDER BY ordinal_position",
-        context.shard().getDatabase(),
-        table);
-  }
-
-  private static RowLayout toLayout(List<List<String>> columns) {
-    return new RowLayout(
-        columns.stream()
-            .map(row ->
-                new RowLayout.Field(
-                    row.getFirst(),
-                    StoredExpression.parse(row.get(1)).tokens().stream()
-                        .filter(token -> token.kind() == Token.Kind.STRING)
-                        .map(Token::value)
-                        .toList()))
-            .toList());
+  private GtidSet waitForPrimarySet(VerifiedSource source) throws IOException, SQLException {
+    try (MysqlSession replica = context.openSession(server);
+        MysqlSession primary = context.openSession(source.server())) {
+      GtidSet executed = primary.queryExecutedSet();
+      if (!replica
+          .queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", executed.toString())
+          .equals("0")) {
+        throw new IOException("it lags behind");
+      }
+      return executed;
+    }
   }
 
   /** Returns those of {@code uncompared} because of which the server has other rows. */

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.follow.SummaryReader.Summary;
-import io.schemalog.binlog.row.RowLayout;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.schema.UnreplicatedStatement;
 import io.schemalog.binlog.source.GtidSet;
@@ -15,11 +14,9 @@ import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.protocol.change.Gtid;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -45,6 +42,7 @@ final class ReplicaComparison {
   private final int source;
   private final String database;
   private final ServerFacts facts;
+  private boolean readsValues;
 
   ReplicaComparison(TailerContext context, int replica, String replicaUuid, int source) {
     this.replicaUuid = replicaUuid;
@@ -84,6 +82,8 @@ final class ReplicaComparison {
         SummaryReader replicaLog =
             new SummaryReader(
                 context.openSession(replica), facts, database, selected, isCancelled)) {
+      sourceLog.setReadsValues(readsValues);
+      replicaLog.setReadsValues(readsValues);
       while (!remaining.isEmpty()) {
         Summary actual = replicaLog.readSummary();
         Gtid gtid = actual.header().gtid();
@@ -147,28 +147,30 @@ final class ReplicaComparison {
   }
 
   /**
-   * Returns the first of {@code selected} that the replica has misapplied in one of {@code
-   * columns}, by table, or none.
+   * Returns, by the table's last name and the column, the first of {@code selected} that the
+   * replica has misapplied.
    */
-  GtidSet findMisapplied(
-      GtidSet selected, Map<String, Set<String>> columns, BooleanSupplier isCancelled)
+  Map<String, Map<String, Gtid>> findMisapplied(GtidSet selected, BooleanSupplier isCancelled)
       throws IOException, SQLException, UnfollowableException {
-    Difference difference =
+    Map<String, Map<String, Gtid>> tables = new HashMap<>();
+    readsValues = true;
+    var _ =
         findDifference(
             selected,
-            (expected, actual) ->
-                columns.entrySet().stream()
-                    .allMatch(table -> {
-                      RowLayout logged = expected.layouts().get(table.getKey());
-                      RowLayout applied = actual.layouts().get(table.getKey());
-                      return logged == null
-                          || applied == null
-                          || Collections.disjoint(
-                              logged.listMisappliedColumns(applied), table.getValue());
-                    }),
+            (expected, actual) -> {
+              for (String table : expected.values().keySet()) {
+                for (String column : actual.listMisappliedColumns(expected, table)) {
+                  tables
+                      .computeIfAbsent(table, _ -> new HashMap<>())
+                      .putIfAbsent(column, actual.header().gtid());
+                }
+              }
+              renameTables(tables, expected);
+              return true;
+            },
             _ -> {},
             isCancelled);
-    return difference == null ? GtidSet.EMPTY : GtidSet.EMPTY.add(difference.first());
+    return tables;
   }
 
   /** {@code summary} has a statement that only one of the two servers has logged. */
@@ -195,10 +197,10 @@ final class ReplicaComparison {
   }
 
   /** Applies the renames and drops of {@code summary} to the keys of {@code tables}. */
-  private void renameTables(Map<String, Gtid> tables, Summary summary) {
+  private <T> void renameTables(Map<String, T> tables, Summary summary) {
     LoggedStatement statement = tables.isEmpty() ? null : findStatement(summary);
     if (statement != null && statement.changesExistingTables()) {
-      Map<String, Gtid> before = Map.copyOf(tables);
+      Map<String, T> before = Map.copyOf(tables);
       tables.clear();
       before.forEach((table, gtid) -> {
         String name = LoggedStatement.findNameAfter(table, List.of(statement));

@@ -22,7 +22,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads which tables each transaction of a binary log changes. Used by one thread. */
@@ -37,7 +40,7 @@ final class SummaryReader implements AutoCloseable {
   record Summary(
       GtidEvent header,
       Map<String, Long> rowCounts,
-      Map<String, RowLayout> layouts,
+      Map<String, WrittenValues> values,
       @Nullable QueryEvent statement) {
     /** Returns the tables in which this is known to change fewer rows than {@code expected}. */
     List<String> listIncompleteTables(Summary expected) {
@@ -50,7 +53,31 @@ final class SummaryReader implements AutoCloseable {
       });
       return tables;
     }
+
+    /**
+     * Returns the columns of {@code table} in which another layout has given this other values than
+     * {@code expected}.
+     */
+    List<String> listMisappliedColumns(Summary expected, String table) {
+      WrittenValues logged = expected.values.get(table);
+      WrittenValues applied = values.get(table);
+      if (logged == null || applied == null || logged.layout().equals(applied.layout())) {
+        return List.of();
+      }
+      boolean isComplete =
+          Stream.of(this, expected)
+              .noneMatch(summary -> summary.rowCounts.getOrDefault(table, 0L) == UNKNOWN_ROW_COUNT);
+      return logged.layout().listMisappliedColumns(applied.layout()).stream()
+          .filter(column ->
+              !isComplete
+                  || !Objects.equals(
+                      logged.checksums().get(column), applied.checksums().get(column)))
+          .toList();
+    }
   }
+
+  /** What one transaction has written to one table; see {@link RowCounter#countRows}. */
+  record WrittenValues(RowLayout layout, Map<String, Long> checksums) {}
 
   /** {@code counter} is null if the table map is unreadable. */
   private record MappedTable(String name, @Nullable RowCounter counter) {}
@@ -70,8 +97,10 @@ final class SummaryReader implements AutoCloseable {
   private final Map<ByteBuffer, MappedTable> tablesByMap = new HashMap<>();
   private final Map<Long, MappedTable> tablesById = new HashMap<>();
   private final Map<String, Long> rowCounts = new HashMap<>();
+  private final Map<String, WrittenValues> values = new HashMap<>();
   private @Nullable QueryEvent statement;
   private boolean hasBegun;
+  private boolean readsValues;
 
   /** Takes {@code session} over, to read the transactions in {@code selected}. */
   SummaryReader(
@@ -94,11 +123,17 @@ final class SummaryReader implements AutoCloseable {
     }
   }
 
+  /** Without this, {@link Summary#values} is empty. */
+  void setReadsValues(boolean isEnabled) {
+    readsValues = isEnabled;
+  }
+
   /** Returns the next selected transaction, which must exist. */
   Summary readSummary() throws IOException, UnfollowableException {
     GtidEvent header = null;
     tablesById.clear();
     rowCounts.clear();
+    values.clear();
     statement = null;
     hasBegun = false;
     while (!isCancelled.getAsBoolean()) {
@@ -109,13 +144,7 @@ final class SummaryReader implements AutoCloseable {
         GtidEvent event = dump.findGtidEvent();
         header = event != null && selected.contains(event.gtid()) ? event : null;
       } else if (acceptEvent(dump.getEvent())) {
-        Map<String, RowLayout> layouts = new HashMap<>();
-        for (MappedTable table : tablesById.values()) {
-          if (table.counter() != null && rowCounts.containsKey(table.name())) {
-            layouts.put(table.name(), table.counter().getLayout());
-          }
-        }
-        return new Summary(header, Map.copyOf(rowCounts), layouts, statement);
+        return new Summary(header, Map.copyOf(rowCounts), Map.copyOf(values), statement);
       }
     }
     throw new IOException("the read of the binary log was cancelled");
@@ -139,7 +168,7 @@ final class SummaryReader implements AutoCloseable {
         if (table != null) {
           rowCounts.merge(
               table.name(),
-              countRows(table.counter(), event),
+              countRows(table, event),
               (first, second) ->
                   Math.min(first, second) == UNKNOWN_ROW_COUNT
                       ? UNKNOWN_ROW_COUNT
@@ -186,16 +215,27 @@ final class SummaryReader implements AutoCloseable {
     }
   }
 
-  private static long countRows(@Nullable RowCounter counter, BinlogEvent event)
-      throws IOException {
+  private long countRows(MappedTable table, BinlogEvent event) throws IOException {
+    RowCounter counter = table.counter();
+    Map<String, Long> checksums =
+        readsValues && counter != null
+            ? values
+                .computeIfAbsent(
+                    table.name(),
+                    _ ->
+                        new WrittenValues(
+                            counter.getLayout(), new TreeMap<>(String.CASE_INSENSITIVE_ORDER)))
+                .checksums()
+            : null;
     if (counter == null || event.getBodyLength() > MAX_COUNTED_EVENT_BYTES) {
       return UNKNOWN_ROW_COUNT;
     }
     EventReader body = event.readBody();
     body.skip(TABLE_ID_LENGTH);
     try {
-      return counter.countRows(event.getType(), body);
-    } catch (MalformedDataException _) {
+      return counter.countRows(event.getType(), body, checksums);
+    } catch (MalformedDataException | ArrayIndexOutOfBoundsException _) {
+      // A replica logs the number of a label that it lacks.
       return UNKNOWN_ROW_COUNT;
     }
   }

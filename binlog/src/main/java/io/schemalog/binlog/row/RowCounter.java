@@ -7,11 +7,17 @@ import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the rows in the events of one table map, without a definition. Confined to one thread. */
 public final class RowCounter {
   private final FieldDecoder[] fields;
   private final RowLayout layout;
+  private final List<String> names;
+  private final ByteWriter value = new ByteWriter();
   private final ByteWriter scratch = new ByteWriter();
 
   /**
@@ -22,6 +28,7 @@ public final class RowCounter {
   public RowCounter(EventReader body, ServerFacts server) throws UnfollowableException {
     TableMap map = new TableMap(body, server);
     fields = map.createDecoders();
+    names = map.listNames();
     layout = map.createLayout();
   }
 
@@ -29,8 +36,12 @@ public final class RowCounter {
     return layout;
   }
 
-  /** {@code body} is after the table id. */
-  public int countRows(int eventType, EventReader body) {
+  /**
+   * {@code body} is after the table id.
+   *
+   * @param checksums by column name, gets a checksum of the written values other than NULL
+   */
+  public int countRows(int eventType, EventReader body, @Nullable Map<String, Long> checksums) {
     TableDecoder.skipHeader(body, fields.length);
     int[] firstOrdinals = readOrdinals(body);
     boolean isUpdate = eventType != EventTypes.WRITE_ROWS && eventType != EventTypes.DELETE_ROWS;
@@ -40,11 +51,11 @@ public final class RowCounter {
     }
     int rowCount = 0;
     for (; body.remaining() > 0; rowCount++) {
-      skipImage(firstOrdinals, body);
+      readImage(firstOrdinals, body, eventType == EventTypes.WRITE_ROWS ? checksums : null);
       if (eventType == EventTypes.PARTIAL_UPDATE_ROWS) {
         var _ = TableDecoder.readPatchBitmap(body, fields);
       }
-      skipImage(secondOrdinals, body);
+      readImage(secondOrdinals, body, checksums);
     }
     return rowCount;
   }
@@ -56,12 +67,31 @@ public final class RowCounter {
         .toArray();
   }
 
-  private void skipImage(int[] ordinals, EventReader body) {
+  private void readImage(int[] ordinals, EventReader body, @Nullable Map<String, Long> checksums) {
     int nullBitmap = body.skip(Math.ceilDiv(ordinals.length, Byte.SIZE));
     for (int index = 0; index < ordinals.length; index++) {
       if (!TableDecoder.isSet(body.array(), nullBitmap, index)) {
-        fields[ordinals[index]].skipField(body, scratch);
+        int ordinal = ordinals[index];
+        if (checksums == null) {
+          fields[ordinal].skipField(body, scratch);
+        } else {
+          checksums.merge(names.get(ordinal), readChecksum(fields[ordinal], body), Long::sum);
+        }
       }
     }
+  }
+
+  private long readChecksum(FieldDecoder field, EventReader body) {
+    CRC32 checksum = new CRC32();
+    int start = body.position();
+    if (field.isJson() || field.isHidden()) {
+      field.skipField(body, scratch);
+      checksum.update(body.array(), start, body.position() - start);
+    } else {
+      value.clear();
+      field.writeField(body, value, scratch);
+      checksum.update(value.array(), 0, value.size());
+    }
+    return checksum.getValue();
   }
 }

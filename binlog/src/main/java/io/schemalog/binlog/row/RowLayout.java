@@ -1,15 +1,24 @@
 package io.schemalog.binlog.row;
 
+import io.schemalog.catalog.value.CharacterSets;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /** A replica applies a row by the ordinals of its columns and labels, and ignores their names. */
 public record RowLayout(List<Field> fields) {
-  /** {@code labels} is empty unless the column is an ENUM or SET. */
-  public record Field(String name, List<String> labels) {}
+  /**
+   * {@code labels} is empty unless the column is an ENUM or SET, and {@code charset} unless it has
+   * text.
+   */
+  public record Field(String name, List<String> labels, String charset) {
+    private boolean canReadTextOf(Field other) {
+      return charset.equals(other.charset)
+          || (charset.equals("utf8mb4") && CharacterSets.isUtf8Subset(other.charset));
+    }
+  }
 
   /**
-   * Returns the columns whose values a replica with the layout {@code applied} drops or misreads.
+   * Returns the columns whose values a replica with the layout {@code applied} may drop or misread.
    */
   public List<String> listMisappliedColumns(RowLayout applied) {
     if (applied.startsWithGeneratedKey() && !startsWithGeneratedKey()) {
@@ -33,6 +42,7 @@ public record RowLayout(List<Field> fields) {
     Field actual = fields.get(ordinal);
     return (actual.name().equalsIgnoreCase(expected.name())
             || fields.stream().noneMatch(other -> other.name().equalsIgnoreCase(expected.name())))
+        && actual.canReadTextOf(expected)
         && actual.labels().stream()
             .limit(expected.labels().size())
             .toList()

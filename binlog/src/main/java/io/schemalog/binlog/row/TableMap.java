@@ -97,13 +97,18 @@ final class TableMap {
 
   RowLayout createLayout() {
     return new RowLayout(
-        columns.stream()
-            .filter(column -> !column.isHidden())
-            .map(column ->
-                new RowLayout.Field(
-                    column.name(),
-                    column.type().collation() == null ? List.of() : column.type().labels()))
-            .toList());
+        columns.stream().filter(column -> !column.isHidden()).map(TableMap::createField).toList());
+  }
+
+  private static RowLayout.Field createField(MappedColumn column) {
+    Collation collation = column.type().collation();
+    return collation == null
+        ? new RowLayout.Field(column.name(), List.of(), "")
+        : new RowLayout.Field(column.name(), column.type().labels(), collation.charset());
+  }
+
+  List<String> listNames() {
+    return columns.stream().map(MappedColumn::name).toList();
   }
 
   /** Throws unless the columns and the primary key are those of {@code definition}. */

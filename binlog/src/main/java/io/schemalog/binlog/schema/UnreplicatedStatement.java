@@ -40,13 +40,17 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
     };
   }
 
-  /** Returns the tracked table whose columns or labels the statement may add or move, or null. */
+  /**
+   * Returns the tracked table whose columns or labels the statement may add, move or convert, or
+   * null.
+   */
   public @Nullable String findRearrangedTable() {
     if (statement.findParsedDdl() instanceof DdlStatement.AlterTable alter
         && alter.clauses().stream()
             .anyMatch(clause ->
                 clause instanceof TableClause.AddColumn
                     || clause instanceof TableClause.ChangeColumn
+                    || clause instanceof TableClause.SetCharacterSet
                     || clause instanceof TableClause.DropColumn)) {
       TableName table = statement.getTableNames().normalizeName(alter.newName());
       return table.database() == null ? table.name() : null;
