@@ -26,8 +26,8 @@ final class RowFormats {
   /** Fewer formats suffice if their converters retain more than this. */
   private static final int MAX_SHORT_CHAIN_BYTES = 256 << 10;
 
-  /** Or more than this multiple of the table's limit, which bounds the sum over all tables. */
-  private static final int SHORT_CHAIN_LIMIT_FACTOR = 4;
+  /** Or if the rows take less than this multiple of them, which bounds the sum over all tables. */
+  private static final int ROW_BYTES_PER_CHAIN_BYTE = 4;
 
   private static final int MAX_CACHED_CONVERTERS = 256;
 
@@ -89,10 +89,10 @@ final class RowFormats {
   /**
    * Returns whether old rows should be rewritten since their converters exceed {@code maxBytes}.
    */
-  boolean exceedsConverterLimit(long maxBytes) {
+  boolean exceedsConverterLimit(long maxBytes, long rowBytes) {
     return (chain.getLength() >= MIN_FORMATS_PER_COMPACTION
             || chain.getRetainedBytes()
-                > Math.min(MAX_SHORT_CHAIN_BYTES, SHORT_CHAIN_LIMIT_FACTOR * maxBytes))
+                > Math.min(MAX_SHORT_CHAIN_BYTES, rowBytes / ROW_BYTES_PER_CHAIN_BYTE))
         && chain.getRetainedBytes() > maxBytes;
   }
 

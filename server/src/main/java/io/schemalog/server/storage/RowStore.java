@@ -329,7 +329,8 @@ public final class RowStore {
     }
     RowFormats formats = table.getLayout().getFormats();
     if (formats.needsCompaction()
-        || formats.exceedsConverterLimit(maxConverterBytes / (tables.size() + 1))) {
+        || formats.exceedsConverterLimit(
+            maxConverterBytes / (tables.size() + 1), table.getStoredRowBytes())) {
       startCompaction(table);
     }
     if (needsBuild) {

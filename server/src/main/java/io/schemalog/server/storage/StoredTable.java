@@ -22,6 +22,7 @@ public final class StoredTable {
   private @Nullable LargeWrite largeWrite;
 
   private long rowCount;
+  private long storedRowBytes;
   private boolean wasRekeyed;
 
   /** An upper bound on the size of any row in the current definition, unless unmeasured. */
@@ -167,6 +168,10 @@ public final class StoredTable {
     return wasRekeyed;
   }
 
+  long getStoredRowBytes() {
+    return storedRowBytes;
+  }
+
   public long getRowCount() {
     return rowCount;
   }
@@ -236,6 +241,7 @@ public final class StoredTable {
     layout.getFormats().countRow(previous, -1);
     layout.getFormats().countRow(value, 1);
     rowCount += (value == null ? 0 : 1) - (previous == null ? 0 : 1);
+    storedRowBytes += (value == null ? 0 : value.length) - (previous == null ? 0 : previous.length);
     return previous;
   }
 

@@ -14,9 +14,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class RowFormatsTest {
   @ParameterizedTest
-  @CsvSource({"10, 4096, false", "5000, 100000, true", "220, 4096, true", "220, 20000, false"})
+  @CsvSource({
+    "10, 100000, false",
+    "5000, 100000000, true",
+    "220, 1000, true",
+    "220, 1000000, false"
+  })
   void oneChangeExceedsTheLimitOnlyIfItsDefinitionsAreLarge(
-      int labelCount, long maxBytes, boolean expected) {
+      int labelCount, long rowBytes, boolean expected) {
     List<String> labels = IntStream.range(0, labelCount).mapToObj(Integer::toString).toList();
     Column category =
         Column.of(1, "category", ColumnType.of(TypeKind.ENUM).withLabels(labels), true);
@@ -29,7 +34,7 @@ class RowFormatsTest {
     RowFormats formats = new RowFormats();
     formats.countRow(formats.encode(new byte[0]), 1);
 
-    assertThat(formats.evolve(change, new ConverterCache(0)).exceedsConverterLimit(maxBytes))
+    assertThat(formats.evolve(change, new ConverterCache(0)).exceedsConverterLimit(0, rowBytes))
         .isEqualTo(expected);
   }
 }
