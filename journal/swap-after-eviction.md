@@ -12,5 +12,8 @@
 
 **Cost.** Two to seven more bytes in a result.
 
+**A regression.** An independent tester (a model) showed that one rollout can create and swap a table on the canary before it creates it elsewhere. Once the canary had evicted that, equal shards got 9001.
+Such tables now conflict with no evicted one (`evictedRolloutThatCreatedAndSwappedIsNoConflict`).
+
 **A failed attempt.** Without the comparison of times, two old tables are covered too. But a shard that has evicted the swap then looks like one that has not run it, and the table is refused until all shards
 have evicted it; `swapThatOneShardHasEvictedIsNoConflict` fails. An exact fix would store identities in checkpoints. The case of two old tables is a known issue.

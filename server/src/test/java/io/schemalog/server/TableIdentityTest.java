@@ -153,6 +153,32 @@ final class TableIdentityTest {
     assertThat(hasConflict("shadow")).isFalse();
   }
 
+  @Test
+  void evictedRolloutThatCreatedAndSwappedIsNoConflict() {
+    reloadShadow(first, "reload");
+    applyDdl(first, SWAP, "reload");
+    evictHistory(first);
+
+    second.log.proposalMillis = first.log.proposalMillis;
+    reloadShadow(second, "reload");
+    applyDdl(second, SWAP, "reload");
+
+    assertThat(hasConflict("live")).isFalse();
+  }
+
+  @Test
+  void swapIsDetectedAfterThousandsOfVersions() {
+    for (int cycle = 0; cycle < 1500; cycle++) {
+      applyDdl(first, SWAP, null);
+      if (cycle % 101 == 0) {
+        assertThat(hasConflict("live")).as("cycle %d", cycle).isTrue();
+      }
+      applyDdl(second, SWAP, null);
+      applyDdlToBoth("TRUNCATE shadow", null);
+    }
+    assertThat(hasConflict("live")).isFalse();
+  }
+
   private static void evictHistory(ServerFixture server) {
     server.log.proposalMillis += 1000;
     for (int count = 0; count < 50; count++) {

@@ -9,6 +9,7 @@ import io.schemalog.protocol.query.TableIdentity;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,7 @@ public final class TableIdentities {
    * What the history has of a table's past.
    *
    * @param creation the first version, or the oldest known one if {@code isTraced} is false
-   * @param millis the time of the creation, or an upper bound if {@code isTraced} is false
+   * @param millis the time of the creation or 0, or an upper bound if {@code isTraced} is false
    * @param formerNames newest first
    */
   private record Origin(
@@ -37,11 +38,18 @@ public final class TableIdentities {
       int generationHash,
       VersionKey creation,
       boolean isTraced,
-      boolean hasRollout,
+      @Nullable String rolloutId,
       long millis,
       List<String> formerNames) {
     int getNameHash() {
       return creation.name.hashCode();
+    }
+
+    /** One rollout can create and swap a table on another shard before it creates it here. */
+    Origin withRenames(Set<String> names, Set<@Nullable String> renamingRolloutIds) {
+      long earliestMillis = isTraced && renamingRolloutIds.contains(rolloutId) ? 0 : millis;
+      return new Origin(
+          hash, generationHash, creation, isTraced, rolloutId, earliestMillis, List.copyOf(names));
     }
 
     List<Integer> listHashes() {
@@ -51,7 +59,7 @@ public final class TableIdentities {
     /** An untraced table's own first name is unknown, so no name distinguishes it from another. */
     Stream<Integer> getDistinguishingHashes(Origin other) {
       if (!isTraced) {
-        return other.hasRollout ? Stream.of(other.hash) : Stream.empty();
+        return other.rolloutId != null ? Stream.of(other.hash) : Stream.empty();
       }
       return other.listHashes().stream().filter(otherHash -> !listHashes().contains(otherHash));
     }
@@ -71,6 +79,9 @@ public final class TableIdentities {
   private final Map<VersionKey, Origin> origins = new HashMap<>();
   private final Map<String, TableIdentity> identities = new HashMap<>();
   private long identitiesIndex;
+
+  /** The origins of tables with very many versions, at which their next traces end. */
+  private final Map<VersionKey, Origin> longTraces = new HashMap<>();
 
   public TableIdentities(ShardState state) {
     this.state = state;
@@ -148,12 +159,23 @@ public final class TableIdentities {
   private Origin traceOrigin(SchemaHistory history, VersionKey current, long currentTableId) {
     long tableId = currentTableId;
     Set<String> formerNames = new LinkedHashSet<>();
+    Set<@Nullable String> renamingRolloutIds = new HashSet<>();
     VersionKey key = current;
-    long latestCreationMillis = 0;
-    for (int count = 0; count < MAX_VERSION_COUNT; count++) {
+    int count = 0;
+    Origin origin;
+    while ((origin = longTraces.remove(key)) == null) {
       TimedChange change = state.getTimeline().findChange(history, key.index);
       if (change == null) {
-        latestCreationMillis = state.getTimeline().getCompleteSinceMillis();
+        int hash = key.name.hashCode();
+        origin =
+            new Origin(
+                hash,
+                hash,
+                key,
+                false,
+                null,
+                state.getTimeline().getCompleteSinceMillis(),
+                List.of());
         break;
       }
       TimedChange.Table source = change.findSource(tableId);
@@ -163,24 +185,29 @@ public final class TableIdentities {
       }
       TableVersion previous = source.before();
       if (previous == null) {
-        return createOrigin(history, key, change, List.copyOf(formerNames));
+        origin = createOrigin(history, key, change);
+        break;
       }
-      if (!source.name().equals(current.name)) {
+      if (!source.name().equals(key.name)) {
         formerNames.add(source.name());
+        renamingRolloutIds.add(change.origin().rolloutId());
       }
       tableId = previous.tableId();
       key = new VersionKey(source.name(), previous.index());
-      latestCreationMillis = change.timeMillis();
+      count++;
     }
-    int hash = key.name.hashCode();
-    return new Origin(
-        hash, hash, key, false, false, latestCreationMillis, List.copyOf(formerNames));
+    formerNames.addAll(origin.formerNames);
+    formerNames.remove(current.name);
+    origin = origin.withRenames(formerNames, renamingRolloutIds);
+    if (count > MAX_VERSION_COUNT || !key.equals(origin.creation)) {
+      longTraces.put(current, origin);
+    }
+    return origin;
   }
 
-  private Origin createOrigin(
-      SchemaHistory history, VersionKey key, TimedChange creation, List<String> formerNames) {
-    Timeline timeline = state.getTimeline();
+  private Origin createOrigin(SchemaHistory history, VersionKey key, TimedChange creation) {
     String rolloutId = creation.origin().rolloutId();
+    Timeline timeline = state.getTimeline();
     List<TimedChange> earlier =
         timeline
             .getChangesBefore(history, key.name, key.index)
@@ -202,8 +229,7 @@ public final class TableIdentities {
           computeHash(
               rolloutId + "/" + key.name + "/" + computeNextGeneration(key.name, ofRollout));
     }
-    return new Origin(
-        hash, generationHash, key, true, rolloutId != null, creation.timeMillis(), formerNames);
+    return new Origin(hash, generationHash, key, true, rolloutId, creation.timeMillis(), List.of());
   }
 
   private static int computeHash(String text) {
