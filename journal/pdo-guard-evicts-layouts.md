@@ -5,4 +5,4 @@
 - **Cause.** `FirstLayouts` forgot the least recently used, and ignored a seventeenth list of names.
 - **Fix.** An evicted entry leaves a digest of its names. Other names then get 9001 and close the connection, as a seventeenth list does.
 - **Test.** `StatementReplyTest.pdoStatementIsProtectedAfterManyOthers`.
-- **Cost.** An estimated 64 bytes for each evicted entry, from the budget of prepared statements; if that is exhausted, the connection is closed. For an evicted entry, a rename closes it too.
+- **Cost.** [One bit](pdo-guard-exhausts-budget.md) for each evicted entry. For an evicted entry, a rename closes it too.

@@ -283,8 +283,12 @@ class StatementReplyTest {
   }
 
   private static String runPhpScript(String script) {
+    return runPhpScript(cluster, script);
+  }
+
+  private static String runPhpScript(TestCluster target, String script) {
     return CommandResult.run(
-            List.of("php", "-r", script, "--", RouterFixtures.getOptionFile(cluster)))
+            List.of("php", "-r", script, "--", RouterFixtures.getOptionFile(target)))
         .requireSuccess();
   }
 
@@ -400,6 +404,34 @@ class StatementReplyTest {
                         cluster.getPassword()))
                 .requireSuccess())
         .isEqualToIgnoringWhitespace("5 5 9001 5000000000");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.PHP)
+  void phpConnectionsNeedNoBudgetForTheirSelectLists() throws Exception {
+    String source =
+        """
+        $options = parse_ini_file($argv[1], false, INI_SCANNER_RAW);
+        $pdo = new PDO("mysql:host={$options['host']};port={$options['port']}", $options['user'], $options['password']);
+        $pdo->exec('CREATE TABLE item (id INT PRIMARY KEY)');
+        $pdo->setAttribute(PDO::ATTR_EMULATE_PREPARES, false);
+        $statements = [];
+        foreach ([100000, 1000, 1] as $length) {
+            try {
+                while (true) {
+                    $suffix = $length > 1 ? count($statements) : '';
+                    $statements[] = $pdo->prepare("SELECT id FROM item WHERE id = '" . str_repeat('0', $length) . "$suffix'");
+                }
+            } catch (PDOException $error) {
+                echo $error->errorInfo[1], ' ';
+            }
+        }
+        $pdo->setAttribute(PDO::ATTR_EMULATE_PREPARES, true);
+        foreach (range(1, 400) as $count) $pdo->query('SELECT *' . str_repeat(', 0', $count) . ' FROM item');
+        """;
+    try (TestCluster small = TestCluster.start(1, 1, "router_heap=64MB")) {
+      assertThat(runPhpScript(small, source)).contains("1461 1461 1461");
+    }
   }
 
   private static String runNodeScript(String source) {

@@ -50,7 +50,6 @@ public final class ClientConnection {
   private final int id;
   private final HandshakeResponse handshake;
   private final ConnectionBudget budget;
-  private final ConnectionBudget preparedBudget;
   private final Executor encodingExecutor;
   private final CommandHandler commands;
 
@@ -79,7 +78,6 @@ public final class ClientConnection {
       MysqlServer server,
       CommandHandler commands) {
     this.budget = server.getBufferBudget();
-    this.preparedBudget = server.getPreparedBudget();
     this.encodingExecutor = server.getEncodingExecutor();
     this.channel = channel;
     this.id = id;
@@ -387,11 +385,6 @@ public final class ClientConnection {
    */
   public void onServerCharacterSetAssigned() {
     cachesColumnTypes = handshake.usesCLibrary();
-  }
-
-  /** Returns the budget for what all connections remember about their statements. */
-  public ConnectionBudget getPreparedBudget() {
-    return preparedBudget;
   }
 
   boolean cachesColumnNames() {

@@ -3,17 +3,17 @@ package io.schemalog.router.session;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.schemalog.catalog.Fingerprint;
-import io.schemalog.mysql.server.ConnectionBudget;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.sql.query.Query;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first columns that a connection got for each {@code SELECT *}. An emulated PDO statement
@@ -25,12 +25,6 @@ final class FirstLayouts {
 
   private static final int MAX_NAME_LIST_COUNT = 16;
 
-  /** Estimates the memory of an entry of {@link #evictedNames}. */
-  private static final int EVICTED_ENTRY_BYTES = 64;
-
-  /** The digest of the latest of the {@code nameListCount} lists of names that a key had. */
-  private record EvictedNames(long digest, int nameListCount) {}
-
   private record Key(String tableName, int selectListHash, int columnCount) {
     long computeDigest() {
       return Fingerprint.digest(
@@ -39,16 +33,19 @@ final class FirstLayouts {
     }
   }
 
-  private final ConnectionBudget budget;
+  private final Supplier<NameListIds> currentIds;
 
-  /** What remains of the least recently used keys, by their digests. */
-  private final LongObjectMap<EvictedNames> evictedNames = new LongObjectHashMap<>(1);
+  /** Null until the first eviction. */
+  private @Nullable NameListIds nameListIds;
+
+  /** The lists of names that were sent for the least recently used keys. */
+  private final BitSet evictedIds = new BitSet(0);
 
   private final SequencedMap<Key, List<ResultLayout>> layouts =
       new LinkedHashMap<>(0, 0.75f, /* accessOrder= */ true);
 
-  FirstLayouts(ConnectionBudget budget) {
-    this.budget = budget;
+  FirstLayouts(Supplier<NameListIds> currentIds) {
+    this.currentIds = currentIds;
   }
 
   /**
@@ -78,31 +75,33 @@ final class FirstLayouts {
     return layouts.getOrDefault(createKey(query, layout), List.of(layout)).getFirst();
   }
 
-  void clear() {
-    budget.release((long) EVICTED_ENTRY_BYTES * evictedNames.size());
-    evictedNames.clear();
-    layouts.clear();
-  }
-
-  /** Returns false if {@code key} was evicted with other names, or the budget is exhausted. */
+  /** Returns false if {@code key} was evicted with other names, or no other key can be evicted. */
   private boolean tryAddKey(Key key, ResultLayout layout) {
-    long keyDigest = key.computeDigest();
-    EvictedNames evicted = evictedNames.get(keyDigest);
-    if (evicted != null) {
-      boolean hasSameNames = evicted.digest() == layout.computeColumnNamesDigest();
-      if (!hasSameNames || evicted.nameListCount() > 1) {
-        return hasSameNames;
-      }
-      evictedNames.remove(keyDigest);
-    } else if (layouts.size() == MAX_LAYOUT_COUNT && !budget.tryReserve(EVICTED_ENTRY_BYTES)) {
-      return false;
-    }
     if (layouts.size() == MAX_LAYOUT_COUNT) {
-      Map.Entry<Key, List<ResultLayout>> oldest = requireNonNull(layouts.pollFirstEntry());
-      List<ResultLayout> sent = oldest.getValue();
-      evictedNames.put(
-          oldest.getKey().computeDigest(),
-          new EvictedNames(sent.getLast().computeColumnNamesDigest(), sent.size()));
+      if (nameListIds == null) {
+        nameListIds = currentIds.get();
+      }
+      List<Long> sentDigests =
+          nameListIds.getIds(key.computeDigest()).entrySet().stream()
+              .filter(entry -> evictedIds.get(entry.getValue()))
+              .map(Map.Entry::getKey)
+              .toList();
+      long digest = layout.computeColumnNamesDigest();
+      if (sentDigests.stream().anyMatch(sent -> sent != digest)) {
+        // All lists that were sent fit each other.
+        return sentDigests.contains(digest);
+      }
+      Map.Entry<Key, List<ResultLayout>> oldest = requireNonNull(layouts.firstEntry());
+      for (ResultLayout sent : oldest.getValue()) {
+        int id =
+            nameListIds.findOrAddId(
+                oldest.getKey().computeDigest(), sent.computeColumnNamesDigest());
+        if (id < 0) {
+          return false;
+        }
+        evictedIds.set(id);
+      }
+      layouts.pollFirstEntry();
     }
     layouts.put(key, new ArrayList<>(List.of(layout)));
     return true;

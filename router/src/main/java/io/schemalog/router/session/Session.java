@@ -65,7 +65,7 @@ final class Session implements SessionHandler {
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
     this.queries = new QueryTracker(context.getRouter().getContext().loop());
-    this.firstLayouts = new FirstLayouts(connection.getPreparedBudget());
+    this.firstLayouts = new FirstLayouts(context::getNameListIds);
     this.rollbackGuard = new RollbackGuard(context.getRouter().getContext().loop(), connection);
     context.getSessions().addSession(connection.getId(), queries);
   }
@@ -185,7 +185,6 @@ final class Session implements SessionHandler {
     closed = true;
     context.getSessions().removeSession(connection.getId());
     backgroundParser.close();
-    firstLayouts.clear();
     state.rollBack();
   }
 
@@ -334,7 +333,7 @@ final class Session implements SessionHandler {
       connection.closeWithError(
           new SqlException(
               SqlError.SCHEMA_MISMATCH,
-              "The columns of '%s' changed to %s, but PDO may keep their former names; connect again"
+              "The columns of '%s' are %s, but PDO may keep former names; connect again"
                   .formatted(query.getTableName(), layout.getNames())));
     }
   }

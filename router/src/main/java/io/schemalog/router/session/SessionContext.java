@@ -38,6 +38,7 @@ public final class SessionContext {
   private final UsageRecorder usage;
   private final boolean followsMysql;
   private final SessionRegistry sessions;
+  private NameListIds nameListIds = new NameListIds();
 
   /** Pooled connections prepare the same statements; one copy of each stays in the CPU's caches. */
   private final Cache<String, PreparedQuery> preparedQueries =
@@ -149,5 +150,13 @@ public final class SessionContext {
           new ResultField(column.name(), column.type(), column.nullable(), source, primaryKey));
     }
     return new ResultLayout(fields);
+  }
+
+  /** A full instance is freed once the connections that use it have closed. */
+  NameListIds getNameListIds() {
+    if (nameListIds.isFull()) {
+      nameListIds = new NameListIds();
+    }
+    return nameListIds;
   }
 }
