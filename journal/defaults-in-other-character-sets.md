@@ -10,8 +10,8 @@ Found by independent testers (models), and by a matrix of defaults.
   label is marked unless its collation is known.
 - Test: `DefaultMatrixTest`, `UnusualStatementsTest`. `SeededFollowTest` again generates a changed type under an expression, `CREATE TABLE ... SELECT` of any
   defaults, `explicit_defaults_for_timestamp`, `DROP DEFAULT` of a `TIMESTAMP`, row formats and invalid dates.
-- Still outside the generator: `CONVERT TO` together with an added `VARCHAR(20000) UNIQUE`. With no Schemalog running, 14 of 1,114 random conversions that add
-  a text column ended mysqld 8.4.2 with signal 11, and all 14 had that form. The other forms have a test method of their own.
+- Still outside the generator: `CONVERT TO` together with an added `UNIQUE` column of 255 or more characters. With no Schemalog running, 14 of 1,114 random conversions that add
+  a text column ended mysqld 8.4.2 with signal 11, all with a `VARCHAR(20000) UNIQUE`. A replay of seed 91065 did so with a `CHAR(255) UNIQUE`. The other forms have a test method of their own.
   The test accepts the stop at labels that
   MySQL makes invalid text. Longer runs found two seeds in which only the spelling of an expression differs, which the manual describes.
 - The restored cases showed that a revert from `YEAR` left `n <> 1977` for `n <> 77`. It is now refused (`SeededRevertTest`).

@@ -2,7 +2,10 @@ package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.ComparedConstants;
 import io.schemalog.catalog.identity.TableEquivalence;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -83,5 +86,18 @@ final class ComparedConstantsTest {
             TableEquivalence.areEquivalent(
                 database.history.catalog().find("t"), database.history.catalog().find("u")))
         .isFalse();
+  }
+
+  @Test
+  void convertedIntroducerKeepsTheRecordedSpelling(FollowedDatabase database) throws Exception {
+    String sql = "CREATE TABLE %s (n TEXT, g TEXT AS (CONCAT(n, %s))) CHARSET latin1";
+    database.executeAndCheck(sql.formatted("t", "'x'"), sql.formatted("u", "_latin1'x'"));
+    TableDefinition recorded = database.history.catalog().find("t");
+
+    assertThat(
+            ComparedConstants.copySpellings(recorded, database.history.catalog().find("u"))
+                .findColumn("g")
+                .generation())
+        .isEqualTo(recorded.findColumn("g").generation());
   }
 }

@@ -69,10 +69,10 @@ final class RandomStatements {
         + values.pick("COMPACT", "REDUNDANT", "DYNAMIC");
   }
 
-  /** Omits a unique VARCHAR(20000), at which mysqld 8.4.2 can end with a segmentation fault. */
+  /** Omits a long unique column, at which mysqld 8.4.2 can end with a segmentation fault. */
   String createConversionWithTextColumn() {
     String column = createColumn();
-    if (!column.contains("CHAR(") || column.matches("VARCHAR\\(20000\\).* UNIQUE")) {
+    if (!column.contains("CHAR(") || column.matches("(VAR)?CHAR\\(\\d{3,}\\).* UNIQUE")) {
       return createConversionWithTextColumn();
     }
     return values

@@ -61,7 +61,7 @@ public final class ComparedConstants {
 
   /** Returns {@code table} with one spelling for all such literals that have the same value. */
   public static TableDefinition normalizeSpellings(TableDefinition table) {
-    return mapExpressions(table, sql -> normalizeSql(normalizeIntroducers(sql), table));
+    return mapExpressions(table, sql -> normalizeSql(sql, table));
   }
 
   /** Returns {@code target} with the spelling that {@code source} has for an equal expression. */
@@ -116,7 +116,7 @@ public final class ComparedConstants {
 
   private static String normalizeSql(String sql, TableDefinition table) {
     return convertSql(
-        sql,
+        normalizeIntroducers(sql),
         table,
         (column, value) ->
             column.type().kind() == TypeKind.BIGINT && value.toString().matches("-?" + NUMBER)
