@@ -10,6 +10,7 @@ see whether MySQL rejects it; in seed 242 it was the rollout's own statement.
 always rejects, and reads the reason. A repair adds `FORCE` if the renamed column is in any index, since a rebuild is correct.
 
 A second tester (a model) found that a backup lock made that question time out, which refused the rollout. The check now leaves it to the shard, which waits; see `combinedRenamePassesItsCheckDuringABackup`.
+The same tester found that a column's own foreign key hid such a child, so the rejected statement also drops that key; see `RevertFormsTest.findsTheHiddenChild*`.
 
 **Tests.** `MysqlInspectionTest.refusesAnInstantStatementThatBreaksAForeignKey` and `refusesARevert*`, `RepairFormsTest`, and both seeds.
 

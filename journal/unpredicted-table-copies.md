@@ -6,6 +6,9 @@
 
 **Fix.** `AlterCost` knows both, so a rollout calls them `blocking` too. Seed 574 was refused needlessly, because the check gave a generated text column the type of its expression; it is now text.
 
-**Left.** Seeds 307 and 394 are refused although MySQL would accept them: the bytes of a non-ASCII label in `hp8` or `cp1256` are unknown offline, so a copy is assumed.
+Seed 610 showed a third copy: a revert drops and adds a renamed index, which may be the implicit primary key of a table with a `FULLTEXT` index. Seed 593 failed because the double 1e35
+compared equal to the largest `DECIMAL(53,18)`. The check has both rules now, and `RevertFormsTest` a case for each.
+
+**Left.** Seeds 307, 394 and 439 are refused although MySQL would accept them: the bytes of a non-ASCII label in `hp8` or `cp1256` are unknown offline, so a copy is assumed.
 
 **Tests.** `RevertFormsTest.refusesAnUnobviousCopyOfAZeroDate`, and seeds 498 and 574. **Cost.** None: it reads only definitions.

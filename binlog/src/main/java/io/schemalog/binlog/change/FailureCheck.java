@@ -296,7 +296,10 @@ public final class FailureCheck {
                         .map(part -> table.findColumnById(part.columnId()))
                         .allMatch(column -> column != null && !column.nullable()))
             .toList();
-    return candidates.size() > 1
+    boolean hasFulltext =
+        table.indexes().stream().anyMatch(index -> index.kind() == IndexDefinition.Kind.FULLTEXT);
+    // With a FULLTEXT index, the rebuild for the only such key is a copy too.
+    return candidates.size() > (hasFulltext ? 0 : 1)
         && candidates.getFirst().kind() != IndexDefinition.Kind.PRIMARY
         && statement.clauses().stream()
             .anyMatch(clause ->

@@ -83,6 +83,15 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
     } else if (hasFamily(Family.FLOAT, Family.DOUBLE) && target.kind() == TypeKind.BIGINT) {
       // MySQL converts through a signed integer.
       return List.of(formatOutOfRange(), value + " > " + Long.MAX_VALUE);
+    } else if (hasFamily(Family.DOUBLE, Family.JSON) && target.kind() == TypeKind.DECIMAL) {
+      // As a double, the largest DECIMAL can equal the next power of ten.
+      String isDouble =
+          hasFamily(Family.JSON) ? "JSON_TYPE(%s) = 'DOUBLE'".formatted(value) : "TRUE";
+      return List.of(
+          formatMismatch(NUMBER_PATTERN),
+          formatOutOfRange(),
+          "%s AND ABS(%s + 0) >= 1e%d"
+              .formatted(isDouble, value, target.length() - target.scale()));
     }
     return switch (target.family()) {
       case INTEGER, DECIMAL, FLOAT, DOUBLE, YEAR ->

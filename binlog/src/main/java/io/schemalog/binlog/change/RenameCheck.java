@@ -1,14 +1,18 @@
 package io.schemalog.binlog.change;
 
+import static java.util.stream.Collectors.joining;
+
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
+import io.schemalog.sql.ddl.render.ReusedColumnNames;
 import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
@@ -25,13 +29,10 @@ import java.util.TreeMap;
  * journal/instant-rename-crashes-mysql.md and journal/exchanged-column-names.md.
  */
 public final class RenameCheck {
-  private static final String ROLE_QUERY =
-      """
-      SELECT IF(table_schema = DATABASE(), 'tracked child', 'untracked child') FROM information_schema.key_column_usage
-      WHERE referenced_table_schema = DATABASE() AND referenced_table_name = ? AND referenced_column_name = ?
-      UNION SELECT 'parent' FROM information_schema.key_column_usage
-      WHERE table_schema = DATABASE() AND table_name = ? AND column_name = ? AND referenced_table_name IS NOT NULL
-      """;
+  private static final String CHILD_QUERY =
+      "SELECT table_schema = DATABASE() FROM information_schema.key_column_usage WHERE referenced_table_schema = DATABASE() AND referenced_table_name = ? AND referenced_column_name = ?";
+  private static final String OWN_KEY_QUERY =
+      "SELECT constraint_name FROM information_schema.key_column_usage WHERE table_schema = DATABASE() AND table_name = ? AND column_name = ? AND referenced_table_name IS NOT NULL";
 
   private RenameCheck() {}
 
@@ -55,7 +56,10 @@ public final class RenameCheck {
     }
     String table = statement.table().name();
     Map<String, String> newNames = mapNewNames(statement);
-    boolean reusesName = newNames.values().stream().anyMatch(newNames::containsKey);
+    TableDefinition recorded = history.catalog().find(table);
+    boolean reusesName =
+        newNames.values().stream().anyMatch(newNames::containsKey)
+            && (recorded == null || ReusedColumnNames.mayHaveRowVersions(recorded));
     boolean addsOrDropsColumn = addsOrDropsColumn(statement);
     if (newNames.isEmpty() || !(reusesName || addsOrDropsColumn)) {
       return;
@@ -64,15 +68,11 @@ public final class RenameCheck {
     boolean mayBeInPlace = algorithms.contains(AlterAlgorithm.IN_PLACE);
     for (String column :
         algorithms.contains(AlterAlgorithm.INSTANT) ? newNames.keySet() : Set.<String>of()) {
-      List<String> roles =
-          session.queryRows(ROLE_QUERY, table, column, table, column).stream()
-              .map(List::getFirst)
-              .toList();
+      List<List<String>> children = session.queryRows(CHILD_QUERY, table, column);
       boolean isReferenced =
-          roles.isEmpty()
-              ? isInForeignKey(session, table, column)
-              : roles.contains("untracked child")
-                  || (includesTrackedChildren && roles.contains("tracked child"));
+          children.isEmpty()
+              ? hasHiddenChild(session, table, column)
+              : (includesTrackedChildren || children.contains(List.of("0")));
       if (isReferenced && addsOrDropsColumn) {
         throw new SqlException(
             SqlError.ROLLOUT_STOPPED,
@@ -90,15 +90,19 @@ public final class RenameCheck {
   }
 
   /**
-   * Also finds a child that the account cannot see. No statement can have both of these options,
-   * and MySQL objects to the algorithm, instead of the lock, only for a column of a foreign key.
+   * Finds a child that the account cannot see. No statement can have both of these options, and
+   * MySQL objects to the algorithm, instead of the lock, only for a column of a foreign key.
    */
-  private static boolean isInForeignKey(MysqlSession session, String table, String column)
+  private static boolean hasHiddenChild(MysqlSession session, String table, String column)
       throws SQLException {
+    String ownKeys =
+        session.queryRows(OWN_KEY_QUERY, table, column).stream()
+            .map(row -> "DROP FOREIGN KEY " + SqlText.quoteIdentifier(row.getFirst()) + ", ")
+            .collect(joining());
     try {
       session.execute(
-          "ALTER TABLE %s RENAME COLUMN %s TO _schemalog_probe, ALGORITHM=COPY, LOCK=NONE"
-              .formatted(SqlText.quoteIdentifier(table), SqlText.quoteIdentifier(column)));
+          "ALTER TABLE %s %sRENAME COLUMN %s TO _schemalog_probe, ALGORITHM=COPY, LOCK=NONE"
+              .formatted(SqlText.quoteIdentifier(table), ownKeys, SqlText.quoteIdentifier(column)));
       throw new IllegalStateException(
           "MySQL has accepted ALGORITHM=COPY with LOCK=NONE for table " + table);
     } catch (SQLException failure) {

@@ -6,11 +6,15 @@ import io.schemalog.binlog.change.FailureCheck;
 import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.RolloutArchive;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +46,11 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
         failures.checkChange(change);
       }
     } catch (SqlException refusal) {
-      // MySQL 8.4.2 overlooks exactly four bytes that are no number, in a VARCHAR of over 255
-      // bytes.
-      if (!allowBreaking
-          && !refusal.getMessage().endsWith("pass --allow-breaking")
-          && !refusal.getMessage().endsWith("incorrect DOUBLE value: 'true'")) {
+      // A refusal that the flag lifts does not say that MySQL would reject the revert.
+      if (!allowBreaking && !refusal.getMessage().endsWith("pass --allow-breaking")) {
+        if (refusal.getMessage().endsWith("incorrect DOUBLE value: 'true'")) {
+          lengthenOverlookedText();
+        }
         assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", refusal.getMessage())
             .isInstanceOf(SQLException.class);
       }
@@ -54,6 +58,23 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
     }
     executeChanges();
     return null;
+  }
+
+  /**
+   * MySQL 8.4.2 overlooks exactly four bytes that are no number in a long VARCHAR, and rejects
+   * five.
+   */
+  private void lengthenOverlookedText() throws SQLException {
+    for (Map.Entry<String, TableDefinition> table :
+        database.history.catalog().toSortedMap().entrySet()) {
+      for (Column column : table.getValue().columns()) {
+        if (column.type().kind() == TypeKind.VARCHAR && column.generation() == null) {
+          database.execute(
+              "UPDATE IGNORE %s SET `%s` = 'true!' WHERE `%2$s` = 'true'"
+                  .formatted(table.getKey(), column.name()));
+        }
+      }
+    }
   }
 
   private void executeChanges() throws Exception {

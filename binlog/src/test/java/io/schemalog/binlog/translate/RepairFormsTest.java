@@ -76,7 +76,7 @@ final class RepairFormsTest {
           ALTER TABLE p MODIFY id BIGINT | foreign key c_ibfk_1 of table c needs column id
           ALTER TABLE c MODIFY n BIGINT  | foreign key c_ibfk_1 of table c needs column n
           DROP TABLE v; CREATE TABLE v (a INT, b TEXT, g INT) | whether column g is virtual
-          ALTER TABLE v RENAME COLUMN b TO c; ALTER TABLE v RENAME COLUMN a TO b | , FORCE;
+          ALTER TABLE v RENAME COLUMN b TO c; ALTER TABLE v RENAME COLUMN a TO b, ADD KEY (g) | , FORCE;
           """)
   void printsNoStatementThatFailsOrCorruptsTheTable(
       String migration, String expected, FollowedDatabase database) throws Exception {

@@ -8,6 +8,7 @@ import io.schemalog.binlog.change.FormerClauses;
 import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
@@ -18,6 +19,7 @@ import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -383,6 +385,8 @@ final class RevertFormsTest {
           c POINT                                    | MODIFY c BLOB        | POINT(1, 2)  | MULTIPOINT(POINT(1, 2))
           c POINT SRID 4326                          | MODIFY c BLOB        | ST_SRID(POINT(1, 2), 4326) | POINT(1, 2)
           c VARCHAR(9), KEY k ((c + 1))              | DROP KEY k           | '1'          | 'true'
+          c DECIMAL(53,18)                           | MODIFY c JSON        | '9e34'       | '1e35'
+          c DECIMAL(53,18)                           | MODIFY c DOUBLE      | 9e34         | -1e35
           c INT AUTO_INCREMENT KEY                   | MODIFY c INT         | 1            | 0
           c DATETIME                                 | MODIFY c DATETIME(6) | '2027-01-02 03:04:05.9' | '9999-12-31 23:59:59.999999'
           c DECIMAL(9,2), CHECK (c > 0)              | MODIFY c DECIMAL(12,3) | 0.011      | 0.001
@@ -508,6 +512,12 @@ final class RevertFormsTest {
       assertThat(runRevert(revert, false, database)).contains(" x uses column ");
     }
     assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
+    Throwable failure =
+        catchThrowable(() ->
+            database.execute(
+                "INSERT t (c) VALUES (1)",
+                object.startsWith("VIEW") ? "TABLE x" : "DELETE FROM t"));
+    assertThat(failure != null).as("the trigger or view fails").isEqualTo(isRefused);
   }
 
   @ParameterizedTest
@@ -543,6 +553,61 @@ final class RevertFormsTest {
     Revert revert =
         planRevert("ALTER TABLE t " + clause, database, "INSERT IGNORE t (d) VALUES (0)");
     assertThat(runRevert(revert, false, database)).contains("cannot copy the zero");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "KEY (a), ADD n INT",
+    "KEY (a), ALTER id SET DEFAULT 1",
+    "FULLTEXT (title), ADD KEY k (id)"
+  })
+  void safeCutOverIsRevertedWithoutARebuild(String key, String clause, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT KEY, a INT, b INT, title TEXT, " + key + ")",
+        "INSERT t VALUES (1, 10, 20, '')",
+        "ALTER TABLE t ADD earlier INT");
+    Revert revert =
+        planRevert(
+            "ALTER TABLE t RENAME COLUMN a TO old, RENAME COLUMN b TO a, " + clause, database);
+    assertThat(revert.changes().getFirst().statements().getFirst()).doesNotContain("FORCE");
+    assertThat(runRevert(revert, false, database)).isNull();
+    database.executeAndCheck("FLUSH TABLES", "ALTER TABLE t ADD last INT");
+  }
+
+  @Test
+  void findsTheHiddenChildOfAColumnWithItsOwnForeignKey(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE u (id INT KEY)",
+        "CREATE TABLE t (id INT KEY, FOREIGN KEY (id) REFERENCES u (id))",
+        "CREATE USER IF NOT EXISTS migrator",
+        "GRANT SELECT, ALTER ON orders.* TO migrator");
+    SchemaChange change =
+        new SchemaChange(
+            "", "ALTER TABLE t RENAME COLUMN id TO number, ADD n INT", null, List.of());
+    try (MysqlSession session =
+        new MysqlSession(() ->
+            DriverManager.getConnection(
+                "jdbc:mariadb://127.0.0.1:" + database.mysql.getPort() + "/orders",
+                "migrator",
+                ""))) {
+      RenameCheck.checkChange(session, database.history, change);
+      database.execute("CREATE TABLE other.c (n INT, FOREIGN KEY (n) REFERENCES orders.t (id))");
+      assertThatThrownBy(() -> RenameCheck.checkChange(session, database.history, change))
+          .hasMessageContaining("references t.id");
+    }
+  }
+
+  @Test
+  void refusesToCopyAZeroDateForARenamedImplicitPrimaryKey(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT NOT NULL UNIQUE, d DATE, c TEXT, FULLTEXT (c))",
+        "INSERT IGNORE t VALUES (1, 0, '')");
+    assertThat(
+            runRevert(planRevert("ALTER TABLE t RENAME INDEX id TO k", database), false, database))
+        .contains("cannot copy the zero");
   }
 
   @Test

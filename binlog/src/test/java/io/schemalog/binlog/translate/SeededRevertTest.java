@@ -10,6 +10,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.SavedChange;
@@ -191,15 +192,45 @@ final class SeededRevertTest {
   private static boolean isRefusedInRollout(String sql, FollowedDatabase database)
       throws SQLException {
     SchemaHistory history = database.history;
+    String executedSet = database.session.queryValue("SELECT @@gtid_executed");
+    List<TableChange> changes = List.of();
     try {
-      List<TableChange> changes =
+      changes =
           DdlResolver.parse(sql.replaceFirst("`?orders`?\\.", ""), DdlRules.OFFLINE)
               .resolve(history.getVersionsAt(history.knownIndex()), Instant.EPOCH);
       RenameCheck.checkChange(database.session, history, new SchemaChange("", sql, "r1", changes));
       return false;
     } catch (SqlException failure) {
-      return failure.error() == SqlError.ROLLOUT_STOPPED;
+      if (failure.error() != SqlError.ROLLOUT_STOPPED) {
+        return false;
+      }
     }
+    assertThat(changes).as(sql).anyMatch(change -> hasHarmfulRename(change, history));
+    assertThat(database.session.queryValue("SELECT @@gtid_executed")).isEqualTo(executedSet);
+    return true;
+  }
+
+  /**
+   * Returns whether {@code change} renames a referenced column, or gives a column another's name.
+   */
+  private static boolean hasHarmfulRename(TableChange change, SchemaHistory history) {
+    if (!(change instanceof TableChange.Alter alter)) {
+      return false;
+    }
+    TableDefinition source = history.catalog().find(alter.sourceName());
+    String constraints =
+        history.catalog().toSortedMap().values().stream()
+            .map(table -> table.constraints().toString())
+            .collect(joining());
+    return source.columns().stream()
+        .anyMatch(old -> {
+          Column column = alter.definition().findColumnById(old.id());
+          return column != null
+              && !column.name().equals(old.name())
+              && (source.findColumn(column.name()) != null
+                  || constraints.contains(
+                      "REFERENCES `%s` (`%s`)".formatted(alter.sourceName(), old.name())));
+        });
   }
 
   /**

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.ReusedColumnNames;
 import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.parser.TableName;
@@ -79,7 +79,7 @@ final class MysqlRepair {
     statements.replaceAll(sql -> UnrecordedClauses.addClauses(sql, portable));
     if (actual != null
         && (mayBreakForeignKeyIfInstant(actual, repair.result())
-            || AlterClauses.reusesColumnName(actual, repair.result()))) {
+            || ReusedColumnNames.needsRebuild(actual, repair.result()))) {
       statements.set(0, statements.getFirst() + ", FORCE");
     }
     return statements;

@@ -15,6 +15,7 @@ import io.schemalog.sql.ddl.TableNamespace;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.HistoryErrors;
+import io.schemalog.sql.ddl.render.ReusedColumnNames;
 import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
@@ -227,7 +228,7 @@ final class RevertPlanner {
         namespace.alterTable(source.name(), target, 0);
         String newName = isMysqlTable ? requireNonNull(undo.targetName()) : source.name();
         boolean forcesRebuild =
-            rules.isOffline() && AlterClauses.reusesColumnName(source.definition(), target);
+            rules.isOffline() && ReusedColumnNames.needsRebuild(source.definition(), target);
         MysqlUndo.listAlterStatements(
                 source.name(), newName, source.definition(), target, forcesRebuild)
             .forEach(sql -> statements.add(UnrecordedClauses.addClauses(sql, clauses)));

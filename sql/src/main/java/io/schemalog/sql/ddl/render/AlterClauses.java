@@ -74,21 +74,6 @@ public final class AlterClauses {
     return clauses;
   }
 
-  /**
-   * Returns whether a renamed column takes the name of another renamed one, which MySQL does
-   * correctly only with {@code FORCE}.
-   */
-  public static boolean reusesColumnName(TableDefinition from, TableDefinition to) {
-    return to.columns().stream()
-        .anyMatch(column -> {
-          Column namesake = from.findColumn(column.name());
-          return namesake != null
-              && namesake.id() != column.id()
-              && from.findColumnById(column.id()) != null
-              && to.findColumnById(namesake.id()) != null;
-        });
-  }
-
   /** Returns the columns of {@code to} whose definitions {@link #listClauses} has. */
   public static List<Column> listRedefinedColumns(TableDefinition from, TableDefinition to) {
     ColumnMapping mapping = ColumnMapping.matchById(from, to);
