@@ -150,8 +150,10 @@ final class SinkTypes {
     }
     var sent = createEntry(table, column, ROW_PREFIX + ValueType.of(column.type()).format());
     var rowTypes = entries.stream().filter(SinkTypes::isRowType).toList();
-    if (!entries.contains(sent)
-        && (rowTypes.isEmpty() || rowTypes.stream().anyMatch(first -> roundsValues(first, sent)))) {
+    boolean isCreatedType =
+        entries.stream().anyMatch(entry -> sent.type().equals(ROW_PREFIX + entry.type()));
+    boolean isRounded = rowTypes.stream().anyMatch(first -> roundsValues(first, sent));
+    if (!entries.contains(sent) && (rowTypes.isEmpty() || (isCreatedType && isRounded))) {
       unsavedEntries.add(sent);
       addEntries(List.of(sent));
     }

@@ -5,19 +5,24 @@ import static java.util.stream.Collectors.joining;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.kafka.record.SinkColumns.Precision;
+import java.util.ArrayList;
 import java.util.List;
 
-/**
- * A {@link Precision} with the labels of an ENUM or SET, unless they are too long for an offset.
- */
+/** A {@link Precision} with the first labels of an ENUM or SET, as many as suit an offset. */
 record ValueType(Precision precision, List<String> labels) {
   private static final int MAX_LABEL_CHARACTERS = 256;
   private static final String SEPARATOR = "\0";
 
   static ValueType of(ColumnType type) {
-    String text = String.join("", type.labels());
-    boolean storesLabels = text.length() <= MAX_LABEL_CHARACTERS && !text.contains(SEPARATOR);
-    return new ValueType(Precision.of(type), storesLabels ? type.labels() : List.of());
+    List<String> labels = new ArrayList<>();
+    int characterCount = 0;
+    for (String label : type.labels()) {
+      if (characterCount < MAX_LABEL_CHARACTERS) {
+        labels.add(label.replace(SEPARATOR, " "));
+      }
+      characterCount += label.length();
+    }
+    return new ValueType(Precision.of(type), labels);
   }
 
   static ValueType parse(String text) {

@@ -23,6 +23,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -165,6 +166,35 @@ final class SinkTypesTest {
     second.sendRows(new BigDecimal("1.2345"));
 
     assertThat(second.state.selection().staleTables()).isEmpty();
+  }
+
+  @Test
+  void labelThatIsAppendedToALongEnumDoesNotConflictInAnyOrderOfRows() {
+    String[] labels =
+        IntStream.range(0, 100).mapToObj(index -> "label" + index).toArray(String[]::new);
+    TableDefinition before = createEnumTable(Arrays.copyOf(labels, 99));
+    for (List<Shard> order : List.of(List.of(first, second), List.of(second, first))) {
+      first.state = TopicState.EMPTY;
+      second.state = TopicState.EMPTY;
+      first.applyChanges(ONLY_KEY, before, createEnumTable(labels));
+      second.applyChanges(ONLY_KEY, before);
+      order.forEach(shard -> shard.sendRows("label0"));
+
+      assertThat(second.reconcileTypes()).isEqualTo(second.state);
+    }
+  }
+
+  @Test
+  void firstRowAfterAnAcceptedConversionNeedsNoAcceptance() {
+    TableDefinition labeled = createEnumTable("a", "b");
+    first.applyChanges(ONLY_KEY, labeled);
+    first.sendRows("a");
+    acceptsTypeChange = true;
+    first.applyChanges(labeled, SCALE_2);
+    acceptsTypeChange = false;
+    first.sendRows(new BigDecimal("1.23"));
+
+    assertThat(first.reconcileTypes()).isEqualTo(first.state);
   }
 
   /** A shard whose task restarts before each step, so that only its offset carries state. */
