@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** Timestamps never decrease, so every entry of those 2 h had the same one.
 
-**Fix.** While the log is ahead of its clock, each server notes when it saw each index committed, and searches use that bound. A forward step discards the notes, because the clock was then behind. A time that the clock showed twice keeps its first occurrence if a past timestamp follows within a minute, so that a small step back makes no reader skip rows.
+**Fix.** While the log is ahead of its clock, each server notes when it saw each index committed, and searches use that bound. A forward step discards the notes, because the clock was then behind. A time that the clock showed twice [keeps its first occurrence](backward-step-skipped-rows.md).
 
 **Rejected.** Decreasing timestamps: two clocks that are wrongly set back would stamp new entries as old, and retention would prune them. Notes in the log: one more entry for each commit, which 0.4.0 cannot read.
 
@@ -14,4 +14,4 @@ Found by an independent tester (a model).
 
 **Test.** `CorrectedClockTest`, `CommitTimesTest`.
 
-**Cost.** Five clock readings for each advance of the commit index; not measured. At most 8,192 notes a server, about 700 KB, and only after such an error.
+**Cost.** Six clock readings for each advance of the commit index; not measured. At most 8,192 notes a server, about 700 KB, and only after such an error.

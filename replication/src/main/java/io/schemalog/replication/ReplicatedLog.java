@@ -123,7 +123,7 @@ public interface ReplicatedLog {
   }
 
   default TimeLookup createTimeLookup(long timeMillis) {
-    return new TimeLookup(reader(), timeMillis, 0, 0);
+    return new TimeLookup(reader(), timeMillis, 0, /* isUnambiguous= */ false);
   }
 
   /** Returns a term since which no restore has raised {@link #term}. */

@@ -5,9 +5,10 @@ package io.schemalog.replication;
  * thread may use it.
  *
  * @param committedIndex an index that the member saw committed before {@code timeMillis}, or 0
- * @param nowMillis the member's clock at the request
+ * @param isUnambiguous whether the member's clock has shown that time exactly once since its start
  */
-public record TimeLookup(LogReader reader, long timeMillis, long committedIndex, long nowMillis) {
+public record TimeLookup(
+    LogReader reader, long timeMillis, long committedIndex, boolean isUnambiguous) {
   private static final long AMBIGUITY_MILLIS = 60_000;
 
   /** Returns the last index before a time that was derived from the present clock. */
@@ -22,14 +23,15 @@ public record TimeLookup(LogReader reader, long timeMillis, long committedIndex,
 
   /**
    * Returns {@code committedIndex} if it overrides the timestamps, and otherwise 0. A clock that is
-   * set back shows some times twice. If a past timestamp closely follows {@code timeMillis}, the
-   * first occurrence is assumed, so that a reader skips nothing.
+   * set back shows some times twice, possibly first before the member started. If a timestamp
+   * closely follows {@code timeMillis}, the first occurrence is assumed, so that a reader skips
+   * nothing.
    */
   public long findCorrectedIndex() {
-    if (committedIndex == 0 || timeMillis > nowMillis + 1) {
+    if (committedIndex == 0 || !isUnambiguous) {
       return 0;
     }
-    long limitMillis = Math.min(nowMillis, timeMillis + AMBIGUITY_MILLIS);
+    long limitMillis = timeMillis + AMBIGUITY_MILLIS;
     return reader.findLastIndexBefore(limitMillis + 1) == reader.findLastIndexBefore(timeMillis)
         ? committedIndex
         : 0;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -48,6 +49,34 @@ final class CorrectedClockTest {
           .singleElement()
           .asString()
           .contains("\"id\":2");
+    }
+  }
+
+  @Test
+  void timeThatTheClockShowedTwiceMeansItsFirstOccurrence(@TempDir Path root) throws Exception {
+    try (TestMachines machines = new TestMachines(root)) {
+      setClockOffsets(machines, Duration.ZERO);
+      machines.startAndWait();
+      machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
+      Instant start = Instant.now();
+      assertThat(showTable(machines, start)).contains("old_name");
+      // Imitates an idle period.
+      setClockOffsets(machines, Duration.ofMinutes(10));
+      machines.execute("INSERT INTO item VALUES (1, 0)");
+
+      Duration offset = Duration.between(Instant.now(), start).minusSeconds(2);
+      setClockOffsets(machines, offset);
+      waitUntil(
+          "the clocks have passed the time again",
+          () -> Instant.now().plus(offset).isAfter(start.plusSeconds(1)));
+
+      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
+    }
+  }
+
+  private static void setClockOffsets(TestMachines machines, Duration offset) throws IOException {
+    for (String host : HOSTS) {
+      machines.setClockOffset(host, offset);
     }
   }
 

@@ -9,9 +9,12 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
@@ -71,6 +74,23 @@ final class SeveralMachinesTest {
     CommandResult stream = machines.runCommand("restored", "stream --from earliest --until now");
     assertThat(stream.output()).isEmpty();
     assertThat(stream.errors()).contains("was not restored");
+  }
+
+  @Test
+  void readerAcceptsRestoredServersWhateverGenerationsItsFileHas() {
+    restoreAndStartAll();
+    machines.copyTemplate("consumer");
+    ClusterDirectory consumer = machines.getNodes("consumer").getDirectory();
+    for (NodeConfig server : consumer.config().servers()) {
+      consumer =
+          ClusterInitializer.update(
+              consumer,
+              consumer.config().withNode(new NodeConfig(server.name(), server.address(), 2)));
+    }
+
+    assertThat(
+            machines.runCommand("consumer", "stream --from earliest --until now").requireSuccess())
+        .contains("item");
   }
 
   @Test

@@ -61,7 +61,7 @@ final class ScriptedServer implements StreamSource, LogReader {
               case "lagMillis" -> lagMillis;
               case "reader" -> this;
               case "createTimeLookup" ->
-                  new TimeLookup(this, (Long) arguments[0], 0, clock.millis());
+                  new TimeLookup(this, (Long) arguments[0], 0, /* isUnambiguous= */ false);
               case "confirmLeadership" -> {
                 loop.execute(() -> {
                   applyAll();

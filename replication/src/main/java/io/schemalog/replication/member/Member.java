@@ -312,7 +312,10 @@ public final class Member implements ReplicatedLog {
   @Override
   public TimeLookup createTimeLookup(long timeMillis) {
     return new TimeLookup(
-        reader(), timeMillis, commitTimes.findIndexBefore(timeMillis), consensus.wallClockMillis());
+        reader(),
+        timeMillis,
+        commitTimes.findIndexBefore(timeMillis),
+        commitTimes.isUnambiguous(timeMillis));
   }
 
   @Override

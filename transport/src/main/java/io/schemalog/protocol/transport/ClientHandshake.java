@@ -53,9 +53,7 @@ final class ClientHandshake implements FrameReceiver {
           "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
               .formatted(hello.serverName(), peerShardCount, shardCount));
     }
-    // Peers and commands must still reach such a server, to fence or stop it.
-    boolean readsData = hello.service() == Service.TRACKER || hello.service() == Service.STREAM;
-    if (readsData && frame.remaining() > 0 && frame.readVarInt() < generation) {
+    if (frame.remaining() > 0 && frame.readVarInt() < getMinimumGeneration()) {
       throw new HandshakeException(
           "%s is older than its generation %d in this cluster.yaml; it has been replaced, or its machine was not restored"
               .formatted(hello.serverName(), generation));
@@ -68,6 +66,17 @@ final class ClientHandshake implements FrameReceiver {
         });
     connection.open(revision);
     return connection;
+  }
+
+  private int getMinimumGeneration() {
+    return switch (hello.service()) {
+      case TRACKER -> generation;
+      // A consumer may keep the file of a directory that had higher generations than a restored
+      // one.
+      case STREAM -> Math.min(generation, 1);
+      // Peers and commands must still reach a former server, to fence or stop it.
+      default -> 0;
+    };
   }
 
   @Override

@@ -1,0 +1,15 @@
+# After a backward clock step, `--from TIME` skipped rows
+
+Found by an independent tester (a model).
+
+**Symptom.** A row was logged 10 s after a time, and the clock stepped back 15 s. A stream from that time omitted it.
+
+**Cause.** A regression: [the search by observed commit times](times-after-clock-correction.md) took the time's second occurrence.
+
+**Fix.** A server remembers the periods that its clock showed before each step, and searches times in them by timestamp alone. So it does if any timestamp follows within a minute.
+
+**Not fixed.** A step back of over a minute during a restart, in an idle period of the log, is indistinguishable from a correction. The time then means its second occurrence.
+
+**Test.** `CorrectedClockTest.timeThatTheClockShowedTwiceMeansItsFirstOccurrence`.
+
+**Cost.** Times in the last minute before the clocks reach the log's timestamp repeat earlier events, as in 0.4.0.
