@@ -18,3 +18,5 @@ in the log, and the task fails if some are missing. `accept.partial.copies` pass
 **Still open.** Rows that 0.4.0 has sent, tables beyond 200, and a copy whose creation is pruned are not counted. Counting them would need a snapshot of every table at each upgrade.
 
 **A fault of the first version.** A commit time that was minutes ahead of the shard's clock failed the task, since a reader refuses a future start. The check now takes its next start.
+
+**A later find** of a tester (a model). Acceptance discarded the count, so the table's next partial copy went unnoticed. An accepted copy is now reread too, and its omitted rows are subtracted (`CopyCheckTest`).

@@ -190,8 +190,8 @@ final class ConnectorSettings extends AbstractConfig {
         createMatcher(getList(ACCEPT_TYPE_CHANGES)),
         // Stand-in servers store no invalid date, so their date fields can keep a default.
         table -> !isMysql || acceptsInvalidDates.test(table),
-        // Rows that MySQL deletes without events would count as omitted.
-        createMatcher(getList(ACCEPT_PARTIAL_COPIES)).or(createMatcher(getList(ACCEPT_UNLOGGED))));
+        createMatcher(getList(ACCEPT_PARTIAL_COPIES)),
+        createMatcher(getList(ACCEPT_UNLOGGED)));
   }
 
   OffsetMigration.Target createMigrationTarget(RecordOptions options) {

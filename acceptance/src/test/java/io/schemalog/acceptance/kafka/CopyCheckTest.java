@@ -16,6 +16,7 @@ import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,7 +34,7 @@ final class CopyCheckTest implements ShardPoller.Listener {
       NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "test");
 
   private final List<ShardOffset> offsets = new ArrayList<>();
-  private boolean acceptsPartialCopy;
+  private String acceptedTables = "";
   private String failure;
 
   @Test
@@ -81,9 +82,18 @@ final class CopyCheckTest implements ShardPoller.Listener {
       assertThat(failure).contains(expected);
     }
 
-    acceptsPartialCopy = true;
+    acceptedTables = "t";
     pollUntil(failed, () -> false);
     assertThat(failure).contains("of table u with the 0 rows");
+
+    acceptedTables = "t,u";
+    cluster.execute("orders", "CREATE TABLE _t_new LIKE t");
+    offsets.clear();
+    pollUntil(failed, () -> !offsets.isEmpty() && !hasUncheckedCopy(offsets.getLast()));
+    acceptedTables = "u";
+    cluster.execute("orders", "RENAME TABLE t TO _t_del, _t_new TO t");
+    pollUntil(offsets.getLast(), () -> false);
+    assertThat(failure).contains("at least 2 rows of table t with the 0 rows");
   }
 
   @Test
@@ -103,6 +113,12 @@ final class CopyCheckTest implements ShardPoller.Listener {
 
     pollUntil(new ShardOffset(checkpoint, false, TopicState.EMPTY, counts), () -> false);
     assertThat(failure).contains("at least 5 rows of table t with the 0 rows");
+  }
+
+  private static boolean hasUncheckedCopy(ShardOffset offset) {
+    return new String(
+            Base64.getDecoder().decode(offset.rowCounts().tables()), StandardCharsets.ISO_8859_1)
+        .contains("_new");
   }
 
   /** Polls from {@code stored} until {@code condition} holds or {@link #failure} is set. */
@@ -145,7 +161,12 @@ final class CopyCheckTest implements ShardPoller.Listener {
 
   @Override
   public boolean checksCopies(String table) {
-    return !acceptsPartialCopy || !table.equals("t");
+    return true;
+  }
+
+  @Override
+  public boolean acceptsPartialCopy(String table) {
+    return acceptedTables.contains(table);
   }
 
   @Override

@@ -72,6 +72,8 @@ public final class RecordFactory implements ShardPoller.Listener {
   private static final int MAX_TOPIC_LENGTH = 249;
   private static final int MAX_CACHED_SCHEMAS = 20_000;
 
+  private record EncodedTopics(TopicState state, Map<String, Object> fields) {}
+
   private record SchemaKey(String table, TableDefinition definition) {}
 
   private final RecordOptions options;
@@ -87,8 +89,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   private @Nullable ShardOffset lastOffset;
   private Map<String, Object> lastOffsetMap = Map.of();
 
-  private TopicState lastTopics = TopicState.EMPTY;
-  private Map<String, Object> lastTopicsMap = lastTopics.toMap();
+  private final Map<Integer, EncodedTopics> topicsByShard = new HashMap<>();
 
   public RecordFactory(RecordOptions options, String taskId) {
     this.taskId = taskId;
@@ -143,8 +144,12 @@ public final class RecordFactory implements ShardPoller.Listener {
   public boolean checksCopies(String table) {
     return options.isSelected().test(table)
         && !CutOver.isToolTable(table)
-        && !options.acceptsDdlChange().test(table)
-        && !options.acceptsPartialCopy().test(table);
+        && !options.acceptsUnlogged().test(table);
+  }
+
+  @Override
+  public boolean acceptsPartialCopy(String table) {
+    return options.acceptsDdlChange().test(table) || options.acceptsPartialCopy().test(table);
   }
 
   @Override
@@ -181,7 +186,13 @@ public final class RecordFactory implements ShardPoller.Listener {
         && !options.isSelected().test(row.table())) {
       return; // A stale table's name can be a glob of others, or have left the selection.
     }
+    int unsavedCount = sinkTypes.getUnsavedEntries().size();
     sinkTypes.checkRow(row);
+    if (sinkTypes.getUnsavedEntries().size() > unsavedCount) {
+      // The row's own offset must have the new entries.
+      lastOffset = null;
+      topicsByShard.remove(row.position().shard());
+    }
     TableSchema table = getSchema(row.table(), row.definition());
     Struct before = row.before() == null ? null : table.convertRow(row.before());
     Struct after = row.after() == null ? null : table.convertRow(row.after());
@@ -261,15 +272,19 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   private void addRecord(
       ShardOffset offset, String topic, @Nullable Struct key, @Nullable Struct value) {
+    int shard = offset.checkpoint().shards().firstKey();
     if (!offset.equals(lastOffset)) {
       lastOffset = offset;
-      if (!offset.topics().equals(lastTopics)) {
-        lastTopics = offset.topics();
-        lastTopicsMap = lastTopics.toMap();
+      EncodedTopics topics = topicsByShard.get(shard);
+      if (topics == null || !topics.state().equals(offset.topics())) {
+        topics =
+            new EncodedTopics(
+                offset.topics(),
+                offset.topics().withSentTypes(sinkTypes.getUnsavedEntries()).toMap());
+        topicsByShard.put(shard, topics);
       }
-      lastOffsetMap = offset.toMap(lastTopicsMap);
+      lastOffsetMap = offset.toMap(topics.fields());
     }
-    int shard = offset.checkpoint().shards().firstKey();
     Map<String, Object> offsetMap = new HashMap<>(lastOffsetMap);
     offsetMap.put(WRITER_FIELD, taskId + ":" + rowCountsByShard.getOrDefault(shard, 0L));
     records.add(

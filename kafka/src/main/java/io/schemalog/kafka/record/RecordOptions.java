@@ -11,6 +11,7 @@ import java.util.function.Predicate;
  * @param acceptsTypeChange whether its sinks hold the values of a column's new type exactly
  * @param replacesInvalidDates whether any date that no calendar has may become null or 1970-01-01
  * @param acceptsPartialCopy whether a cut-over may have fewer rows than its sinks
+ * @param acceptsUnlogged whether MySQL may change its rows without events
  */
 public record RecordOptions(
     String topicPrefix,
@@ -22,7 +23,8 @@ public record RecordOptions(
     Predicate<String> acceptsDdlChange,
     Predicate<String> acceptsTypeChange,
     Predicate<String> replacesInvalidDates,
-    Predicate<String> acceptsPartialCopy) {
+    Predicate<String> acceptsPartialCopy,
+    Predicate<String> acceptsUnlogged) {
   boolean skipsTypeChecks(String table) {
     return CutOver.isToolTable(table)
         || acceptsTypeChange.test(table)

@@ -39,7 +39,7 @@ final class SinkTypes {
   private final Map<ColumnKey, Set<SentTypes.Entry>> entriesByColumn = new HashMap<>();
   private final Map<String, LimitedTable> limitsByTable = new HashMap<>();
 
-  /** Accepted entries that no offset has yet. */
+  /** Entries that no shard's {@link TopicState} has yet. */
   private final List<SentTypes.Entry> unsavedEntries = new ArrayList<>();
 
   SinkTypes(RecordOptions options) {
@@ -57,6 +57,10 @@ final class SinkTypes {
   static List<SentTypes.Entry> describeLength(String table, Column column) {
     TextLimit limit = TextLimit.findLimit(column);
     return limit == null ? List.of() : List.of(createEntry(table, column, limit.format()));
+  }
+
+  List<SentTypes.Entry> getUnsavedEntries() {
+    return unsavedEntries;
   }
 
   void addEntries(Collection<SentTypes.Entry> entries) {

@@ -87,11 +87,7 @@ final class CopyCheck implements AutoCloseable {
     reader = ChangeStreamReader.open(loop, cluster, options.from(starts.remove()));
   }
 
-  /**
-   * Reads the events that have arrived, and returns whether the check has ended.
-   *
-   * @throws IllegalStateException if the copy had too few rows
-   */
+  /** Reads the events that have arrived, and returns whether the check has ended. */
   boolean pollCompletion() throws StreamRefusedException, InterruptedException {
     try {
       reader.poll(Duration.ZERO).forEach(this::countEvent);
@@ -108,7 +104,19 @@ final class CopyCheck implements AutoCloseable {
       reader = ChangeStreamReader.open(loop, cluster, options.from(starts.remove()));
       return false;
     }
-    if (!hasCreation || hasUnloggedRows) {
+    return true;
+  }
+
+  /**
+   * Returns by how much the table's row count must decrease, once the check has ended.
+   *
+   * @throws IllegalStateException if the copy had too few rows, unless {@code isAccepted}
+   */
+  long countOmittedRows(boolean isAccepted) {
+    boolean isCounted = hasCreation && !hasUnloggedRows;
+    if (isAccepted) {
+      return Math.max(0, copy.expectedCount() - (isCounted ? rowCount : 0));
+    } else if (!isCounted) {
       LOGGER.warn(
           "The cut-over of table {} at position {} is taken to be complete, since the log lacks rows of {}",
           copy.table(),
@@ -121,7 +129,7 @@ final class CopyCheck implements AutoCloseable {
               .formatted(
                   copy.position(), copy.expectedCount(), copy.table(), rowCount, copy.name()));
     }
-    return true;
+    return 0;
   }
 
   @Override

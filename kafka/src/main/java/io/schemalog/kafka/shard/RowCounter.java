@@ -3,12 +3,11 @@ package io.schemalog.kafka.shard;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.stream.ChangeEvent;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +26,7 @@ final class RowCounter {
   private static final int MAX_REMOVED_COUNT = 8;
 
   private final Map<String, Long> countsByTable = new LinkedHashMap<>();
-  private final Queue<CopyCheck.Copy> uncheckedCopies = new ArrayDeque<>();
+  private final List<CopyCheck.Copy> uncheckedCopies = new ArrayList<>();
 
   /** Null once a table or a copy has been added or removed. */
   private @Nullable String encodedTables;
@@ -81,11 +80,26 @@ final class RowCounter {
   }
 
   CopyCheck.@Nullable Copy findUncheckedCopy() {
-    return uncheckedCopies.peek();
+    return uncheckedCopies.isEmpty() ? null : uncheckedCopies.getFirst();
   }
 
-  void removeCheckedCopy() {
-    uncheckedCopies.remove();
+  /**
+   * Subtracts the first copy's {@code omittedCount} from its table's count, and from later copies.
+   */
+  void removeCheckedCopy(long omittedCount) {
+    String table = uncheckedCopies.removeFirst().table();
+    for (String key : List.of(table, REMOVED_PREFIX + table)) {
+      countsByTable.computeIfPresent(key, (_, count) -> Math.max(0, count - omittedCount));
+    }
+    uncheckedCopies.replaceAll(copy ->
+        copy.table().equals(table)
+            ? new CopyCheck.Copy(
+                table,
+                copy.name(),
+                copy.position(),
+                copy.timeMillis(),
+                Math.max(0, copy.expectedCount() - omittedCount))
+            : copy);
     invalidateTables();
   }
 

@@ -59,7 +59,12 @@ public final class ShardPoller implements AutoCloseable {
       return List.of();
     }
 
-    /** Returns whether a cut-over of {@code table} must copy all its rows. */
+    /** Returns whether a cut-over of {@code table} may omit rows. */
+    default boolean acceptsPartialCopy(String table) {
+      return false;
+    }
+
+    /** Returns whether the rows of {@code table} and of its copies are counted. */
     default boolean checksCopies(String table) {
       return false;
     }
@@ -143,7 +148,7 @@ public final class ShardPoller implements AutoCloseable {
       hasPolled = true;
       rowCounter.retainTables(listener::checksCopies);
     }
-    pollCopyCheck();
+    pollCopyCheck(listener);
     if (refresh != null) {
       pollRefresh(refresh, listener);
       return;
@@ -157,15 +162,17 @@ public final class ShardPoller implements AutoCloseable {
   }
 
   /** Runs beside the shard's changes, since it rereads as many rows as the table has. */
-  private void pollCopyCheck() throws StreamRefusedException, InterruptedException {
+  private void pollCopyCheck(Listener listener)
+      throws StreamRefusedException, InterruptedException {
     CopyCheck.Copy copy = rowCounter.findUncheckedCopy();
     if (copyCheck == null && copy != null) {
       copyCheck = new CopyCheck(loop, cluster, options.get(), copy);
     }
-    if (copyCheck != null && copyCheck.pollCompletion()) {
+    if (copyCheck != null && copy != null && copyCheck.pollCompletion()) {
+      rowCounter.removeCheckedCopy(
+          copyCheck.countOmittedRows(listener.acceptsPartialCopy(copy.table())));
       copyCheck.close();
       copyCheck = null;
-      rowCounter.removeCheckedCopy();
     }
   }
 
@@ -285,7 +292,11 @@ public final class ShardPoller implements AutoCloseable {
 
   void updateTopics(UnaryOperator<TopicState> update) {
     if (!awaitingCommit) {
+      SentTypes previous = offset.topics().sentTypes();
       offset = offset.withTopics(update.apply(offset.topics()));
+      if (!offset.topics().sentTypes().equals(previous)) {
+        heartbeatDueNanos = System.nanoTime();
+      }
     }
   }
 

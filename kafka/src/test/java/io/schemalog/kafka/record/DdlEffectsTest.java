@@ -47,6 +47,7 @@ final class DdlEffectsTest {
           _ -> false,
           _ -> false,
           _ -> false,
+          _ -> false,
           _ -> false);
 
   private final RecordFactory factory = new RecordFactory(OPTIONS, "task");
@@ -266,6 +267,7 @@ final class DdlEffectsTest {
                 _ -> true,
                 _ -> false,
                 _ -> true,
+                _ -> false,
                 _ -> false,
                 _ -> false,
                 _ -> false),

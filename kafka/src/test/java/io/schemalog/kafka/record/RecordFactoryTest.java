@@ -48,6 +48,7 @@ final class RecordFactoryTest {
               _ -> false,
               _ -> false,
               _ -> false,
+              _ -> false,
               _ -> false),
           "task");
 

@@ -197,9 +197,21 @@ final class SinkTypesTest {
     assertThat(first.reconcileTypes()).isEqualTo(first.state);
   }
 
+  @Test
+  void typeOfAFirstRowIsInThatRowsOffset() {
+    first.applyChanges(ONLY_KEY, SCALE_4, SCALE_2);
+    second.applyChanges(ONLY_KEY, SCALE_4);
+    first.sendRows(new BigDecimal("1.23"));
+    first.state = first.rowState;
+
+    assertThatThrownBy(() -> second.sendRows(new BigDecimal("1.2345")))
+        .hasMessageContaining("accept.type.changes");
+  }
+
   /** A shard whose task restarts before each step, so that only its offset carries state. */
   private final class Shard {
     private TopicState state = TopicState.EMPTY;
+    private TopicState rowState;
     private TableDefinition definition;
     private long index;
 
@@ -230,7 +242,9 @@ final class SinkTypesTest {
             offset,
             offset);
       }
-      assertThat(factory.drainRecords()).hasSameSizeAs(values);
+      var records = factory.drainRecords();
+      assertThat(records).hasSameSizeAs(values);
+      rowState = TopicState.parse(records.getLast().sourceOffset());
       state = TopicState.parse(factory.reconcileTypes(state).toMap());
     }
 
@@ -256,6 +270,7 @@ final class SinkTypesTest {
         _ -> false,
         _ -> false,
         _ -> acceptsTypeChange,
+        _ -> false,
         _ -> false,
         _ -> false);
   }
