@@ -10,7 +10,6 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * before}. MySQL shows them only to an account with {@code SHOW VIEW} and {@code TRIGGER}.
  */
 record DependentObjects(MysqlSession session, String table, TableDefinition before) {
+  private static final String DOT = "[`\"]?\\s*[.]\\s*[`\"]?";
+
   /**
    * Throws an {@link SqlException} if a view fails once the table's name means {@code after}, or
    * nothing.
@@ -27,14 +28,19 @@ record DependentObjects(MysqlSession session, String table, TableDefinition befo
         queryIfColumnIsRemoved(
             "SELECT v.table_name, view_definition FROM information_schema.view_table_usage u JOIN information_schema.views v ON v.table_schema = view_schema AND v.table_name = view_name WHERE u.table_schema = DATABASE() AND u.table_name = ?",
             after)) {
-      // MySQL stores a reference as `database`.`table` `alias`.
-      Stream<String> aliases =
-          Pattern.compile(
-                  Pattern.quote("." + SqlText.quoteIdentifier(table)) + "(?![.])(?: `([^`]+)`)?")
-              .matcher(view.getLast())
-              .results()
-              .map(match -> Objects.requireNonNullElse(match.group(1), table));
-      checkText("view " + view.getFirst(), view.getLast(), aliases.toList(), after);
+      if (after == null) {
+        throw createError("view " + view.getFirst(), "table " + table);
+      }
+      // Each query block can give an alias to another table.
+      for (String block : view.getLast().split(" (union|intersect|except) ", -1)) {
+        // MySQL stores a reference as `database`.`table` `alias`.
+        Pattern.compile(
+                Pattern.quote("." + SqlText.quoteIdentifier(table)) + "(?![.])(?: `([^`]+)`)?")
+            .matcher(block)
+            .results()
+            .map(match -> Pattern.quote(Objects.requireNonNullElse(match.group(1), table)))
+            .forEach(alias -> checkText("view " + view.getFirst(), block, alias + DOT, after));
+      }
     }
   }
 
@@ -47,7 +53,13 @@ record DependentObjects(MysqlSession session, String table, TableDefinition befo
         queryIfColumnIsRemoved(
             "SELECT trigger_name, action_statement FROM information_schema.triggers WHERE event_object_schema = DATABASE() AND event_object_table = ?",
             after)) {
-      checkText("trigger " + trigger.getFirst(), trigger.getLast(), List.of("NEW", "OLD"), after);
+      checkText("trigger " + trigger.getFirst(), trigger.getLast(), "(NEW|OLD)" + DOT, after);
+      Pattern.compile(
+              "(?iU)\\bSELECT\\b[^;]*\\b(FROM|JOIN)\\s+`?" + Pattern.quote(table) + "\\b[^;]*")
+          .matcher(trigger.getLast())
+          .results()
+          .forEach(query ->
+              checkText("trigger " + trigger.getFirst(), query.group(), "(?<![.@]`?)", after));
     }
   }
 
@@ -63,21 +75,22 @@ record DependentObjects(MysqlSession session, String table, TableDefinition befo
         .toList();
   }
 
+  /** Throws if {@code sql} has a removed column's name after a match of {@code prefixPattern}. */
   private void checkText(
-      String object, String sql, List<String> qualifiers, @Nullable TableDefinition after) {
+      String object, String sql, String prefixPattern, @Nullable TableDefinition after) {
     for (String column : listRemovedNames(after)) {
-      for (String qualifier : qualifiers) {
-        if (Pattern.compile(
-                "(?iU)(?<![\\w$])%s[`\"]?\\s*[.]\\s*[`\"]?%s(?![\\w$])"
-                    .formatted(Pattern.quote(qualifier), Pattern.quote(column)))
-            .matcher(sql)
-            .find()) {
-          throw new SqlException(
-              SqlError.ROLLOUT_STOPPED,
-              "The %s uses column %s.%s, and would fail; change it first, or pass --allow-breaking"
-                  .formatted(object, table, column));
-        }
+      if (Pattern.compile("(?iU)(?<![\\w$])" + prefixPattern + Pattern.quote(column) + "(?![\\w$])")
+          .matcher(sql)
+          .find()) {
+        throw createError(object, "column " + table + "." + column);
       }
     }
+  }
+
+  private static SqlException createError(String object, String subject) {
+    return new SqlException(
+        SqlError.ROLLOUT_STOPPED,
+        "The %s uses %s, and would fail; change it first, or pass --allow-breaking"
+            .formatted(object, subject));
   }
 }

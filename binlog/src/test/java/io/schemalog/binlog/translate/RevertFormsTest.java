@@ -500,6 +500,10 @@ final class RevertFormsTest {
           true  | ADD fee INT            | VIEW x AS SELECT * FROM t
           true  | ADD fee INT            | VIEW x AS SELECT a.c FROM t a WHERE fee > 0
           true  | RENAME TO u            | VIEW x AS SELECT c FROM u
+          true  | RENAME TO u            | VIEW x AS SELECT COUNT(*) FROM u
+          true  | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT SUM(fee) FROM t)
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = (SELECT SUM(c) FROM t)
+          false | ADD fee INT            | VIEW x AS SELECT a.c FROM t a UNION SELECT a.fee FROM log a
           false | RENAME TO u            | TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET @n = NEW.c
           false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = NEW.fees
           false | ADD fee INT            | VIEW x AS SELECT log.fee, fees FROM t, log
@@ -509,7 +513,7 @@ final class RevertFormsTest {
     database.executeAndCheck("CREATE TABLE t (c INT, fees INT)", "CREATE TABLE log (fee INT)");
     Revert revert = planRevert("ALTER TABLE t " + clause, database, "CREATE " + object);
     if (isRefused) {
-      assertThat(runRevert(revert, false, database)).contains(" x uses column ");
+      assertThat(runRevert(revert, false, database)).contains(" x uses ");
     }
     assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
     Throwable failure =
