@@ -167,6 +167,7 @@ public final class LocalCluster {
       // 'cluster replace' starts a server that has moved here in a process of its own.
       List<NodeName> moved =
           nodes.stream().allMatch(this::isHosted)
+                  && !(runsWholeProcess && nodes.stream().allMatch(this::runsAloneInBackground))
               ? List.of()
               : nodes.stream()
                   .filter(name -> isHosted(name) && nodes.containsAll(findNodesOfProcess(name)))
@@ -179,6 +180,17 @@ public final class LocalCluster {
       process = startInForeground(nodes);
     }
     return process.waitFor();
+  }
+
+  private boolean runsAloneInBackground(NodeName node) {
+    return isPacked(node)
+        && findNodesOfProcess(node).size() == 1
+        && runFiles
+            .findHostProcess(node)
+            .flatMap(ProcessHandle::parent)
+            .flatMap(parent -> parent.info().arguments())
+            .filter(arguments -> List.of(arguments).contains("server"))
+            .isEmpty();
   }
 
   private void requireStartable(NodeName node) {

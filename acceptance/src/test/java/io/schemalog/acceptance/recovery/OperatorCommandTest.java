@@ -120,23 +120,47 @@ final class OperatorCommandTest {
         assertThat(nodes.findProcess(moved)).as("the server after a refused takeover").isPresent();
       }
 
-      Process unit =
-          new ProcessBuilder(
-                  JavaCommand.createSchemalogCommand(
-                      "server",
-                      first.toString(),
-                      "--whole-process",
-                      "--cluster=" + cluster.getDirectory().path()))
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-              .start();
-      try {
-        TestCluster.waitUntil(
-            "the unit runs both servers", () -> nodes.findNodesOfProcess(first).contains(moved));
-      } finally {
-        unit.destroy();
-        unit.waitFor();
+      assertTakeover(cluster, first, moved);
+    }
+  }
+
+  @Test
+  void wholeProcessTakesOverServersThatAllRunAlone() throws Exception {
+    try (TestCluster cluster = TestCluster.start(2, 1, "servers_per_process=2")) {
+      List<NodeName> servers = cluster.getNodes().findNodesOfProcess(NodeName.server(0, 0));
+      for (NodeName server : servers) {
+        cluster
+            .runCommand(
+                "cluster",
+                "replace",
+                server.toString(),
+                "--address=127.0.0.1:" + FreePorts.reservePorts(2))
+            .requireSuccess();
       }
+
+      assertTakeover(cluster, servers.getFirst(), servers.getLast());
+    }
+  }
+
+  private static void assertTakeover(TestCluster cluster, NodeName first, NodeName moved)
+      throws Exception {
+    Process unit =
+        new ProcessBuilder(
+                JavaCommand.createSchemalogCommand(
+                    "server",
+                    first.toString(),
+                    "--whole-process",
+                    "--cluster=" + cluster.getDirectory().path()))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    try {
+      TestCluster.waitUntil(
+          "the unit runs both servers",
+          () -> cluster.getNodes().findNodesOfProcess(first).contains(moved));
+    } finally {
+      unit.destroy();
+      unit.waitFor();
     }
   }
 }
