@@ -6,7 +6,7 @@ Found by an independent tester (a model).
 
 **Cause.** A regression: [the search by observed commit times](times-after-clock-correction.md) took the time's second occurrence.
 
-**Fix.** A server remembers the periods that its clock showed before each step, and searches times in them by timestamp alone. So it does if any timestamp follows within a minute.
+**Fix.** A server remembers the periods that its clock showed before each step, and searches times in them by timestamp alone. So it does if any timestamp follows within a minute. Readers of 0.4.0 send the same request for a time and for `now`, so both get these checks.
 
 **Not fixed.** A step back of over a minute during a restart, in an idle period of the log, is indistinguishable from a correction. The time then means its second occurrence.
 

@@ -53,6 +53,7 @@ final class CorrectedClockTest {
   }
 
   @Test
+  @RequiresTool({ExternalTool.FAKETIME, ExternalTool.RELEASE_0_4_0})
   void timeThatTheClockShowedTwiceMeansItsFirstOccurrence(@TempDir Path root) throws Exception {
     try (TestMachines machines = new TestMachines(root)) {
       setClockOffsets(machines, Duration.ZERO);
@@ -70,6 +71,8 @@ final class CorrectedClockTest {
           "the clocks have passed the time again",
           () -> Instant.now().plus(offset).isAfter(start.plusSeconds(1)));
 
+      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
+      machines.usePreviousRelease(HOSTS.getFirst());
       assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
     }
   }

@@ -110,6 +110,11 @@ final class ReaderChannel {
     releaseIfDrained();
   }
 
+  /** Earlier readers send {@link StreamMessage.Locate} for a named time too. */
+  boolean locatesOnlyPresentTime() {
+    return connection.getPeerRevision() >= 2;
+  }
+
   void onTick() {
     if (++idleTicks >= HEARTBEAT_TICKS && connection.isWritable()) {
       send(new Heartbeat());

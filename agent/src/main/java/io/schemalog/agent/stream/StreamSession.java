@@ -276,6 +276,7 @@ final class StreamSession {
     } else if (coverage != null && coverage.attachedIndex() == 0) {
       decline("the shard does not follow MySQL yet");
     } else {
+      boolean isPresentTime = !usesCommitTimes && channel.locatesOnlyPresentTime();
       TimeLookup lookup = context.log().createTimeLookup(timeMillis);
       context
           .reads()
@@ -285,7 +286,7 @@ final class StreamSession {
                   new Result(
                       Math.min(
                           end.index(),
-                          usesCommitTimes ? lookup.findIndex() : lookup.findIndexByPresentClock()),
+                          isPresentTime ? lookup.findIndexByPresentClock() : lookup.findIndex()),
                       context.readMark(end, floor)),
               result -> {
                 if (coverage != null && usesCommitTimes && !isPruned(result.startIndex())) {
