@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A replica whose binary log differs from the primary's is distrusted only if its tables may
@@ -239,6 +241,37 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
         assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void injectedMemoryTruncationIsAForkOnlyIfItLostRows(boolean hasRow) throws Exception {
+    shard.execute(
+        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY",
+        hasRow ? "INSERT cart VALUES (1)" : "DO 0");
+    shard.mysql.waitForReplicas();
+    replica.restart();
+    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
+    shard.startCluster();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().state() == SourceStatus.State.STOPPED).isEqualTo(hasRow);
+  }
+
+  @Test
+  void separatelyAppliedCutOverOfAColumnIsNoFork() throws Exception {
+    shard.execute("ALTER TABLE item ADD title TEXT");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    String sql = "ALTER TABLE shop.item DROP name, RENAME COLUMN title TO name";
+    replica.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
+    skipOnReplica(sql);
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
   }
 
   @Test

@@ -89,6 +89,25 @@ public final class MemoryTruncations {
     }
   }
 
+  /**
+   * Returns whether {@code statement} is an implicit truncation after which {@code server} has the
+   * rows of {@code other}.
+   */
+  static boolean isLossless(@Nullable QueryEvent statement, MysqlSession server, MysqlSession other)
+      throws SQLException {
+    Matcher truncation = matchStatement(statement);
+    if (!truncation.matches()) {
+      return false;
+    }
+    String countSql =
+        "SELECT COUNT(*) FROM `%s`.`%s`".formatted(truncation.group(1), truncation.group(2));
+    // Opening the table could give the other server a truncation of its own.
+    return other.queryRows("SHOW OPEN TABLES FROM `" + truncation.group(1) + "`").stream()
+            .noneMatch(row -> row.get(1).equals(truncation.group(2).replace("``", "`")))
+        || Long.parseLong(other.queryValue(countSql))
+            <= Long.parseLong(server.queryValue(countSql));
+  }
+
   private static Matcher matchStatement(@Nullable QueryEvent statement) {
     return TRUNCATION.matcher(statement == null ? "" : new String(statement.text(), UTF_8));
   }

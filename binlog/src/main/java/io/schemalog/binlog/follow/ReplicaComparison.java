@@ -235,8 +235,7 @@ final class ReplicaComparison {
             GtidSet.EMPTY.add(gtid),
             (expected, actual) ->
                 isInjected(expected, actual)
-                    ? !mayChangeRows(actual)
-                        && isAppliedSeparately(/* expected= */ actual, /* actual= */ expected)
+                    ? isErrantEffectShared(expected, actual)
                     : isAppliedSeparately(expected, actual),
             _ -> {},
             Thread.currentThread()::isInterrupted)
@@ -267,6 +266,17 @@ final class ReplicaComparison {
         context.monitor().getRecords().addSeparateDdl(replicaUuid, actual.header().gtid());
       }
       return true;
+    }
+  }
+
+  private boolean isErrantEffectShared(Summary empty, Summary errant) throws SQLException {
+    if (mayChangeRows(errant)) {
+      return false;
+    }
+    try (MysqlSession sourceSession = context.openSession(source);
+        MysqlSession replicaSession = context.openSession(replica)) {
+      return MemoryTruncations.isLossless(errant.statement(), replicaSession, sourceSession)
+          || isAppliedSeparately(/* expected= */ errant, /* actual= */ empty);
     }
   }
 

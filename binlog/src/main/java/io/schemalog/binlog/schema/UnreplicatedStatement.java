@@ -104,8 +104,8 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
   }
 
   /**
-   * Returns whether {@code replica} has a column that the statement drops, and so perhaps its old
-   * values.
+   * Returns whether {@code replica} has a column that the statement drops and adds, and so perhaps
+   * its old values.
    */
   public boolean dropsExistingColumn(String database, MysqlSession replica) throws SQLException {
     if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
@@ -120,6 +120,10 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
     return alter.clauses().stream()
         .anyMatch(clause ->
             clause instanceof TableClause.DropColumn(String name)
+                && alter.clauses().stream()
+                    .anyMatch(other ->
+                        other instanceof TableClause.AddColumn add
+                            && add.column().name().equalsIgnoreCase(name))
                 && columns.stream().anyMatch(row -> row.getFirst().equalsIgnoreCase(name)));
   }
 

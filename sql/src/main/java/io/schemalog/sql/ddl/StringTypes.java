@@ -97,7 +97,7 @@ final class StringTypes {
   /** Applies {@code CONVERT TO CHARACTER SET}, which keeps a column's capacity in characters. */
   static ColumnType convertType(
       ColumnType type, Collation collation, String column, DdlRules rules) {
-    if (type.collation() == null) {
+    if (type.collation() == null || type.collation().equals(Collations.BINARY)) {
       return type;
     }
     if (type.family() != TypeKind.Family.STRING) {
