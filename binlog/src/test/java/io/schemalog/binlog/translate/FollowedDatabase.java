@@ -15,6 +15,7 @@ import io.schemalog.binlog.snapshot.MysqlSnapshot;
 import io.schemalog.binlog.snapshot.SnapshotMemory;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ServerFacts;
@@ -57,6 +58,7 @@ final class FollowedDatabase implements AutoCloseable {
   private static final String FILE_NAME = "binlog.000001";
 
   final LocalMysql mysql;
+  final List<MysqlConnector> replicas = new ArrayList<>();
   final List<SourceRecord> records = new ArrayList<>();
   final Map<String, List<byte[]>> mirror = new HashMap<>();
   final List<String> unloggedCauses = new ArrayList<>();
@@ -137,7 +139,7 @@ final class FollowedDatabase implements AutoCloseable {
     translator =
         new BinlogTranslator(
             "orders",
-            new ServerFacts(mysql),
+            new ServerFacts(mysql, () -> replicas),
             this::scanEvents,
             () -> history,
             () -> Attempts.EMPTY,
