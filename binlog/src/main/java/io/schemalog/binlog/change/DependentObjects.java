@@ -6,10 +6,14 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.render.SqlText;
+import io.schemalog.sql.ddl.syntax.StoredExpression;
+import io.schemalog.sql.parser.Token;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +36,7 @@ record DependentObjects(MysqlSession session, String table, TableDefinition befo
         throw createError("view " + view.getFirst(), "table " + table);
       }
       // Each query block can give an alias to another table.
-      for (String block : view.getLast().split(" (union|intersect|except) ", -1)) {
+      for (String block : splitQueryBlocks(view.getLast())) {
         // MySQL stores a reference as `database`.`table` `alias`.
         Pattern.compile(
                 Pattern.quote("." + SqlText.quoteIdentifier(table)) + "(?![.])(?: `([^`]+)`)?")
@@ -61,6 +65,22 @@ record DependentObjects(MysqlSession session, String table, TableDefinition befo
           .forEach(query ->
               checkText("trigger " + trigger.getFirst(), query.group(), "(?<![.@]`?)", after));
     }
+  }
+
+  /** Splits {@code sql} at the set operators outside parentheses. */
+  private static List<String> splitQueryBlocks(String sql) {
+    List<String> blocks = new ArrayList<>();
+    int startOffset = 0;
+    int depth = 0;
+    for (Token token : StoredExpression.parse(sql).tokens()) {
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      if (depth == 0 && Stream.of("UNION", "INTERSECT", "EXCEPT").anyMatch(token::matches)) {
+        blocks.add(sql.substring(startOffset, token.start()));
+        startOffset = token.end();
+      }
+    }
+    blocks.add(sql.substring(startOffset));
+    return blocks;
   }
 
   private List<List<String>> queryIfColumnIsRemoved(String sql, @Nullable TableDefinition after)

@@ -504,6 +504,7 @@ final class RevertFormsTest {
           true  | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT SUM(fee) FROM t)
           false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = (SELECT SUM(c) FROM t)
           false | ADD fee INT            | VIEW x AS SELECT a.c FROM t a UNION SELECT a.fee FROM log a
+          true  | ADD fee INT            | VIEW x AS SELECT c FROM t WHERE c IN (SELECT 1 UNION SELECT 2) AND fee > 0
           false | RENAME TO u            | TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET @n = NEW.c
           false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = NEW.fees
           false | ADD fee INT            | VIEW x AS SELECT log.fee, fees FROM t, log
