@@ -66,6 +66,27 @@ final class Comparisons {
     return convert(constant, null, category, type);
   }
 
+  /**
+   * Compares two strings of a BETWEEN or IN that has another operand of {@code boundKind}. Returns
+   * null if they are compared as text.
+   */
+  static @Nullable Integer compareBesideBound(String left, String right, OperandKind boundKind) {
+    if (boundKind == OperandKind.NUMBER) {
+      BigDecimal first = Numbers.parse(NumericText.findPrefix(left, /* isInteger= */ false));
+      BigDecimal second = Numbers.parse(NumericText.findPrefix(right, /* isInteger= */ false));
+      return first == null || second == null ? null : first.compareTo(second);
+    } else if (!boundKind.isDate()) {
+      return null;
+    }
+    try {
+      return ((LocalDateTime) parse(left, DATETIME))
+          .compareTo((LocalDateTime) parse(right, DATETIME));
+    } catch (SqlException notADate) {
+      // As text, '' and '0' precede every date, like the zero date that MySQL takes them for.
+      return null;
+    }
+  }
+
   private static Category findCategory(Object value) {
     if (value instanceof Number) {
       return Category.NUMBER;

@@ -13,6 +13,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -255,13 +256,22 @@ public final class Evaluator {
           new NumericText(this, isWrite)
               .convertText(text, operands.get(0), operands.get(rightIndex), call);
     }
+    Integer typedOrder =
+        call.operator() == Operator.BETWEEN
+                && left instanceof String first
+                && right instanceof String second
+            ? Comparisons.compareBesideBound(
+                first, second, OperandKind.inferKind(operands.get(3 - rightIndex), this))
+            : null;
     int order =
-        Comparisons.compare(
-            left,
-            findComparedType(operands.get(0), left),
-            right,
-            findComparedType(operands.get(rightIndex), right),
-            resolveCollation(call.collation(), left, right));
+        typedOrder != null
+            ? typedOrder
+            : Comparisons.compare(
+                left,
+                findComparedType(operands.get(0), left),
+                right,
+                findComparedType(operands.get(rightIndex), right),
+                resolveCollation(call.collation(), left, right));
     // MySQL ignores the scale in BETWEEN, and in IN with several values.
     if (order != 0
         && operands.size() == 2
@@ -294,7 +304,21 @@ public final class Evaluator {
     List<Expression> operands = call.operands();
     Object value = evaluate(operands.get(0), row);
     boolean unknown = false;
+    // One date among the values makes all comparisons those of dates.
+    boolean comparesDates =
+        value instanceof String
+            && !(operands.getFirst() instanceof Expression.Field)
+            && operands.stream()
+                .anyMatch(operand ->
+                    !(operand instanceof Expression.Parameter)
+                        && OperandKind.inferKind(operand, this).isDate());
     for (int index = 1; index < operands.size(); index++) {
+      if (comparesDates
+          && value instanceof String text
+          && evaluate(operands.get(index), row) instanceof String other
+          && Objects.equals(Comparisons.compareBesideBound(text, other, OperandKind.DATETIME), 0)) {
+        return TRUE;
+      }
       Long equal = evaluateComparison(Operator.EQUAL, value, call, index, row);
       if (TRUE.equals(equal)) {
         return TRUE;

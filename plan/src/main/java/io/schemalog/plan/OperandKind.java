@@ -70,4 +70,8 @@ enum OperandKind {
   private boolean isTemporal() {
     return this == DATE || this == DATETIME || this == TIME;
   }
+
+  boolean isDate() {
+    return this == DATE || this == DATETIME;
+  }
 }

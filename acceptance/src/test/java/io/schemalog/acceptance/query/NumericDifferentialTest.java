@@ -543,6 +543,25 @@ class NumericDifferentialTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'2020-01-02 00:00:00' BETWEEN day AND IFNULL(day, '9999-12-31')",
+        "'2020-01-01 10:00:00' BETWEEN IFNULL(added, '1000-01-01') AND added",
+        "'2020-1-2' BETWEEN day AND '2020-02-01'",
+        "'2020-01-02' BETWEEN IFNULL(day, '') AND NOW()",
+        "IFNULL(day, '1000-01-01') BETWEEN '2020-01-02 00:00:00' AND NOW()",
+        "'5' BETWEEN stock AND IFNULL(stock + 7, '999')",
+        "'5' NOT BETWEEN stock AND '10'",
+        "'01:00:00' BETWEEN opens AND IFNULL(opens, '23:59:59')",
+        "'1:00' BETWEEN opens AND IFNULL(opens, '23:59:59')",
+        "'2020-01-02 00:00:00' IN (added, IFNULL(day, '9999-12-31'))",
+        "'03' IN (id, IFNULL(stock, '9'))"
+      })
+  void oneOperandOfBetweenTypesBothComparisons(String condition) {
+    assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
+  }
+
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {
     assertThat(engine.execute(sql, arguments).sortRows())
         .as("%s with %s", sql, arguments)

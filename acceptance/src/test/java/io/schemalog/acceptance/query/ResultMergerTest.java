@@ -128,6 +128,14 @@ class ResultMergerTest {
   }
 
   @Test
+  void mergesQuotientsOfComparedDates() {
+    createShard(0, "DATE", "'200102'");
+    createShard(1, "DATETIME", "'200102'");
+    assertThat(cluster.run("SELECT DISTINCT (v >= '2020-01-02') / 2 FROM t").rows())
+        .containsExactly("0.5000");
+  }
+
+  @Test
   void mergesQuotientsOfTypesWithOneScale() {
     createShard(0, "INT", "5");
     createShard(1, "DECIMAL(20,0)", "5");

@@ -23,6 +23,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drivers with a failover mode must not take an unknown outcome for a lost connection. */
 class WriteReplayTest {
@@ -142,11 +144,34 @@ class WriteReplayTest {
       cluster.execute("orders", "ALTER TABLE counter ADD UNIQUE (id, total)");
       assertThatThrownBy(writer::commit).isInstanceOf(SQLTransactionRollbackException.class);
 
-      InterceptingSocketFactory.INTERCEPTOR.set((output, _, _, _) -> {
-        InterceptingSocketFactory.INTERCEPTOR.remove();
-        output.close();
-      });
+      breakConnectionAtNextWrite();
       var _ = catchThrowable(() -> writer.setAutoCommit(true));
+      assertThat(cluster.queryRows("orders", "SELECT id FROM counter")).isEmpty();
+    } finally {
+      InterceptingSocketFactory.INTERCEPTOR.remove();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COMMIT", "INSERT INTO counter VALUES (2, 0)"})
+  void aFinalRefusalCausesNoReplayOfTheRolledBackTransaction(String sql) throws Exception {
+    try (TestCluster cluster = TestCluster.start(1, 1);
+        Connection writer = connectWithInterceptor(cluster, 0)) {
+      execute(
+          writer,
+          "CREATE TABLE counter (id INT PRIMARY KEY, total INT)",
+          "BEGIN",
+          "INSERT INTO counter VALUES (1, 0)");
+      cluster.execute("orders", "ALTER TABLE counter ADD UNIQUE (id, total)");
+      assertThat(incrementCounter(writer, 1)).isEqualTo("9001 40001");
+      TestCluster.waitUntil(
+          "the guard ends",
+          () ->
+              catchThrowable(() -> execute(writer, sql)).getMessage().contains("connect again")
+                  || sql.equals("COMMIT"));
+
+      breakConnectionAtNextWrite();
+      var _ = catchThrowable(() -> execute(writer, "BEGIN"));
       assertThat(cluster.queryRows("orders", "SELECT id FROM counter")).isEmpty();
     } finally {
       InterceptingSocketFactory.INTERCEPTOR.remove();
@@ -225,5 +250,12 @@ class WriteReplayTest {
     } catch (SQLException _) {
       return false;
     }
+  }
+
+  private static void breakConnectionAtNextWrite() {
+    InterceptingSocketFactory.INTERCEPTOR.set((output, _, _, _) -> {
+      InterceptingSocketFactory.INTERCEPTOR.remove();
+      output.close();
+    });
   }
 }

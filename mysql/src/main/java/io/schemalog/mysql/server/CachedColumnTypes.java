@@ -68,9 +68,8 @@ record CachedColumnTypes(List<ColumnType> types) {
             && ValueCoercion.coerce(value, buffer, "").toString().equals(value);
       }
       Number converted = (Number) ValueCoercion.coerce(number, buffer, "");
-      return type.kind() == TypeKind.FLOAT
-          ? converted.doubleValue() == number.doubleValue()
-          : new BigDecimal(number.toString()).compareTo(new BigDecimal(converted.toString())) == 0;
+      return (type.kind() == TypeKind.FLOAT && converted.doubleValue() == number.doubleValue())
+          || new BigDecimal(number.toString()).compareTo(new BigDecimal(converted.toString())) == 0;
     } catch (SqlException outOfRange) {
       return false;
     }

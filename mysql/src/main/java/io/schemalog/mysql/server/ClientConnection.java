@@ -405,7 +405,7 @@ public final class ClientConnection {
 
   /** Sends {@code error} as the connection's last reply. */
   public void closeWithError(SqlException error) {
-    sendError(error);
+    sendError(error, /* clearsReplayBuffer= */ handshake.isMariadbConnectorJ());
     commands.closeChannel();
   }
 

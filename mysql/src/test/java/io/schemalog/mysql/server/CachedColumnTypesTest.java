@@ -16,6 +16,8 @@ class CachedColumnTypesTest {
   @CsvSource({
     "MEDIUMINT, INT, 20000000, true",
     "MEDIUMINT, BIGINT, 5000000000, false",
+    "FLOAT, DOUBLE, 19.99, true",
+    "FLOAT, DOUBLE, 19.990000001, false",
     "YEAR, INT, 3000, true",
     "YEAR, INT, 70000, false",
     "INT, TEXT, 5, true",

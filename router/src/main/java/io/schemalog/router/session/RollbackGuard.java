@@ -57,6 +57,7 @@ final class RollbackGuard {
     if (queueDeadlineNanos == null || loop.nanoTime() - queueDeadlineNanos < 0) {
       return false;
     }
+    reset();
     connection.closeWithError(
         new SqlException(
             SqlError.CONFLICT,
@@ -64,7 +65,8 @@ final class RollbackGuard {
     return true;
   }
 
-  void checkStatement(SessionStatement statement) {
+  /** Answers a commit of the rolled-back transaction with 1213, and returns whether it did. */
+  boolean tryRefuseStatement(SessionStatement statement) {
     boolean commits = statement instanceof SessionStatement.Commit;
     boolean setsAutocommit =
         statement instanceof SessionStatement.SetVariables set
@@ -78,8 +80,9 @@ final class RollbackGuard {
       reset();
     }
     if (isRefused) {
-      throw createRefusal();
+      connection.sendCommitError(createRefusal());
     }
+    return isRefused;
   }
 
   void onQueryFinished() {

@@ -214,8 +214,10 @@ final class Session implements SessionHandler {
         parser.getParameterCount(),
         statement.labels(),
         arguments -> {
-          rollbackGuard.checkStatement(statement);
-          new SessionStatementExecutor(context, state, defaultTarget, arguments).execute(statement);
+          if (!rollbackGuard.tryRefuseStatement(statement)) {
+            new SessionStatementExecutor(context, state, defaultTarget, arguments)
+                .execute(statement);
+          }
         });
   }
 

@@ -111,7 +111,7 @@ final class CoalescedParameters {
       case Expression.Parameter(int slot) when slots.get(slot) ->
           new Expression.Call(
               Operator.NEGATE, List.of(new Expression.Call(Operator.NEGATE, List.of(expression))));
-      case Expression.Call call when call.operator() != Operator.IS_NULL ->
+      case Expression.Call call when call.operator() != Operator.IS_NULL || !call.isConstant() ->
           new Expression.Call(
               call.operator(),
               call.operands().stream().map(operand -> negateTwice(operand, slots)).toList(),

@@ -91,7 +91,7 @@ public record OperandWidening(Map<Integer, ColumnType> typesByOrdinal) {
       @Nullable Expression expression, boolean dependsOnScale, Set<Operand> operands) {
     if (expression instanceof Expression.Call call) {
       boolean usesScale =
-          dependsOnScale
+          (dependsOnScale && !call.operator().isComparison() && call.operator() != Operator.IS_NULL)
               || call.operator() == Operator.DIVIDE
               || call.operator() == Operator.CONCAT
               || call.operator() == Operator.LIKE;

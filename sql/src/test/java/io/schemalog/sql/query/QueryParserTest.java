@@ -211,4 +211,13 @@ class QueryParserTest {
   private static TableDefinition defineTable(Column... columns) {
     return TableDefinition.of(List.of(columns), List.of(IndexDefinition.primaryKey(ID.id())));
   }
+
+  @Test
+  void comparedColumnDoesNotDependOnTheScaleOfAQuotient() {
+    byte[] sql = "SELECT SUM((due >= '2021-03-04') / 100) FROM invoice".getBytes(UTF_8);
+    Statement.Select select =
+        (Statement.Select) parser.parse(sql, 0, sql.length).getShape().getStatement();
+    assertThat(OperandWidening.listOperands(select))
+        .containsExactly(new OperandWidening.Operand("due", false));
+  }
 }
