@@ -74,6 +74,8 @@ final class SeveralMachinesTest {
     CommandResult stream = machines.runCommand("restored", "stream --from earliest --until now");
     assertThat(stream.output()).isEmpty();
     assertThat(stream.errors()).contains("was not restored");
+    assertThat(machines.runCommand("restored", "backup " + root.resolve("mixed")).errors())
+        .contains("were not restored");
   }
 
   @Test

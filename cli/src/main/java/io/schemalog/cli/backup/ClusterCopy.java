@@ -7,6 +7,8 @@ import io.schemalog.cli.ProgressReporter;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.backup.BackupResponse;
+import io.schemalog.protocol.backup.GenerationQuery;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -16,6 +18,7 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -29,24 +32,36 @@ final class ClusterCopy implements AutoCloseable {
   private static final int MAX_PASS_COUNT = 5;
   private static final Duration CUT_TIMEOUT = Duration.ofMinutes(1);
 
+  private final ClusterConfig config;
   private final ControlClient control;
   private final RpcClient<BackupRequest, BackupResponse> rpc;
   private final List<Integer> shards;
   private final List<ShardCopy> copies = new ArrayList<>();
 
   ClusterCopy(NettyEventLoop loop) {
+    config = loop.getDirectory().config();
     control = new ControlClient(loop);
     rpc = new RpcClient<>(loop, BackupRequest.PROTOCOL);
-    shards = IntStream.range(0, loop.getDirectory().config().shardCount()).boxed().toList();
+    shards = IntStream.range(0, config.shardCount()).boxed().toList();
   }
 
   /** Returns the server from which to copy each shard: the replica that routers do not query. */
   List<NodeName> selectSources() {
-    return Futures.mapConcurrently(
-        shards,
-        MAX_CONCURRENT_SHARDS,
-        shard ->
-            NodeName.server(shard, NodeName.getStreamMember(control.findPrimary(shard).member())));
+    return Futures.mapConcurrently(shards, MAX_CONCURRENT_SHARDS, this::selectSource);
+  }
+
+  private NodeName selectSource(int shard) {
+    NodeName primary = control.findPrimary(shard);
+    if (NodeName.serversOf(shard).stream()
+            .allMatch(server -> config.getNode(server).generation() > 0)
+        && Collections.frequency(GenerationQuery.fetchGenerations(rpc, primary).generations(), 0)
+            > 1) {
+      throw new CommandException(
+          ExitStatus.FAILURE,
+          "cluster.yaml is from after a restore, but the servers of shard %d were not restored; restore their machines"
+              .formatted(shard));
+    }
+    return NodeName.server(shard, NodeName.getStreamMember(primary.member()));
   }
 
   /**

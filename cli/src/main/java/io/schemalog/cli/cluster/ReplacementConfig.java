@@ -1,16 +1,14 @@
 package io.schemalog.cli.cluster;
 
 import io.schemalog.protocol.backup.BackupRequest;
-import io.schemalog.protocol.backup.BackupResponse;
 import io.schemalog.protocol.backup.BackupResponse.KnownGenerations;
+import io.schemalog.protocol.backup.GenerationQuery;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -24,8 +22,6 @@ import java.util.List;
  * @param arePeersNew whether both peers wait for their shard's first start
  */
 record ReplacementConfig(ClusterConfig config, boolean arePeersNew) {
-  private static final KnownGenerations UNKNOWN = new KnownGenerations(List.of(), false);
-  private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Instant GENERATION_EPOCH = Instant.parse("2026-01-01T00:00:00Z");
 
   /** Returns the configuration of {@code loop} with the next generation of {@code server}. */
@@ -38,7 +34,7 @@ record ReplacementConfig(ClusterConfig config, boolean arePeersNew) {
       if (peer.equals(server)) {
         continue;
       }
-      KnownGenerations known = fetchGenerations(rpc, peer);
+      KnownGenerations known = GenerationQuery.fetchGenerations(rpc, peer);
       arePeersNew &= known.awaitsFirstStart();
       List<Integer> generations = known.generations();
       for (int member = 0; member < generations.size(); member++) {
@@ -52,19 +48,5 @@ record ReplacementConfig(ClusterConfig config, boolean arePeersNew) {
     int generation = Math.max(config.getNode(server).generation() + 1, minimumGeneration);
     return new ReplacementConfig(
         config.withNode(new NodeConfig(server, address, generation)), arePeersNew);
-  }
-
-  /** Returns {@link #UNKNOWN} if {@code peer} does not answer or runs release 0.4.0. */
-  private static KnownGenerations fetchGenerations(
-      RpcClient<BackupRequest, BackupResponse> rpc, NodeName peer) {
-    try {
-      return Futures.await(rpc.getPeerRevision(peer, TIMEOUT)) >= 2
-              && Futures.await(rpc.call(peer, new BackupRequest.ReadGenerations(), TIMEOUT))
-                  instanceof KnownGenerations known
-          ? known
-          : UNKNOWN;
-    } catch (UncheckedIOException _) {
-      return UNKNOWN;
-    }
   }
 }
