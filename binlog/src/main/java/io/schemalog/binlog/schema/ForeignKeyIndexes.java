@@ -107,6 +107,11 @@ final class ForeignKeyIndexes {
                         && old.visible() == index.visible()
                         && old.comment().equals(index.comment())
                         && old.parts().size() >= index.parts().size()))
+        .filter(index ->
+            statement.clauses().stream()
+                .noneMatch(clause ->
+                    clause instanceof TableClause.SetIndexVisible change
+                        && change.name().equalsIgnoreCase(index.name())))
         .forEach(index -> explainedNames.add(index.name()));
     return indexes.stream()
         .filter(index -> !explainedNames.contains(index.name()))

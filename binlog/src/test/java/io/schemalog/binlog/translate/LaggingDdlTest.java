@@ -105,6 +105,16 @@ final class LaggingDdlTest {
   }
 
   @Test
+  void serverShowsWhetherANewForeignKeyReplacedAnAlteredIndex(FollowedDatabase database)
+      throws Exception {
+    database.execute("CREATE TABLE t (id INT KEY, n INT, FOREIGN KEY (n) REFERENCES t (id))");
+    database.attach();
+
+    database.executeAndCheck(
+        "ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES t (id), ALTER INDEX n INVISIBLE");
+  }
+
+  @Test
   void unrelatedAlterationsDoNotRepeatAScan(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (d DATE)", "INSERT t VALUES ('2021-02-01')");
     database.execute("OPTIMIZE TABLE t");
