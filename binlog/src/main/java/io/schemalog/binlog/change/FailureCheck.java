@@ -278,11 +278,20 @@ public final class FailureCheck {
     if (key.parent().equals(newName)
         && (!newName.name().equals(rows.table())
             || key.parentColumns().stream()
-                .anyMatch(name -> rows.source().findColumn(name) == null))) {
+                .anyMatch(name ->
+                    !hasSameTypeClass(
+                        rows.source().findColumn(name), rows.target().findColumn(name))))) {
       throw createError(
-          "MySQL cannot restore the self-referencing foreign key %s together with the name of its table or parent column; restore that name yourself first"
+          "MySQL cannot restore the self-referencing foreign key %s together with the name of its table, or the name or type of its parent column; restore that yourself first"
               .formatted(constraint.name()));
     }
+  }
+
+  private static boolean hasSameTypeClass(@Nullable Column first, @Nullable Column second) {
+    return first != null
+        && second != null
+        && ForeignKeySpec.getTypeClass(first.type())
+            .equals(ForeignKeySpec.getTypeClass(second.type()));
   }
 
   /** Another unique key takes over even if the dropped one is added again under a new name. */

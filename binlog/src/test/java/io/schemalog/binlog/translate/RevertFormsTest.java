@@ -477,7 +477,7 @@ final class RevertFormsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"RENAME COLUMN id TO number", "RENAME TO u"})
+  @ValueSource(strings = {"RENAME COLUMN id TO number", "RENAME TO u", "MODIFY id BIGINT"})
   void refusesASelfReferenceToARestoredName(String clause, FollowedDatabase database)
       throws Exception {
     database.executeAndCheck(
