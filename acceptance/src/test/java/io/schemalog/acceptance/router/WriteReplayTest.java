@@ -157,11 +157,8 @@ class WriteReplayTest {
   void aFinalRefusalCausesNoReplayOfTheRolledBackTransaction(String sql) throws Exception {
     try (TestCluster cluster = TestCluster.start(1, 1);
         Connection writer = connectWithInterceptor(cluster, 0)) {
-      execute(
-          writer,
-          "CREATE TABLE counter (id INT PRIMARY KEY, total INT)",
-          "BEGIN",
-          "INSERT INTO counter VALUES (1, 0)");
+      cluster.execute("orders", "CREATE TABLE counter (id INT PRIMARY KEY, total INT)");
+      execute(writer, "BEGIN", "INSERT INTO counter VALUES (1, 0)");
       cluster.execute("orders", "ALTER TABLE counter ADD UNIQUE (id, total)");
       assertThat(incrementCounter(writer, 1)).isEqualTo("9001 40001");
       TestCluster.waitUntil(
