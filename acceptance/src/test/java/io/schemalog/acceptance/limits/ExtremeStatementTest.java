@@ -167,6 +167,8 @@ class ExtremeStatementTest {
     List<String> statements = clients.stream().map(ExtremeClient::getLastSql).toList();
     String context = "with seed " + SEED + " during:\n" + String.join("\n", statements) + "\n";
     assertThat(monitor.describeExits()).as("nodes that exited %s", context).isEmpty();
-    assertThat(monitor.countElections()).as("elections %s", context).isZero();
+    assertThat(monitor.countElections())
+        .as(() -> "elections " + context + monitor.describeServers())
+        .isZero();
   }
 }

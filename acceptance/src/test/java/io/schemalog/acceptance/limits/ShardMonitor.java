@@ -42,6 +42,11 @@ final class ShardMonitor {
     return findExitedNodes().stream().map(node -> node + ": " + readLogTail(node)).toList();
   }
 
+  /** Returns each server with the last lines of its log. */
+  List<String> describeServers() {
+    return SERVERS.stream().map(node -> node + ": " + readLogTail(node) + "\n").toList();
+  }
+
   /** Returns the nodes' gauges of reserved memory and unanswered requests that are not zero. */
   List<String> listNonEmptyBudgets() {
     List<String> samples = new ArrayList<>();
