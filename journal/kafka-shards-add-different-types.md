@@ -14,3 +14,6 @@ every 2 s; a conflict now fails them. Rows can precede the detection, so `accept
 **Test.** `SinkTypesTest`.
 
 **Cost.** Up to 1,000 compressed entries in an offset, which took 7.7 KB for synthetic names, 0.7 ms to encode at a statement and 0.2 ms to parse. Older columns are not compared. The task also fails if the sink happened to take the finer type.
+
+**A regression of the first version,** found by a tester (a model). A canary's column that was dropped without a row failed the corrected rollout. A conflict now needs a row of each type
+(`SinkTypesTest.typeOfACanaryThatHasSentNoRowDoesNotConflict`), so a sink can hold rounded values until the acceptance.

@@ -14,3 +14,5 @@ A value that the short column refuses ends the check: no sink passes it without 
 **Cost.** Such a value stops the task until `accept.type.changes` names the table, also if the sink is wide enough. A length is forgotten after 1,000 newer entries.
 
 **Still open.** Offsets of 0.4.0 have no lengths. Taking them from the timeline was not tried: it would stop upgraded tasks whose sinks were created or widened long after the statement.
+
+**A later find** of a tester (a model). A canary shortened a new column before its first row. That row's length is now recorded (`SinkTypesTest.lengthThatIsShortenedBeforeTheFirstRowApplies`).

@@ -36,7 +36,7 @@ public final class ShardTypeCheck implements ShardComparison.Check {
     if (!options.skipsTypeChecks(table)) {
       definition
           .columns()
-          .forEach(column -> recordTypes(shard, SinkTypes.describeColumn(table, column)));
+          .forEach(column -> recordTypes(shard, SinkTypes.describeSentColumn(table, column)));
     }
   }
 
@@ -49,7 +49,7 @@ public final class ShardTypeCheck implements ShardComparison.Check {
     for (Column column : definition.columns()) {
       Column otherColumn = other.findColumn(column.name());
       if (otherColumn == null) {
-        recordTypes(shard, SinkTypes.describeColumn(table, column));
+        recordTypes(shard, SinkTypes.describeSentColumn(table, column));
       } else if (!otherColumn.type().equals(column.type())) {
         recordTypes(shard, SinkTypes.describeLength(table, column));
       }

@@ -24,9 +24,7 @@ final class SinkTypes {
   /** Beyond this, only the types that are still in an offset are learned again. */
   private static final int MAX_COLUMN_COUNT = 100_000;
 
-  /**
-   * Marks a type with which a column's first row was sent, or a later row that that type rounds.
-   */
+  /** Marks the type of a column's first row, and each type of its creation that a row has had. */
   private static final String ROW_PREFIX = "row ";
 
   private record ColumnKey(String table, String column) {}
@@ -50,6 +48,13 @@ final class SinkTypes {
   static List<SentTypes.Entry> describeColumn(String table, Column column) {
     List<SentTypes.Entry> entries = new ArrayList<>(describeLength(table, column));
     entries.add(createEntry(table, column, ValueType.of(column.type()).format()));
+    return entries;
+  }
+
+  /** Returns the entries for a {@code column} whose rows may have been sent already. */
+  static List<SentTypes.Entry> describeSentColumn(String table, Column column) {
+    List<SentTypes.Entry> entries = new ArrayList<>(describeColumn(table, column));
+    entries.add(createRowEntry(table, column));
     return entries;
   }
 
@@ -152,28 +157,31 @@ final class SinkTypes {
     if (entries.isEmpty()) {
       return;
     }
-    var sent = createEntry(table, column, ROW_PREFIX + ValueType.of(column.type()).format());
-    var rowTypes = entries.stream().filter(SinkTypes::isRowType).toList();
+    var sent = createRowEntry(table, column);
+    boolean isFirstRow = entries.stream().noneMatch(SinkTypes::isRowType);
     boolean isCreatedType =
         entries.stream().anyMatch(entry -> sent.type().equals(ROW_PREFIX + entry.type()));
-    boolean isRounded = rowTypes.stream().anyMatch(first -> roundsValues(first, sent));
-    if (!entries.contains(sent) && (rowTypes.isEmpty() || (isCreatedType && isRounded))) {
+    if (!entries.contains(sent) && (isFirstRow || isCreatedType)) {
       unsavedEntries.add(sent);
-      addEntries(List.of(sent));
+      if (isFirstRow) {
+        unsavedEntries.addAll(describeLength(table, column));
+      }
+      addEntries(unsavedEntries);
     }
   }
 
   private boolean hasConflict(SentTypes.Entry own, SentTypes.Entry other) {
-    if (isRowType(own)) {
-      return false;
-    } else if (!isRowType(other)) {
-      return roundsValues(own, other) || roundsValues(other, own);
-    }
-    String sentType = ROW_PREFIX + own.type();
-    return !other.type().equals(sentType)
-        && roundsValues(other, own)
-        && getEntries(own.table(), own.column()).stream()
-            .anyMatch(entry -> entry.type().equals(sentType));
+    return !isRowType(own)
+        && !other.type().equals(ROW_PREFIX + own.type())
+        && (roundsValues(other, own) || (!isRowType(other) && roundsValues(own, other)))
+        && hasSentRow(own)
+        && hasSentRow(other);
+  }
+
+  private boolean hasSentRow(SentTypes.Entry entry) {
+    return isRowType(entry)
+        || getEntries(entry.table(), entry.column()).stream()
+            .anyMatch(sent -> sent.type().equals(ROW_PREFIX + entry.type()));
   }
 
   private void requireAcceptance(SentTypes.Entry own, SentTypes.Entry other) {
@@ -210,6 +218,10 @@ final class SinkTypes {
 
   private static ValueType parseType(SentTypes.Entry entry) {
     return ValueType.parse(entry.type().substring(isRowType(entry) ? ROW_PREFIX.length() : 0));
+  }
+
+  private static SentTypes.Entry createRowEntry(String table, Column column) {
+    return createEntry(table, column, ROW_PREFIX + ValueType.of(column.type()).format());
   }
 
   private static SentTypes.Entry createEntry(String table, Column column, String type) {

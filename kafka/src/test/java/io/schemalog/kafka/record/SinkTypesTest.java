@@ -42,9 +42,12 @@ final class SinkTypesTest {
   @Test
   void columnOrTableThatAnotherShardHasCreatedWithAnotherScaleFails() {
     first.applyChanges(ONLY_KEY, SCALE_2);
+    first.sendRows(new BigDecimal("1.23"));
 
     for (TableDefinition before : Arrays.asList(ONLY_KEY, null)) {
-      assertThatThrownBy(() -> second.applyChanges(before, SCALE_4))
+      second.state = TopicState.EMPTY;
+      second.applyChanges(before, SCALE_4);
+      assertThatThrownBy(() -> second.sendRows(new BigDecimal("1.2345")))
           .hasMessageContaining("as DECIMAL of scale 4 and as DECIMAL of scale 2");
     }
   }
@@ -62,17 +65,23 @@ final class SinkTypesTest {
   void labelsConflictOnlyIfASinkWouldReplaceOne() {
     first.applyChanges(ONLY_KEY, createEnumTable("a", "b c"));
     second.applyChanges(ONLY_KEY, createEnumTable("a", "b c", "d"));
+    first.sendRows("a");
+    second.sendRows("d");
+    Shard third = new Shard();
+    third.applyChanges(ONLY_KEY, createEnumTable("a", "b c", "1"));
 
-    assertThatThrownBy(() -> new Shard().applyChanges(ONLY_KEY, createEnumTable("a", "b c", "1")))
+    assertThatThrownBy(() -> third.sendRows("1"))
         .hasMessageContaining("as ENUM('a','b c','1') and as ENUM('a','b c'");
   }
 
   @Test
   void concurrentConflictFailsLaterAndItsAcceptanceSendsTheRoundedRowsOnce() {
     first.applyChanges(ONLY_KEY, SCALE_2);
+    first.sendRows(new BigDecimal("1.23"));
     TopicState uncommitted = first.state;
     first.state = TopicState.EMPTY;
     second.applyChanges(ONLY_KEY, SCALE_4);
+    second.sendRows(new BigDecimal("1.2345"));
     first.state = uncommitted;
     assertThatThrownBy(second::reconcileTypes).hasMessageContaining("accept.type.changes");
 
@@ -92,8 +101,9 @@ final class SinkTypesTest {
     check.checkVersions(
         "t", new ShardComparison.Version(0, SCALE_2), new ShardComparison.Version(1, ONLY_KEY));
     first.state = check.addUnsharedTypes(0, first.state);
+    second.applyChanges(ONLY_KEY, SCALE_4);
 
-    assertThatThrownBy(() -> second.applyChanges(ONLY_KEY, SCALE_4))
+    assertThatThrownBy(() -> second.sendRows(new BigDecimal("1.2345")))
         .hasMessageContaining("accept.type.changes");
   }
 
@@ -208,6 +218,24 @@ final class SinkTypesTest {
         .hasMessageContaining("accept.type.changes");
   }
 
+  @Test
+  void typeOfACanaryThatHasSentNoRowDoesNotConflict() {
+    first.applyChanges(ONLY_KEY, createTextTable(9), ONLY_KEY, SCALE_2);
+    second.applyChanges(ONLY_KEY, SCALE_2);
+    second.sendRows(new BigDecimal("1.23"));
+
+    assertThat(first.reconcileTypes()).isEqualTo(first.state);
+  }
+
+  @Test
+  void lengthThatIsShortenedBeforeTheFirstRowApplies() {
+    first.applyChanges(ONLY_KEY, createTextTable(9), createTextTable(2));
+    second.applyChanges(ONLY_KEY, createTextTable(9));
+    first.sendRows("ab");
+
+    assertThatThrownBy(() -> second.sendRows("ab ")).hasMessageContaining("as VARCHAR(2)");
+  }
+
   /** A shard whose task restarts before each step, so that only its offset carries state. */
   private final class Shard {
     private TopicState state = TopicState.EMPTY;
@@ -231,6 +259,7 @@ final class SinkTypesTest {
 
     void sendRows(Object... values) {
       RecordFactory factory = startTask();
+      factory.addSentTypes(state.sentTypes().entries());
       var position = new LogPosition(0, 1, ++index);
       Map<Integer, StartPoint> shards = Map.of(0, new StartPoint.After(position));
       var offset = new ShardOffset(new Checkpoint("c", new TreeMap<>(shards), Map.of()), false);
