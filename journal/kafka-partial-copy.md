@@ -20,3 +20,5 @@ in the log, and the task fails if some are missing. `accept.partial.copies` pass
 **A fault of the first version.** A commit time that was minutes ahead of the shard's clock failed the task, since a reader refuses a future start. The check now takes its next start.
 
 **A later find** of a tester (a model). Acceptance discarded the count, so the table's next partial copy went unnoticed. An accepted copy is now reread too, and its omitted rows are subtracted (`CopyCheckTest`).
+
+**Also open,** with no fix tried: a copy that was filled under another name, and a cut-over between two attempts of a snapshot, whose offset has no counts.
