@@ -6,9 +6,9 @@ Found by an independent tester (a model).
 
 **Cause.** A regression: [the search by observed commit times](times-after-clock-correction.md) took the time's second occurrence.
 
-**Fix.** A server remembers the periods that its clock showed before each step, and searches times in them by timestamp alone. So it does if any timestamp follows within a minute. Readers of 0.4.0 send the same request for a time and for `now`, so both get these checks.
+**Fix.** A server remembers the periods that its clock showed before each step, and searches times in them by timestamp alone. So it does if any timestamp follows within a minute, or if entries of one term from before its start surround the time. Readers of 0.4.0 send the same request for a time and for `now`, so both get these checks.
 
-**Not fixed.** A step back of over a minute during a restart, in an idle period of the log, is indistinguishable from a correction. The time then means its second occurrence.
+**Not fixed.** A step back of over a minute during a restart, into an idle period of the log that an election ended, is indistinguishable from a correction. The time then means its second occurrence, where 0.4.0 takes the first: the known issue `restart_with_earlier_clock_skips_rows`.
 
 **Test.** `CorrectedClockTest.timeThatTheClockShowedTwiceMeansItsFirstOccurrence`.
 

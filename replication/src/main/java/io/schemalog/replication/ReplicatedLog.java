@@ -123,7 +123,7 @@ public interface ReplicatedLog {
   }
 
   default TimeLookup createTimeLookup(long timeMillis) {
-    return new TimeLookup(reader(), timeMillis, 0, /* isUnambiguous= */ false);
+    return new TimeLookup(reader(), timeMillis, 0, /* isUnambiguous= */ false, 0);
   }
 
   /** Returns a term since which no restore has raised {@link #term}. */

@@ -6,9 +6,14 @@ package io.schemalog.replication;
  *
  * @param committedIndex an index that the member saw committed before {@code timeMillis}, or 0
  * @param isUnambiguous whether the member's clock has shown that time exactly once since its start
+ * @param startIndex the last index of the member's log at its start
  */
 public record TimeLookup(
-    LogReader reader, long timeMillis, long committedIndex, boolean isUnambiguous) {
+    LogReader reader,
+    long timeMillis,
+    long committedIndex,
+    boolean isUnambiguous,
+    long startIndex) {
   private static final long AMBIGUITY_MILLIS = 60_000;
 
   /** Returns the last index before a time that was derived from the present clock. */
@@ -23,17 +28,19 @@ public record TimeLookup(
 
   /**
    * Returns {@code committedIndex} if it overrides the timestamps, and otherwise 0. A clock that is
-   * set back shows some times twice, possibly first before the member started. If a timestamp
-   * closely follows {@code timeMillis}, the first occurrence is assumed, so that a reader skips
-   * nothing.
+   * set back shows some times twice, possibly first before the member started. If one term spanned
+   * that time then, or a timestamp closely follows {@code timeMillis}, the first occurrence is
+   * assumed, so that a reader skips nothing.
    */
   public long findCorrectedIndex() {
     if (committedIndex == 0 || !isUnambiguous) {
       return 0;
     }
-    long limitMillis = timeMillis + AMBIGUITY_MILLIS;
-    return reader.findLastIndexBefore(limitMillis + 1) == reader.findLastIndexBefore(timeMillis)
-        ? committedIndex
-        : 0;
+    long index = reader.findLastIndexBefore(timeMillis);
+    boolean isWithinEarlierTerm =
+        index < startIndex && reader.findTerm(index) == reader.findTerm(index + 1);
+    return isWithinEarlierTerm || reader.findLastIndexBefore(timeMillis + AMBIGUITY_MILLIS) > index
+        ? 0
+        : committedIndex;
   }
 }

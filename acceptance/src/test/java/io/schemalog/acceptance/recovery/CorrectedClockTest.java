@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Searches by time in a log whose timestamps are ahead of the corrected clocks. */
 @RequiresTool(ExternalTool.FAKETIME)
@@ -52,9 +54,11 @@ final class CorrectedClockTest {
     }
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   @RequiresTool({ExternalTool.FAKETIME, ExternalTool.RELEASE_0_4_0})
-  void timeThatTheClockShowedTwiceMeansItsFirstOccurrence(@TempDir Path root) throws Exception {
+  void timeThatTheClockShowedTwiceMeansItsFirstOccurrence(boolean restarts, @TempDir Path root)
+      throws Exception {
     try (TestMachines machines = new TestMachines(root)) {
       setClockOffsets(machines, Duration.ZERO);
       machines.startAndWait();
@@ -64,6 +68,10 @@ final class CorrectedClockTest {
       // Imitates an idle period.
       setClockOffsets(machines, Duration.ofMinutes(10));
       machines.execute("INSERT INTO item VALUES (1, 0)");
+      if (restarts) {
+        machines.killAll();
+        machines.startAndWait();
+      }
 
       Duration offset = Duration.between(Instant.now(), start).minusSeconds(2);
       setClockOffsets(machines, offset);

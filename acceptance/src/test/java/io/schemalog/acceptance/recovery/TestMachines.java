@@ -32,6 +32,16 @@ import java.util.Map;
 final class TestMachines implements AutoCloseable {
   static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
 
+  /**
+   * Preloaded directly: the wrapper fails if a killed process with its pid has left a semaphore.
+   */
+  private static final class FaketimeLibrary {
+    static final String PATH =
+        CommandResult.run(List.of("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"))
+            .requireSuccess()
+            .strip();
+  }
+
   private final Path root;
   private final List<String> machines = new ArrayList<>();
   private final Map<String, List<String>> launchersByMachine = new HashMap<>();
@@ -74,19 +84,11 @@ final class TestMachines implements AutoCloseable {
   void setClockOffset(String machine, Duration offset) throws IOException {
     Path file = root.resolve(machine + ".clock");
     PrivateFiles.write(file, "%+d".formatted(offset.toSeconds()));
-    // Without FAKETIME, the library that faketime preloads reads the file.
     List<String> launcher =
         new ArrayList<>(
             List.of(
-                "faketime",
-                "-m",
-                "-f",
-                "+0",
                 "env",
-                "-u",
-                "FAKETIME",
-                "-u",
-                "FAKETIME_SHARED",
+                "LD_PRELOAD=" + FaketimeLibrary.PATH,
                 "FAKETIME_TIMESTAMP_FILE=" + file,
                 "FAKETIME_NO_CACHE=1",
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",

@@ -54,6 +54,7 @@ public final class Member implements ReplicatedLog {
   private final PrimaryRequests requests;
   private final LogTailReader tailReader;
   private final CommitTimes commitTimes;
+  private final long startIndex;
   private final ProgressTimer syncProgress = new ProgressTimer();
   private final ProgressTimer commitProgress = new ProgressTimer();
   private @Nullable StateMachine stateMachine;
@@ -89,6 +90,7 @@ public final class Member implements ReplicatedLog {
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
     requests = new PrimaryRequests(runtime);
     tailReader = new LogTailReader(log);
+    startIndex = log.lastIndex();
     commitTimes = new CommitTimes(environment::wallClockMillis, environment::monotonicMillis);
   }
 
@@ -315,7 +317,8 @@ public final class Member implements ReplicatedLog {
         reader(),
         timeMillis,
         commitTimes.findIndexBefore(timeMillis),
-        commitTimes.isUnambiguous(timeMillis));
+        commitTimes.isUnambiguous(timeMillis),
+        startIndex);
   }
 
   @Override
