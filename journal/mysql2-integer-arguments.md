@@ -8,3 +8,5 @@ Found by an independent tester (a model): `execute("... SET cents = cents * ? / 
 Another tester lost two cents in `amount * (? / ?)`, so parameters in arithmetic on other types than integers are declared as before.
 
 **Test.** `StatementReplyTest.mysql2SendsIntegersExactlyAndReadsChangedRows`.
+
+**Cost.** Not measured: each prepare of `mysql2` types its parameters once for each of the table's definitions.

@@ -258,6 +258,7 @@ public final class Evaluator {
     }
     Integer typedOrder =
         call.operator() == Operator.BETWEEN
+                && parameters.hasTypedStrings()
                 && left instanceof String first
                 && right instanceof String second
             ? Comparisons.compareBesideBound(
@@ -306,7 +307,8 @@ public final class Evaluator {
     boolean unknown = false;
     // One date among the values makes all comparisons those of dates.
     boolean comparesDates =
-        value instanceof String
+        parameters.hasTypedStrings()
+            && value instanceof String
             && !(operands.getFirst() instanceof Expression.Field)
             && operands.stream()
                 .anyMatch(operand ->

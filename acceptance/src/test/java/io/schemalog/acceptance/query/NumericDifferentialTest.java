@@ -562,6 +562,14 @@ class NumericDifferentialTest {
     assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
   }
 
+  @Test
+  void textArgumentOfCoalesceMakesNoNumericBound() {
+    assertSameOutcome(
+        createSamples(1),
+        "SELECT id FROM sample WHERE label BETWEEN COALESCE(?, stock, '') AND '10'",
+        List.of(""));
+  }
+
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {
     assertThat(engine.execute(sql, arguments).sortRows())
         .as("%s with %s", sql, arguments)
