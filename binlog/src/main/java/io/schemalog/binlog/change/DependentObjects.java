@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,10 @@ import org.jspecify.annotations.Nullable;
  * before}. MySQL shows them only to an account with {@code SHOW VIEW} and {@code TRIGGER}.
  */
 record DependentObjects(MysqlSession session, String table, TableDefinition before) {
+  private static final Pattern STRING_OR_COMMENT =
+      Pattern.compile("(?s)'(?:[^'\\\\]++|\\\\.)*+'|\"[^\"]*+\"|/\\*.*?\\*/|(?:#|-- )[^\\n]*");
+  private static final Pattern DECLARATION =
+      Pattern.compile("(?iU)\\bDECLARE\\s+`?(\\w++(?:`?\\s*,\\s*`?\\w++)*+)");
   private static final String DOT = "[`\"]?\\s*[.]\\s*[`\"]?";
 
   /**
@@ -60,11 +65,22 @@ record DependentObjects(MysqlSession session, String table, TableDefinition befo
       checkText("trigger " + trigger.getFirst(), trigger.getLast(), "(NEW|OLD)" + DOT, after);
       Pattern.compile(
               "(?iU)\\bSELECT\\b[^;]*\\b(FROM|JOIN)\\s+`?" + Pattern.quote(table) + "\\b[^;]*")
-          .matcher(trigger.getLast())
+          .matcher(removeNonColumns(trigger.getLast()))
           .results()
           .forEach(query ->
               checkText("trigger " + trigger.getFirst(), query.group(), "(?<![.@]`?)", after));
     }
+  }
+
+  /** Returns a trigger's {@code body} without its strings, comments and local variables. */
+  private static String removeNonColumns(String body) {
+    String sql = STRING_OR_COMMENT.matcher(body).replaceAll(" ");
+    for (MatchResult declaration : DECLARATION.matcher(sql).results().toList()) {
+      sql =
+          sql.replaceAll(
+              "(?iU)\\b(" + declaration.group(1).replaceAll("[\\s`,]+", "|") + ")\\b", " ");
+    }
+    return sql;
   }
 
   /** Splits {@code sql} at the set operators outside parentheses. */

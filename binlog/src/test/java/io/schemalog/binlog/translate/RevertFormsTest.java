@@ -505,6 +505,8 @@ final class RevertFormsTest {
           false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = (SELECT SUM(c) FROM t)
           false | ADD fee INT            | VIEW x AS SELECT a.c FROM t a UNION SELECT a.fee FROM log a
           true  | ADD fee INT            | VIEW x AS SELECT c FROM t WHERE c IN (SELECT 1 UNION SELECT 2) AND fee > 0
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT COUNT(*) FROM t WHERE 'fee' <> '')
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW BEGIN DECLARE n, fee INT; SELECT COUNT(*) INTO fee FROM t; END
           false | RENAME TO u            | TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET @n = NEW.c
           false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = NEW.fees
           false | ADD fee INT            | VIEW x AS SELECT log.fee, fees FROM t, log
@@ -613,6 +615,13 @@ final class RevertFormsTest {
     assertThat(
             runRevert(planRevert("ALTER TABLE t RENAME INDEX id TO k", database), false, database))
         .contains("cannot copy the zero");
+  }
+
+  @Test
+  void refusesToLeaveAnExpressionConvertedToSjis(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (n INT, c TEXT AS (CONCAT(n, n)))");
+    assertThat(runRevert(planRevert("ALTER TABLE t CHARSET sjis", database), false, database))
+        .contains("rewrites expressions");
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class InexactText {
    */
   public static @Nullable String findProblem(@Nullable TableDefinition from, TableDefinition to) {
     if (from != null && StoredExpression.isRewrittenByCharset(from, to)) {
-      return "MySQL rewrites expressions for a default character set of ucs2, utf16, utf32 or swe7";
+      return "MySQL rewrites expressions for a default character set of ucs2, utf16, utf32, sjis or swe7";
     }
     List<String> expressions = new ArrayList<>(StoredExpression.listSql(to));
     expressions.removeAll(from == null ? List.of() : StoredExpression.listSql(from));

@@ -66,7 +66,7 @@ public record StoredExpression(List<Token> tokens) {
 
   /** MySQL wraps other operands in CONVERT for a character set that is no superset of ASCII. */
   public static boolean forcesConversion(Collation collation) {
-    return collation.charset().matches("ucs2|utf16.*|utf32|swe7");
+    return collation.charset().matches("ucs2|utf16.*|utf32|sjis|swe7");
   }
 
   /** Returns the columns that the expression may read. Release 0.4.0 left some names unquoted. */
