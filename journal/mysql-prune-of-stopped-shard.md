@@ -7,5 +7,6 @@ Found by an independent tester (a model). At the history limit, `prune --through
 **Fix.** Such a reader is sent the rest of the log, and is then declined. It is not recorded meanwhile: each record is an entry, for which it would connect again.
 
 **Test.** `MysqlStopTest.readerOfAStoppedShardReachesTheEndOfTheLogAndSurvivesAPrune`. **Cost.** One subscription for each reader and new entry during a stop.
-With `--until now`, such a reader now ends there, as one with unread events always did. The server does not know that option, and the alternative is this
-bug, which costs a snapshot. See the known issue `until_now_succeeds_on_stopped_shard`.
+
+Another tester found that `--until now` then ended successfully on a stopped shard. A `LogEnd` before `Subscribed` now tells such a reader to wait, so a prune can
+still refuse it. A reader of release 0.4.0 ignores that, and ends once.

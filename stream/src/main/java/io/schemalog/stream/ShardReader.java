@@ -162,6 +162,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
         case Definitions fetched -> cursor.onDefinitions(fetched.definitions(), source);
         case LogEnd end when !group.options.untilNow() -> window.progress.setEndIndex(end.index());
+        case LogEnd _ when !subscribed ->
+            moveToNextServer("the shard is stopped; 'status' gives the cause");
         case Heartbeat _, LogEnd _ -> {}
         case Pruned pruned ->
             onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));

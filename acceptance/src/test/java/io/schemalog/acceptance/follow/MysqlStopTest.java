@@ -173,6 +173,17 @@ final class MysqlStopTest {
                 .max(Comparator.comparingLong(LogPosition::index))
                 .orElseThrow();
 
+    try (ChangeStreamReader bounded =
+        ChangeStreamReader.open(
+            shard.cluster,
+            new ReaderOptions("bounded")
+                .from(new StartPoint.After(LogPosition.parse(lastEvent)))
+                .untilNow(true))) {
+      for (int count = 0; count < 4; count++) {
+        assertThat(bounded.poll(Duration.ofSeconds(1))).isEmpty();
+        assertThat(bounded.isFinished()).as("a reader with an end waits for the shard").isFalse();
+      }
+    }
     try (ChangeStreamReader reader =
         ChangeStreamReader.open(
             shard.cluster,

@@ -176,9 +176,12 @@ final class Subscription {
     if (response.mark().contradicts(request.mark().checksum())) {
       channel.finish(new Foreign(LogMark.MISMATCH_REASON));
     } else {
-      channel.send(response);
       // On a stopped shard, each record would be another entry for which the reader connects.
       accepted = source.findStopAfter(position.index()) == null;
+      if (!accepted && channel.supportsCatchUpMessages()) {
+        channel.send(new LogEnd(source.getAppliedPosition().index()));
+      }
+      channel.send(response);
       findRecord().ifPresent(acceptanceListener);
     }
   }

@@ -388,7 +388,10 @@ public sealed interface StreamMessage {
     }
   }
 
-  /** Accompanies the batches of a reader that is behind, from revision 1 of the protocol. */
+  /**
+   * Accompanies the batches of a reader that is behind, from revision 1 of the protocol. Before
+   * {@link Subscribed}, it says that the shard is stopped and no event follows.
+   */
   record LogEnd(long index) implements Response {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(index);
