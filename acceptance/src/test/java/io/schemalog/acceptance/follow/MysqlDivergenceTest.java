@@ -179,14 +179,17 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     assertThat(writeAndAwaitOutcome().problem()).isNull();
   }
 
-  @Test
-  void skippedReplacementOfAColumnIsDetected() throws Exception {
-    shard.execute("ALTER TABLE item ADD total INT", "INSERT item VALUES (1, 'one', 100)");
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP total", "DROP previous, RENAME COLUMN total TO previous"})
+  void skippedReplacementOfAColumnIsDetected(String clauses) throws Exception {
+    shard.execute(
+        "ALTER TABLE item ADD previous INT, ADD total INT",
+        "INSERT item VALUES (1, 'one', 50, 100)");
     shard.mysql.waitForReplicas();
     shard.startCluster();
     otherReplica.execute("STOP REPLICA");
 
-    String skipped = skipOnReplica("ALTER TABLE item DROP total, ADD total INT");
+    String skipped = skipOnReplica("ALTER TABLE item " + clauses + ", ADD total INT");
 
     shard.waitUntilSaved();
     waitUntilRebuildIsRequested(skipped);

@@ -205,7 +205,7 @@ final class UnloggedSettings {
             .findFirst()
             .orElse(null);
     Column old = first == null ? null : source.findColumnById(first.id());
-    if (first == null || old == null || !isPromotable(old) || !isPromotable(first)) {
+    if (first == null || old == null || !isPromotable(first)) {
       return target;
     }
     Column shown = readColumn(table, first);

@@ -1,6 +1,7 @@
 package io.schemalog.binlog.schema;
 
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -14,6 +15,7 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -104,8 +106,8 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
   }
 
   /**
-   * Returns whether {@code replica} has a column that the statement drops and adds, and so perhaps
-   * its old values.
+   * Returns whether {@code replica} has a column that the statement drops while it reuses a name,
+   * and so perhaps its old values.
    */
   public boolean dropsExistingColumn(String database, MysqlSession replica) throws SQLException {
     if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
@@ -123,7 +125,7 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
                 && alter.clauses().stream()
                     .anyMatch(other ->
                         other instanceof TableClause.AddColumn add
-                            && add.column().name().equalsIgnoreCase(name))
+                            && removesName(alter, add.column().name()))
                 && columns.stream().anyMatch(row -> row.getFirst().equalsIgnoreCase(name)));
   }
 
@@ -140,6 +142,14 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
         .map(line -> line.replaceFirst(",$| AUTO_INCREMENT=\\d+", ""))
         .sorted(Comparator.comparing(line -> line.startsWith("  `") ? "" : line))
         .toList();
+  }
+
+  private boolean removesName(DdlStatement.AlterTable alter, String column) {
+    TableTrace.Alteration alteration =
+        new TableTrace.Alteration(alter.clauses(), statement.createRules(Collation.SERVER_DEFAULT));
+    return !column.equalsIgnoreCase(
+        new TableTrace(null, Set.of(), List.of(alteration))
+            .findColumnName(column, /* requiresDefinition= */ false));
   }
 
   private @Nullable TableDefinition findTable(TableName table) {
