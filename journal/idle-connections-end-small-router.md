@@ -6,8 +6,8 @@
 
 **Cause.** The limit was 10,000 connections with any heap. By class histograms before and after 3,000 of them, one takes 6.0 KB, or 7.3 KB with TLS.
 
-**Fix.** A router admits one for each 20 KiB of its heap, and answers further ones with 1040.
+**Fix.** A router admits one for each 16 KiB of its heap, and answers further ones with 1040.
 
 **Test.** `ConnectionLimitTest`.
 
-**Cost.** Routers below 220 MB admit fewer connections: about 5,300 with 128 MB, and 2,000 with 64 MB.
+**Cost.** Routers below 180 MB admit fewer connections: about 6,600 with 128 MB, and 2,500 with 64 MB.

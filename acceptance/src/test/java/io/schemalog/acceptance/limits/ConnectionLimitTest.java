@@ -16,7 +16,7 @@ final class ConnectionLimitTest {
     try (TestCluster cluster = TestCluster.start(1, 1, "router_heap=64MB")) {
       assertThatThrownBy(
               () -> {
-                while (connections.size() < 2500) {
+                while (connections.size() < 3000) {
                   connections.add(cluster.connect("orders"));
                 }
               })

@@ -22,8 +22,8 @@ public record ServerLimits(
   /** What an idle router keeps, and the pages that its collector needs for relocation. */
   private static final long PROCESS_BYTES = 24 << 20;
 
-  /** About three times what an idle TLS connection takes. */
-  private static final int BYTES_PER_CONNECTION = 20 << 10;
+  /** About twice what an idle TLS connection takes. */
+  private static final int BYTES_PER_CONNECTION = 16 << 10;
 
   /** The limits leave a quarter of this to connections, caches and the worker thread's copies. */
   private static final long DIVISIBLE_BYTES = Runtime.getRuntime().maxMemory() - PROCESS_BYTES;
