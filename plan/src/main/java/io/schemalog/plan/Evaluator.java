@@ -30,8 +30,6 @@ public final class Evaluator {
   /** The work of evaluating one node of an expression, in {@link WorkMeter}'s units. */
   private static final int WORK_PER_NODE = 16;
 
-  private static final int WORK_PER_LIKE_COMPARISON = 4;
-
   private final Parameters parameters;
   private final boolean isWrite;
   private final boolean strict;
@@ -362,10 +360,7 @@ public final class Evaluator {
 
   private boolean matchesLike(Object text, Object pattern, Collation derived) {
     return Strings.matchesLike(
-        text,
-        pattern,
-        resolveCollation(derived, text, pattern),
-        comparisonCount -> meter.addWork(WORK_PER_LIKE_COMPARISON * comparisonCount));
+        text, pattern, resolveCollation(derived, text, pattern), meter::addLikeComparisons);
   }
 
   /** Among constants, a binary string prevails over the connection's collation. */

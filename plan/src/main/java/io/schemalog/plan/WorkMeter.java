@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class WorkMeter {
   /** About half a millisecond: the most that one row may take on an event loop. */
-  private static final long MAX_PREEMPTIBLE_ROW_WORK = 1 << 19;
+  public static final long MAX_PREEMPTIBLE_ROW_WORK = 1 << 19;
 
   /** About a second: the most that one row may keep other statements from a worker thread. */
   private static final long MAX_ROW_WORK = 1 << 30;
+
+  private static final int WORK_PER_LIKE_COMPARISON = 4;
+
+  /** A comparison can take a microsecond in unoptimized code that the worker runs too. */
+  private static final int WORK_PER_PREEMPTIBLE_LIKE_COMPARISON = 32;
 
   /** Ends an execution that is too slow for an event loop. It can start again on another thread. */
   public static final class PreemptedException extends RuntimeException {
@@ -60,6 +65,11 @@ public final class WorkMeter {
   /** Starts the count for the next row, or for the statement's preparation. */
   public void startRow() {
     workLimit = totalWork + (preemptible ? MAX_PREEMPTIBLE_ROW_WORK : MAX_ROW_WORK);
+  }
+
+  void addLikeComparisons(long count) {
+    addWork(
+        count * (preemptible ? WORK_PER_PREEMPTIBLE_LIKE_COMPARISON : WORK_PER_LIKE_COMPARISON));
   }
 
   public void addWork(long units) {

@@ -36,6 +36,7 @@ public final class QueryService {
 
   private final ServerContext context;
   private final long timeoutNanos;
+  private final FirstStepBudget firstStepBudget;
   private final ScanQueue loopScans;
   private final ScanQueue workerScans;
   private final PlanExecutor executor;
@@ -52,6 +53,7 @@ public final class QueryService {
     this.context = context;
     this.timeoutNanos =
         (long) (FRACTION_OF_QUERY_TIMEOUT * context.options().queryTimeout().toNanos());
+    this.firstStepBudget = new FirstStepBudget(context.loop());
     this.loopScans = new ScanQueue(context.loop(), timeoutNanos);
     this.workerScans = new ScanQueue(context.loop(), timeoutNanos);
     this.executor = new PlanExecutor(context.state().getShard(), context.options().shardCount());
@@ -113,6 +115,10 @@ public final class QueryService {
   /** Returns the time from a statement's arrival to its deadline. */
   long getTimeoutNanos() {
     return timeoutNanos;
+  }
+
+  FirstStepBudget getFirstStepBudget() {
+    return firstStepBudget;
   }
 
   ScanQueue getScanQueue(boolean usesWorker) {

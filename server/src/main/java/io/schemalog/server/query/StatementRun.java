@@ -26,10 +26,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One statement's execution: at once if it is short, otherwise in slices. If a single row or the
- * request itself is too expensive for a slice, the execution starts again, and its steps run on the
- * worker thread. The event loop owns this object, except that the worker has {@link #execution} and
- * {@link #memory} for the duration of a step.
+ * One statement's execution: at once if it is short and the {@link FirstStepBudget} allows,
+ * otherwise in slices. If a single row or the request itself is too expensive for a slice, the
+ * execution starts again, and its steps run on the worker thread. The event loop owns this object,
+ * except that the worker has {@link #execution} and {@link #memory} for the duration of a step.
  */
 abstract class StatementRun implements SliceScheduler.Task {
   private static final Logger LOG = LoggerFactory.getLogger(StatementRun.class);
@@ -111,14 +111,15 @@ abstract class StatementRun implements SliceScheduler.Task {
       identity = service.getContext().state().getTableIdentities().findIdentity(request.table());
     }
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
+    boolean startsNow = !usesWorker && !service.getFirstStepBudget().isExhausted(request.table());
     if (remainingNanos <= 0) {
       failAsOverloaded(WAITED_TOO_LONG);
       return true;
-    } else if (!usesWorker && runStepOnLoop()) {
+    } else if (startsNow && runStepOnLoop()) {
       return true;
     }
     ScanQueue.Scan created = createScan();
-    created.addCost(usesWorker ? 0 : MIN_STEP_NANOS);
+    created.addCost(startsNow ? MIN_STEP_NANOS : 0);
     // A locking statement has queued at its table's gate. One that has hardly waited there runs
     // whatever its estimate, which only a finished execution can correct.
     if (kind != PlanKind.SELECT
@@ -250,15 +251,25 @@ abstract class StatementRun implements SliceScheduler.Task {
 
   private @Nullable ExecutionResult resumeExecution(PlanExecutor executor, int rowBudget) {
     if (execution == null) {
-      WorkMeter meter =
-          usesWorker ? WorkMeter.createNonPreemptible() : WorkMeter.createPreemptible();
-      execution =
-          executor.start(
-              request.plan(), request.parameters(), requireNonNull(table), meter, memory);
+      return startExecution(executor, rowBudget);
     }
     ExecutionResult result = execution.resume(rowBudget);
     checkResultSize(execution.getResultBytes());
     return result;
+  }
+
+  private @Nullable ExecutionResult startExecution(PlanExecutor executor, int rowBudget) {
+    WorkMeter meter = usesWorker ? WorkMeter.createNonPreemptible() : WorkMeter.createPreemptible();
+    try {
+      execution =
+          executor.start(
+              request.plan(), request.parameters(), requireNonNull(table), meter, memory);
+      return resumeExecution(executor, rowBudget);
+    } finally {
+      if (!usesWorker && scan == null) {
+        service.getFirstStepBudget().recordStep(request.table(), meter.getTotalWork());
+      }
+    }
   }
 
   private void succeed(ExecutionResult result) {
