@@ -15,6 +15,9 @@ import time
 
 from temporary_cluster import execute, run_script
 
+# The faketime wrapper fails if a killed process with its pid has left a semaphore. The dynamic linker expands $LIB.
+FAKETIME_LIBRARY = "/usr/$LIB/faketime/libfaketimeMT.so.1"
+
 
 def format_current_time():
     return datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
@@ -22,8 +25,7 @@ def format_current_time():
 
 def restart_server(cluster, server, clock_offset=None):
     cluster.run_command("cluster", "stop", server)
-    library = subprocess.run(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], capture_output=True, text=True, check=True).stdout.strip()
-    variables = {"LD_PRELOAD": library, "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
+    variables = {"LD_PRELOAD": FAKETIME_LIBRARY, "FAKETIME": clock_offset, "FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0"}
     subprocess.run([cluster.command, "cluster", "start", server, "--cluster", cluster.directory], check=True, timeout=120,
                    env=os.environ | (variables if clock_offset else {}), stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     cluster.wait_for_servers()

@@ -23,7 +23,8 @@ public enum ExternalTool {
   CHROMIUM("", "chromium", "--version"),
   DBD_MARIADB("", "perl", "-MDBD::MariaDB", "-e", "1"),
   DJANGO("", "python3", "-c", "import django, MySQLdb"),
-  FAKETIME("", "faketime", "now", "true"),
+  FAKETIME(
+      "2001", "env", ExternalTool.FAKETIME_PRELOAD, "FAKETIME=2001-06-01 00:00:00", "date", "+%Y"),
   KNEX("", "node", "--eval", "require('knex'); require('mysql2')"),
   MARIADB_CONNECTOR_C("", "python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')"),
   /** MySQL's own client. Debian installs MariaDB's, which has other options, under this name. */
@@ -41,6 +42,12 @@ public enum ExternalTool {
   SEQUELIZE("", "node", "--eval", "require('sequelize'); require('mysql2')"),
   SQLALCHEMY("", "python3", "-c", "import sqlalchemy, MySQLdb"),
   SYSBENCH("", "sysbench", "--version");
+
+  /**
+   * Replaces the {@code faketime} wrapper, which fails if a killed process with its pid has left a
+   * semaphore. The dynamic linker expands {@code $LIB}.
+   */
+  public static final String FAKETIME_PRELOAD = "LD_PRELOAD=/usr/$LIB/faketime/libfaketimeMT.so.1";
 
   static final String REQUIRED_PROPERTY = "schemalog.requireTools";
 

@@ -3,6 +3,7 @@ package io.schemalog.acceptance.recovery;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.FileTrees;
@@ -31,16 +32,6 @@ import java.util.Map;
  */
 final class TestMachines implements AutoCloseable {
   static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
-
-  /**
-   * Preloaded directly: the wrapper fails if a killed process with its pid has left a semaphore.
-   */
-  private static final class FaketimeLibrary {
-    static final String PATH =
-        CommandResult.run(List.of("faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"))
-            .requireSuccess()
-            .strip();
-  }
 
   private final Path root;
   private final List<String> machines = new ArrayList<>();
@@ -88,7 +79,7 @@ final class TestMachines implements AutoCloseable {
         new ArrayList<>(
             List.of(
                 "env",
-                "LD_PRELOAD=" + FaketimeLibrary.PATH,
+                ExternalTool.FAKETIME_PRELOAD,
                 "FAKETIME_TIMESTAMP_FILE=" + file,
                 "FAKETIME_NO_CACHE=1",
                 "FAKETIME_DONT_FAKE_MONOTONIC=1",
