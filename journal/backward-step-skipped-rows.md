@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** A server remembers the periods that its clock showed before each step, and searches times in them by timestamp alone. So it does if any timestamp follows within a minute, or if entries of one term from before its start surround the time. Readers of 0.4.0 send the same request for a time and for `now`, so both get these checks.
 
-**Not fixed.** A step back of over a minute during a restart, into an idle period of the log that an election ended, is indistinguishable from a correction. The time then means its second occurrence, where 0.4.0 takes the first: the known issue `restart_with_earlier_clock_skips_rows`.
+A later fix covers [an idle period that an election ended](restart-with-earlier-clock.md).
 
 **Test.** `CorrectedClockTest.timeThatTheClockShowedTwiceMeansItsFirstOccurrence`.
 

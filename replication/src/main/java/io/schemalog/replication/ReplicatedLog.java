@@ -123,7 +123,8 @@ public interface ReplicatedLog {
   }
 
   default TimeLookup createTimeLookup(long timeMillis) {
-    return new TimeLookup(reader(), timeMillis, 0, /* isUnambiguous= */ false, 0);
+    return new TimeLookup(
+        reader(), timeMillis, 0, /* isUnambiguous= */ false, /* wasSkipped= */ false, 0);
   }
 
   /** Returns a term since which no restore has raised {@link #term}. */

@@ -6,6 +6,7 @@ package io.schemalog.replication;
  *
  * @param committedIndex an index that the member saw committed before {@code timeMillis}, or 0
  * @param isUnambiguous whether the member's clock has shown that time exactly once since its start
+ * @param wasSkipped whether that clock had stepped forward over the time before it showed it
  * @param startIndex the last index of the member's log at its start
  */
 public record TimeLookup(
@@ -13,6 +14,7 @@ public record TimeLookup(
     long timeMillis,
     long committedIndex,
     boolean isUnambiguous,
+    boolean wasSkipped,
     long startIndex) {
   private static final long AMBIGUITY_MILLIS = 60_000;
 
@@ -21,9 +23,12 @@ public record TimeLookup(
     return Math.max(committedIndex, reader.findLastIndexBefore(timeMillis));
   }
 
-  /** Returns the last index before a time that a user has named. */
+  /** Returns the last index before the first possible occurrence of a time that a user named. */
   public long findIndex() {
-    return Math.max(findCorrectedIndex(), reader.findLastIndexBefore(timeMillis));
+    long index = reader.findLastIndexBefore(timeMillis);
+    // Index 1 is the no-op of the shard's first term.
+    boolean mayPrecedeStart = index < startIndex || (index > 1 && !wasSkipped);
+    return mayPrecedeStart ? index : Math.max(findCorrectedIndex(), index);
   }
 
   /**

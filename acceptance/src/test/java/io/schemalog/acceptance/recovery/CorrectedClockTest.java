@@ -4,6 +4,7 @@ import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import java.io.IOException;
@@ -82,6 +83,36 @@ final class CorrectedClockTest {
       assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
       machines.usePreviousRelease(HOSTS.getFirst());
       assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void timeBeforeAnElectionSkipsNothingAfterABackwardStep(boolean restarts, @TempDir Path root)
+      throws Exception {
+    try (TestMachines machines = new TestMachines(root)) {
+      machines.startAndWait();
+      machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
+      machines.killAll();
+      Instant start = Instant.now();
+      setClockOffsets(machines, Duration.ofMinutes(10));
+      machines.startAndWait();
+      machines.execute("INSERT INTO item VALUES (1, 0)");
+      machines.execute("ALTER TABLE item RENAME COLUMN old_name TO new_name");
+      if (restarts) {
+        machines.killAll();
+        machines.startAndWait();
+      }
+
+      Duration offset = Duration.between(Instant.now(), start).minusSeconds(2);
+      setClockOffsets(machines, offset);
+      waitUntil(
+          "the clocks have passed the time again",
+          () -> Instant.now().plus(offset).isAfter(start.plusSeconds(1)));
+
+      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
+      CommandResult shown = machines.runCommand(HOSTS.getFirst(), SHOW_COMMAND + start);
+      assertThat(shown.output() + shown.errors()).containsAnyOf("old_name", "is ambiguous");
     }
   }
 

@@ -61,7 +61,13 @@ final class ScriptedServer implements StreamSource, LogReader {
               case "lagMillis" -> lagMillis;
               case "reader" -> this;
               case "createTimeLookup" ->
-                  new TimeLookup(this, (Long) arguments[0], 0, /* isUnambiguous= */ false, 0);
+                  new TimeLookup(
+                      this,
+                      (Long) arguments[0],
+                      0,
+                      /* isUnambiguous= */ false,
+                      /* wasSkipped= */ false,
+                      0);
               case "confirmLeadership" -> {
                 loop.execute(() -> {
                   applyAll();

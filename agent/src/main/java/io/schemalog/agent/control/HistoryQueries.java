@@ -101,8 +101,10 @@ record HistoryQueries(
       TimeLookup logLookup) {
     LogReader reader = logLookup.reader();
     long committedIndex;
+    boolean isAmbiguous;
     try {
       committedIndex = logLookup.findCorrectedIndex();
+      isAmbiguous = committedIndex > 0 && committedIndex > logLookup.findIndex();
     } catch (LogReadException _) {
       return new ControlResponse.PositionPruned(pruneFloor);
     }
@@ -117,12 +119,13 @@ record HistoryQueries(
     VersionLookup lookup =
         committedIndex > (lastEvicted == null ? 0 : lastEvicted.index())
             ? findVersionSince(committedIndex, request)
-            : timeline.findVersion(
-                history,
-                request.table(),
-                request.timeMillis(),
-                index -> readEntryTime(reader, index),
-                savingTimeIndex);
+            : findVersionByTimestamp(request, reader, savingTimeIndex);
+    if (isAmbiguous && !lookup.equals(findVersionByTimestamp(request, reader, savingTimeIndex))) {
+      return new ControlResponse.Failed(
+          new SqlException(
+              SqlError.WRONG_ARGUMENTS,
+              "The time is ambiguous, because the shard's clocks were set back; pass a position from 'history'"));
+    }
     return switch (lookup) {
       case VersionLookup.Found(TableVersion version) ->
           new ControlResponse.Tables(appliedPosition, Map.of(request.table(), version));
@@ -130,6 +133,16 @@ record HistoryQueries(
       case VersionLookup.Pruned _, VersionLookup.NotYetKnown _ ->
           new ControlResponse.PositionPruned(pruneFloor);
     };
+  }
+
+  private VersionLookup findVersionByTimestamp(
+      ControlRequest.GetDefinitionAtTime request, LogReader reader, long savingTimeIndex) {
+    return timeline.findVersion(
+        history,
+        request.table(),
+        request.timeMillis(),
+        index -> readEntryTime(reader, index),
+        savingTimeIndex);
   }
 
   /** The changes through {@code committedIndex} precede the time, whatever their timestamps. */

@@ -73,6 +73,13 @@ final class CommitTimes {
                 period -> period.startMillis() <= timeMillis && timeMillis <= period.endMillis());
   }
 
+  /** Returns whether the clock stepped forward over {@code timeMillis} before its last step. */
+  boolean hasSkipped(long timeMillis) {
+    return formerPeriods.stream()
+        .dropWhile(period -> period.startMillis() > timeMillis)
+        .anyMatch(period -> period.startMillis() > timeMillis);
+  }
+
   /**
    * Returns the wall clock after handling any step. {@code beforeMillis} is a monotonic reading.
    */

@@ -318,6 +318,7 @@ public final class Member implements ReplicatedLog {
         timeMillis,
         commitTimes.findIndexBefore(timeMillis),
         commitTimes.isUnambiguous(timeMillis),
+        commitTimes.hasSkipped(timeMillis),
         startIndex);
   }
 
