@@ -14,4 +14,4 @@ Found by an independent tester (a model).
 
 **A later find** of a tester (a model). A restart lost the first row's type, which only a later offset had. That row's own offset now has it (`SinkTypesTest.typeOfAFirstRowIsInThatRowsOffset`).
 
-**Still open,** with no fix tried: a table that has been empty since the snapshot has no entries. Offsets cannot tell it from one whose rows were sent long ago, for which the same check would fail an ordinary narrowing.
+For a column that is older than the connector, see `kafka-narrowed-empty-table.md`.

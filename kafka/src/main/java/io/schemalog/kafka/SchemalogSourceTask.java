@@ -17,6 +17,7 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.stream.UnloggedChangeException;
 import java.time.Duration;
@@ -70,7 +71,8 @@ public final class SchemalogSourceTask extends SourceTask {
     List<Integer> allShards = IntStream.range(0, directory.config().shardCount()).boxed().toList();
     Map<Integer, ShardOffset> offsets = storedOffsets.readInitialOffsets(allShards);
     RecordOptions options = settings.createRecordOptions(directory.config(), offsets.values());
-    RecordFactory records = new RecordFactory(options, taskId);
+    RecordFactory records =
+        new RecordFactory(options, taskId, settings.getStart().equals(StartPoint.SNAPSHOT));
     recordFactory = records;
     NettyEventLoop started = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
     loop = started;
@@ -177,9 +179,11 @@ public final class SchemalogSourceTask extends SourceTask {
     }
     var fills = requireNonNull(storedOffsets).getFills();
     records.addSentTypes(requireNonNull(storedOffsets).getSentTypes());
-    for (ShardRun run : runs.values()) {
-      run.updateTopics(state -> records.reconcileTypes(records.reconcileFills(state, fills)));
-    }
+    records.addSentTables(requireNonNull(storedOffsets).getCountedTables());
+    runs.forEach((shard, run) ->
+        run.updateTopics(state ->
+            records.reconcileTypes(
+                records.addSharedTypes(shard, records.reconcileFills(state, fills)))));
     List<Integer> shards =
         runs.keySet().stream()
             .filter(shard -> requireNonNull(runs.get(shard)).isAwaitingCommit())

@@ -36,6 +36,7 @@ final class StoredOffsets implements AutoCloseable {
 
   private volatile Set<ColumnFills.Fill> fills = Set.of();
   private volatile Set<SentTypes.Entry> sentTypes = Set.of();
+  private volatile Set<String> countedTables = Set.of();
   private final OffsetStorageReader reader;
   private final String taskId;
   private final Map<Integer, String> knownWriters = new ConcurrentHashMap<>();
@@ -111,7 +112,16 @@ final class StoredOffsets implements AutoCloseable {
     return sentTypes;
   }
 
+  /** Returns the tables that have a row count in the offset of any shard, as last read. */
+  Set<String> getCountedTables() {
+    return countedTables;
+  }
+
   private void collectColumns(Collection<ShardOffset> offsets) {
+    countedTables =
+        offsets.stream()
+            .flatMap(offset -> offset.rowCounts().listTables().stream())
+            .collect(Collectors.toUnmodifiableSet());
     sentTypes =
         offsets.stream()
             .flatMap(offset -> offset.topics().sentTypes().entries().stream())

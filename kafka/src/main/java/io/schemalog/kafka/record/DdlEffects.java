@@ -173,7 +173,10 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
     return state;
   }
 
-  /** Returns the types of the new columns of {@code table}, and the lengths that others lose. */
+  /**
+   * Returns the types of the new columns of {@code table}, and the types and lengths that others
+   * lose.
+   */
   private List<SentTypes.Entry> listSentTypes(
       ChangeEvent.ChangedTable table,
       TableDefinition after,
@@ -193,6 +196,9 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
           && !Objects.equals(TextLimit.findLimit(old), TextLimit.findLimit(column))) {
         SinkTypes.describeLength(name, old)
             .forEach(entry -> entries.add(entry.withAccepted(options.skipsTypeChecks(name))));
+      }
+      if (old != null && !options.skipsTypeChecks(name)) {
+        entries.addAll(SinkTypes.describeNarrowing(name, old, column));
       }
     }
     return entries;

@@ -92,9 +92,13 @@ public final class RecordFactory implements ShardPoller.Listener {
   private final Map<Integer, EncodedTopics> topicsByShard = new HashMap<>();
 
   public RecordFactory(RecordOptions options, String taskId) {
+    this(options, taskId, /* startsWithSnapshot= */ true);
+  }
+
+  public RecordFactory(RecordOptions options, String taskId, boolean startsWithSnapshot) {
     this.taskId = taskId;
     this.options = options;
-    sinkTypes = new SinkTypes(options);
+    sinkTypes = new SinkTypes(options, startsWithSnapshot);
     topicPrefix = options.topicPrefix();
     database = options.database();
   }
@@ -165,6 +169,16 @@ public final class RecordFactory implements ShardPoller.Listener {
   /** Makes the sent {@code types} of any shards known to later checks. */
   public void addSentTypes(Collection<SentTypes.Entry> types) {
     sinkTypes.addEntries(types);
+  }
+
+  /** Makes known that any shard has sent a row of each of {@code tables}. */
+  public void addSentTables(Collection<String> tables) {
+    sinkTypes.addSentTables(tables);
+  }
+
+  /** See {@link SinkTypes#addSharedTypes}. */
+  public TopicState addSharedTypes(int shard, TopicState state) {
+    return sinkTypes.addSharedTypes(shard, state);
   }
 
   /** See {@link SinkTypes#reconcileTypes}. */

@@ -27,6 +27,12 @@ final class SinkTypes {
   /** Marks the type of a column's first row, and each type of its creation that a row has had. */
   private static final String ROW_PREFIX = "row ";
 
+  /** Marks the type that a column had before a shard narrowed it. */
+  private static final String FORMER_PREFIX = "former ";
+
+  /** Marks a former type that the table's first row rounds, and that any shard may still have. */
+  private static final String SHARED_PREFIX = "shared ";
+
   private record ColumnKey(String table, String column) {}
 
   private record LimitedColumn(String name, TextLimit limit, SentTypes.Entry entry) {}
@@ -40,8 +46,27 @@ final class SinkTypes {
   /** Entries that no shard's {@link TopicState} has yet. */
   private final List<SentTypes.Entry> unsavedEntries = new ArrayList<>();
 
-  SinkTypes(RecordOptions options) {
+  /** The tables that are known to have a record. */
+  private final Set<String> sentTables = new HashSet<>();
+
+  private final Map<String, TableDefinition> lastDefinitionsByTable = new HashMap<>();
+
+  /** For each entry with {@link #SHARED_PREFIX}, the shards whose state has got its type. */
+  private final Map<SentTypes.Entry, Set<Integer>> shardsBySharedEntry = new HashMap<>();
+
+  private final boolean startsWithSnapshot;
+
+  SinkTypes(RecordOptions options, boolean startsWithSnapshot) {
     this.options = options;
+    this.startsWithSnapshot = startsWithSnapshot;
+  }
+
+  /** Returns an entry for the type of {@code old}, if that of {@code column} rounds its values. */
+  static List<SentTypes.Entry> describeNarrowing(String table, Column old, Column column) {
+    ValueType former = ValueType.of(old.type());
+    return !old.type().equals(column.type()) && ValueType.of(column.type()).roundsValues(former)
+        ? List.of(createEntry(table, column, FORMER_PREFIX + former.format()))
+        : List.of();
   }
 
   /** Returns the entries for a {@code column} that a sink may not have created yet. */
@@ -72,13 +97,42 @@ final class SinkTypes {
     if (entriesByColumn.size() > MAX_COLUMN_COUNT) {
       entriesByColumn.clear();
       limitsByTable.clear();
+      shardsBySharedEntry.clear();
     }
     for (SentTypes.Entry entry : entries) {
+      if (entry.type().startsWith(SHARED_PREFIX)) {
+        shardsBySharedEntry.putIfAbsent(entry, new HashSet<>());
+      }
       var key = new ColumnKey(entry.table(), entry.column());
       if (entriesByColumn.computeIfAbsent(key, _ -> new HashSet<>()).add(entry)) {
         limitsByTable.remove(entry.table());
       }
     }
+  }
+
+  void addSentTables(Collection<String> tables) {
+    sentTables.addAll(tables);
+  }
+
+  /**
+   * Adds to the {@code state} of {@code shard} the types that a table's first row rounds. The
+   * column can be older than the connector, so that no statement has put its type there.
+   */
+  TopicState addSharedTypes(int shard, TopicState state) {
+    List<SentTypes.Entry> added = new ArrayList<>();
+    shardsBySharedEntry.forEach((shared, shards) -> {
+      if (shards.add(shard)) {
+        added.add(replacePrefix(shared, SHARED_PREFIX, ""));
+        // This task can have sent a row of that type before it read the entry.
+        var sent = replacePrefix(shared, SHARED_PREFIX, ROW_PREFIX);
+        TableDefinition definition = lastDefinitionsByTable.get(shared.table());
+        Column column = definition == null ? null : definition.findColumn(shared.column());
+        if (column != null && createRowEntry(shared.table(), column).equals(sent)) {
+          added.add(sent);
+        }
+      }
+    });
+    return state.withSentTypes(added);
   }
 
   /**
@@ -109,6 +163,9 @@ final class SinkTypes {
 
   /** Throws {@link ConnectException} if a sink would cut a text of {@code row} without an error. */
   void checkRow(ChangeEvent.RowChanged row) {
+    if (startsWithSnapshot && row.operation() != ChangeEvent.Operation.INSERT) {
+      sentTables.add(row.table()); // The snapshot or an insert has had this row.
+    }
     Row after = row.after();
     if (after == null) {
       return;
@@ -147,6 +204,8 @@ final class SinkTypes {
         }
       }
     }
+    sentTables.add(table);
+    lastDefinitionsByTable.put(table, definition);
     limitsByTable.put(table, new LimitedTable(definition, columns));
     return columns;
   }
@@ -165,8 +224,23 @@ final class SinkTypes {
       unsavedEntries.add(sent);
       if (isFirstRow) {
         unsavedEntries.addAll(describeLength(table, column));
+        if (!sentTables.contains(table)) {
+          recordRoundedTypes(sent, entries);
+        }
       }
       addEntries(unsavedEntries);
+    }
+  }
+
+  private void recordRoundedTypes(SentTypes.Entry firstRow, Set<SentTypes.Entry> entries) {
+    for (SentTypes.Entry entry : entries) {
+      if (entry.type().startsWith(FORMER_PREFIX)) {
+        var former = replacePrefix(entry, FORMER_PREFIX, "");
+        if (roundsValues(firstRow, former)) {
+          unsavedEntries.add(former);
+          unsavedEntries.add(replacePrefix(entry, FORMER_PREFIX, SHARED_PREFIX));
+        }
+      }
     }
   }
 
@@ -207,9 +281,24 @@ final class SinkTypes {
 
   private static boolean roundsValues(SentTypes.Entry sink, SentTypes.Entry source) {
     return !sink.type().equals(source.type())
-        && TextLimit.parse(sink.type()) == null
-        && TextLimit.parse(source.type()) == null
+        && isValueType(sink)
+        && isValueType(source)
         && parseType(sink).roundsValues(parseType(source));
+  }
+
+  private static boolean isValueType(SentTypes.Entry entry) {
+    return !entry.type().startsWith(FORMER_PREFIX)
+        && !entry.type().startsWith(SHARED_PREFIX)
+        && TextLimit.parse(entry.type()) == null;
+  }
+
+  private static SentTypes.Entry replacePrefix(
+      SentTypes.Entry entry, String prefix, String replacement) {
+    return new SentTypes.Entry(
+        entry.table(),
+        entry.column(),
+        replacement + entry.type().substring(prefix.length()),
+        false);
   }
 
   private static boolean isRowType(SentTypes.Entry entry) {

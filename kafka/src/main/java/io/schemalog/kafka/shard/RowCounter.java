@@ -74,6 +74,10 @@ final class RowCounter {
     retainLargestTables();
   }
 
+  List<String> listTables() {
+    return countsByTable.keySet().stream().map(table -> table.replace(REMOVED_PREFIX, "")).toList();
+  }
+
   /** Returns the log index of the last counted event. */
   long getCountedIndex() {
     return countedIndex;

@@ -1,6 +1,7 @@
 package io.schemalog.kafka.shard;
 
 import io.schemalog.stream.Checkpoint;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -10,6 +11,11 @@ import java.util.Map;
  */
 public record RowCounts(String tables, String values) {
   static final RowCounts EMPTY = new RowCounts("", "");
+
+  /** Returns the tables that have a count, and so have had a row. */
+  public List<String> listTables() {
+    return new RowCounter(this).listTables();
+  }
 
   Map<String, Object> toMap(Checkpoint checkpoint) {
     return equals(EMPTY)

@@ -236,6 +236,60 @@ final class SinkTypesTest {
     assertThatThrownBy(() -> second.sendRows("ab ")).hasMessageContaining("as VARCHAR(2)");
   }
 
+  @Test
+  void olderColumnThatIsNarrowedBeforeTheTablesFirstRowConflictsOnlyWithFinerRows() {
+    first.applyChanges(SCALE_4, SCALE_2);
+    second.definition = SCALE_4;
+    first.sendRows(new BigDecimal("1.23"));
+    second.addSharedTypes(startTask());
+
+    assertThatThrownBy(() -> second.sendRows(new BigDecimal("1.2345")))
+        .hasMessageContaining("as DECIMAL of scale 4 and as DECIMAL of scale 2");
+    acceptsTypeChange = true;
+    second.sendRows(new BigDecimal("1.2345"));
+    assertThat(second.state.selection().staleTables()).containsExactly("t");
+
+    second.state = second.state.withSelection(TableSelection.EMPTY);
+    acceptsTypeChange = false;
+    second.addSharedTypes(startTask());
+    assertThat(second.state.selection().staleTables()).isEmpty();
+  }
+
+  @Test
+  void finerRowConflictsWithANarrowingThatItsTaskReadsLater() {
+    RecordFactory task = startTask();
+    second.definition = SCALE_4;
+    second.sendRowsFromTask(task, ChangeEvent.Operation.INSERT, new BigDecimal("1.2345"));
+    first.applyChanges(SCALE_4, SCALE_2);
+    first.sendRows(new BigDecimal("1.23"));
+    task.addSentTypes(first.state.sentTypes().entries());
+
+    assertThatThrownBy(() -> second.addSharedTypes(task))
+        .hasMessageContaining("accept.type.changes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"count", "refresh", "task"})
+  void olderColumnThatIsNarrowedAfterTheTablesFirstRowDoesNotConflict(String evidence) {
+    RecordFactory task = startTask();
+    second.definition = SCALE_4;
+    if (evidence.equals("count")) {
+      task.addSentTables(List.of("t"));
+    } else if (evidence.equals("task")) {
+      second.sendRowsFromTask(task, ChangeEvent.Operation.INSERT, new BigDecimal("1.2345"));
+    }
+    first.applyChanges(SCALE_4, SCALE_2);
+    first.sendRowsFromTask(
+        task,
+        evidence.equals("refresh") ? ChangeEvent.Operation.SNAPSHOT : ChangeEvent.Operation.INSERT,
+        new BigDecimal("1.23"));
+    second.addSharedTypes(startTask());
+    second.sendRows(new BigDecimal("1.2345"));
+
+    assertThat(first.reconcileTypes()).isEqualTo(first.state);
+    assertThat(second.state.selection().staleTables()).isEmpty();
+  }
+
   /** A shard whose task restarts before each step, so that only its offset carries state. */
   private final class Shard {
     private TopicState state = TopicState.EMPTY;
@@ -258,7 +312,15 @@ final class SinkTypesTest {
     }
 
     void sendRows(Object... values) {
-      RecordFactory factory = startTask();
+      sendRowsFromTask(startTask(), ChangeEvent.Operation.INSERT, values);
+    }
+
+    void addSharedTypes(RecordFactory factory) {
+      state = factory.reconcileTypes(factory.addSharedTypes(0, state));
+    }
+
+    void sendRowsFromTask(
+        RecordFactory factory, ChangeEvent.Operation operation, Object... values) {
       factory.addSentTypes(state.sentTypes().entries());
       var position = new LogPosition(0, 1, ++index);
       Map<Integer, StartPoint> shards = Map.of(0, new StartPoint.After(position));
@@ -266,8 +328,7 @@ final class SinkTypesTest {
       for (Object value : values) {
         Row row = Row.of(definition, Map.of("id", 1L, "v", value));
         factory.onEvent(
-            new ChangeEvent.RowChanged(
-                position, 0, true, 5, "t", ChangeEvent.Operation.INSERT, null, row),
+            new ChangeEvent.RowChanged(position, 0, true, 5, "t", operation, null, row),
             offset,
             offset);
       }
