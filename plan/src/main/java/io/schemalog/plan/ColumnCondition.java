@@ -32,6 +32,9 @@ public record ColumnCondition(
     if (operator != Operator.IN && !KeyValues.supportsRanges(type)) {
       return null;
     }
+    if (type.collation() != null && hasNumericOrDateBound(evaluator)) {
+      return null;
+    }
     if (type.family() == TypeKind.Family.DATE || type.family() == TypeKind.Family.DATETIME) {
       checkListedDates(conjunct, evaluator);
     }
@@ -51,6 +54,16 @@ public record ColumnCondition(
       }
     }
     return KeyValues.hasBoundedKeys(keyValues, type) ? keyValues : null;
+  }
+
+  /** With such a bound, BETWEEN compares neither bound in the order of a text key. */
+  private boolean hasNumericOrDateBound(Evaluator evaluator) {
+    return conjunct instanceof Expression.Call call
+        && call.operator() == Operator.BETWEEN
+        && call.operands().stream()
+            .skip(1)
+            .map(bound -> OperandKind.inferKnownKind(bound, evaluator))
+            .anyMatch(kind -> kind == OperandKind.NUMBER || kind.isDate());
   }
 
   private static void checkListedDates(Expression condition, Evaluator evaluator) {

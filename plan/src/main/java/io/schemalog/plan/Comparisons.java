@@ -23,6 +23,9 @@ final class Comparisons {
   private static final Pattern SUFFIXED_DATE =
       Pattern.compile("\\s*+\\d[\\d\\p{Punct} T]{5,40}[A-Za-z]++\\s*+");
 
+  /** Stands for MySQL's 0000-00-00, which precedes every date. */
+  private static final LocalDateTime ZERO_DATE = LocalDateTime.MIN;
+
   /** The kinds of value that compare with each other without a conversion. */
   private enum Category {
     NUMBER,
@@ -66,25 +69,31 @@ final class Comparisons {
     return convert(constant, null, category, type);
   }
 
-  /**
-   * Compares two strings of a BETWEEN or IN that has another operand of {@code boundKind}. Returns
-   * null if they are compared as text.
-   */
-  static @Nullable Integer compareBesideBound(String left, String right, OperandKind boundKind) {
-    if (boundKind == OperandKind.NUMBER) {
-      BigDecimal first = Numbers.parse(NumericText.findPrefix(left, /* isInteger= */ false));
-      BigDecimal second = Numbers.parse(NumericText.findPrefix(right, /* isInteger= */ false));
-      return first == null || second == null ? null : first.compareTo(second);
-    } else if (!boundKind.isDate()) {
-      return null;
+  /** Compares two strings of a BETWEEN whose other bound is a number. */
+  static int compareAsNumbers(
+      Object left, @Nullable ColumnType leftType, Object right, @Nullable ColumnType rightType) {
+    return Numbers.compare(convertToDouble(left, leftType), convertToDouble(right, rightType));
+  }
+
+  private static double convertToDouble(Object value, @Nullable ColumnType type) {
+    if (convertToNumber(value, type, null) instanceof Number number) {
+      return number.doubleValue();
+    } else if (value instanceof String text) {
+      return Double.parseDouble(NumericText.findPrefix(text, /* isInteger= */ false));
     }
-    try {
-      return ((LocalDateTime) parse(left, DATETIME))
-          .compareTo((LocalDateTime) parse(right, DATETIME));
-    } catch (SqlException notADate) {
-      // As text, '' and '0' precede every date, like the zero date that MySQL takes them for.
-      return null;
+    throw createRefusal(value, 0L);
+  }
+
+  /** Compares two strings of a BETWEEN or IN that has a date as another operand. */
+  static int compareAsDates(Object left, Object right) {
+    return parseDateOrZero(left).compareTo(parseDateOrZero(right));
+  }
+
+  private static LocalDateTime parseDateOrZero(Object value) {
+    if (!(value instanceof String text)) {
+      throw createRefusal(value, ZERO_DATE);
     }
+    return DateText.isNoDate(text) ? ZERO_DATE : (LocalDateTime) parse(text, DATETIME);
   }
 
   private static Category findCategory(Object value) {

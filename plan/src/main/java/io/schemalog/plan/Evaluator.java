@@ -13,7 +13,6 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -239,6 +238,9 @@ public final class Evaluator {
       return null;
     }
     Object right = evaluate(operands.get(rightIndex), row);
+    if (call.operator() == Operator.BETWEEN && left != null && !(right instanceof String)) {
+      left = convertBesideNumericBound(left, call);
+    }
     if (left == null || right == null) {
       return operator == Operator.NULL_SAFE_EQUAL ? toTruth(left == null && right == null) : null;
     }
@@ -255,12 +257,8 @@ public final class Evaluator {
               .convertText(text, operands.get(0), operands.get(rightIndex), call);
     }
     Integer typedOrder =
-        call.operator() == Operator.BETWEEN
-                && parameters.hasTypedStrings()
-                && left instanceof String first
-                && right instanceof String second
-            ? Comparisons.compareBesideBound(
-                first, second, OperandKind.inferKind(operands.get(3 - rightIndex), this))
+        call.operator() == Operator.BETWEEN && Strings.isString(left) && Strings.isString(right)
+            ? compareBesideBound(left, right, operands, rightIndex)
             : null;
     int order =
         typedOrder != null
@@ -289,6 +287,40 @@ public final class Evaluator {
         });
   }
 
+  /** One numeric bound makes both comparisons of {@code value} numeric. */
+  private Object convertBesideNumericBound(Object value, Expression.Call between) {
+    Object converted = value;
+    for (int index = 1; index <= 2 && converted instanceof String text; index++) {
+      Expression bound = between.operands().get(index);
+      if (OperandKind.inferKind(bound, this) == OperandKind.NUMBER) {
+        converted =
+            new NumericText(this, isWrite)
+                .convertText(text, between.operands().getFirst(), bound, between);
+      }
+    }
+    return converted;
+  }
+
+  /**
+   * Compares two strings of a BETWEEN by the type of its other bound. Returns null if they are
+   * compared as text.
+   */
+  private @Nullable Integer compareBesideBound(
+      Object value, Object bound, List<Expression> operands, int boundIndex) {
+    OperandKind otherKind = OperandKind.inferKnownKind(operands.get(3 - boundIndex), this);
+    if (otherKind != OperandKind.NUMBER) {
+      return otherKind.isDate() ? Comparisons.compareAsDates(value, bound) : null;
+    }
+    Expression valueOperand = operands.getFirst();
+    Expression boundOperand = operands.get(boundIndex);
+    if (isWrite) {
+      NumericText.checkUntruncated(value, valueOperand);
+      NumericText.checkUntruncated(bound, boundOperand);
+    }
+    return Comparisons.compareAsNumbers(
+        value, findType(valueOperand), bound, findType(boundOperand));
+  }
+
   /** A DOUBLE is converted to an integer only if it is constant, and not beside an aggregate. */
   private static @Nullable ColumnType findComparedType(Expression operand, Object value) {
     if (operand instanceof Expression.Field field
@@ -312,11 +344,16 @@ public final class Evaluator {
                 .anyMatch(operand ->
                     !(operand instanceof Expression.Parameter)
                         && OperandKind.inferKind(operand, this).isDate());
+    if (comparesDates
+        && operands.stream()
+            .anyMatch(operand -> OperandKind.inferKind(operand, this) == OperandKind.NUMBER)) {
+      throw Refusals.create("comparing a string with both dates and numbers in IN; use OR");
+    }
     for (int index = 1; index < operands.size(); index++) {
       if (comparesDates
           && value instanceof String text
           && evaluate(operands.get(index), row) instanceof String other
-          && Objects.equals(Comparisons.compareBesideBound(text, other, OperandKind.DATETIME), 0)) {
+          && Comparisons.compareAsDates(text, other) == 0) {
         return TRUE;
       }
       Long equal = evaluateComparison(Operator.EQUAL, value, call, index, row);
@@ -330,15 +367,6 @@ public final class Evaluator {
 
   private @Nullable Long evaluateBetween(Expression.Call call, FieldValues row) {
     Object value = evaluate(call.operands().getFirst(), row);
-    // One numeric bound makes both comparisons numeric.
-    for (int index = 1; index <= 2 && value instanceof String text; index++) {
-      Expression bound = call.operands().get(index);
-      if (OperandKind.inferKind(bound, this) == OperandKind.NUMBER) {
-        value =
-            new NumericText(this, isWrite)
-                .convertText(text, call.operands().getFirst(), bound, call);
-      }
-    }
     Long aboveLower = evaluateComparison(Operator.GREATER_OR_EQUAL, value, call, 1, row);
     Long belowUpper = evaluateComparison(Operator.LESS_OR_EQUAL, value, call, 2, row);
     if (FALSE.equals(aboveLower) || FALSE.equals(belowUpper)) {

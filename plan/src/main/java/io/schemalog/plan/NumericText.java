@@ -31,6 +31,22 @@ public record NumericText(Evaluator evaluator, boolean isWrite) {
             + "'");
   }
 
+  /** Throws error 1292 if {@code value} is text that a write in MySQL refuses as a number. */
+  static void checkUntruncated(Object value, Expression operand) {
+    boolean isExempt =
+        switch (operand) {
+          case Expression.Field field -> !field.type().labels().isEmpty();
+          case Expression.Call call -> call.operator() == Operator.COALESCE;
+          default -> false;
+        };
+    if (!isExempt
+        && value instanceof String text
+        && !text.isBlank()
+        && Numbers.parse(text) == null) {
+      throw createTruncationError(text);
+    }
+  }
+
   /**
    * Returns {@code text}, the value of {@code operand}, as {@code comparison} compares it with
    * {@code numericOperand}. It stays a string where the rules of {@link Comparisons} apply.

@@ -56,6 +56,15 @@ enum OperandKind {
     };
   }
 
+  /** Like {@link #inferKind}, but STRING for a COALESCE whose strings have no known type. */
+  static OperandKind inferKnownKind(Expression expression, Evaluator evaluator) {
+    return expression instanceof Expression.Call call
+            && call.operator() == Operator.COALESCE
+            && !evaluator.getParameters().hasTypedStrings()
+        ? STRING
+        : inferKind(expression, evaluator);
+  }
+
   private static OperandKind combineKinds(OperandKind first, OperandKind second) {
     if (first == NULL || second == NULL || first == second) {
       return first == NULL ? second : first;

@@ -570,6 +570,48 @@ class NumericDifferentialTest {
         List.of(""));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "'1' BETWEEN grade AND stock",
+        "'2' BETWEEN id AND grade",
+        "grade BETWEEN '2' AND 3",
+        "grade BETWEEN 1 AND '10'",
+        "grade NOT BETWEEN id AND IFNULL(stock, '9')",
+        "'10' BETWEEN '' AND stock + 20",
+        "'10' BETWEEN label AND 20",
+        "0x35 BETWEEN stock AND '5'",
+        "'2020-01-02' BETWEEN IFNULL(day, 'none') AND NOW()",
+        "'2020-01-02' BETWEEN day AND '9999'"
+      })
+  void stringsBesideATypedBoundAreConvertedByTheirOwnType(String condition) {
+    assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"label BETWEEN '5' AND IFNULL(stock, 0)", "grade BETWEEN 1 AND '2'"})
+  void textIndexIsNotSearchedForANumericRange(String condition) {
+    new InMemoryCluster(1)
+        .assertSameOutcomes(
+            """
+            DROP TABLE IF EXISTS sample
+            CREATE TABLE sample (id INT PRIMARY KEY, stock INT, label VARCHAR(9), grade ENUM('a', 'b') COLLATE utf8mb4_0900_bin, KEY (label), KEY (grade))
+            INSERT INTO sample VALUES (1, 12, '10', 'b')
+            SELECT id FROM sample WHERE %s
+            """
+                .formatted(condition),
+            reference);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7", "9999-99-99", "0000-00-00", "2020-01-00"})
+  void invalidDateArgumentIsNullUnlessItHasAZeroPart(String argument) {
+    assertSameOutcome(
+        createSamples(1),
+        "SELECT id FROM sample WHERE '2020-01-02' BETWEEN IFNULL(?, day) AND NOW()",
+        List.of(argument));
+  }
+
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {
     assertThat(engine.execute(sql, arguments).sortRows())
         .as("%s with %s", sql, arguments)

@@ -6,6 +6,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.ValueCoercion;
 import io.schemalog.plan.Arithmetic;
+import io.schemalog.plan.DateText;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.NumericText;
 import io.schemalog.plan.Operator;
@@ -81,8 +82,7 @@ final class CoalescedParameters {
    * else {@code text}.
    */
   static @Nullable Object convertInvalidArgument(String text, ColumnType type) {
-    if ((type.kind() == TypeKind.DATE || type.equals(DATETIME))
-        && text.chars().noneMatch(Character::isDigit)) {
+    if ((type.kind() == TypeKind.DATE || type.equals(DATETIME)) && DateText.isNullArgument(text)) {
       return null;
     }
     return isNumber(type)
