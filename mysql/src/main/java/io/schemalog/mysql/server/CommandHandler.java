@@ -273,17 +273,16 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   private void shedCommand(int command, PacketReader packet) {
     int length = assembler.getLastPacketLength() - 1;
-    SqlException error =
-        budget.createRefusal("the statement", estimateCommandBytes(length, COMMAND_EXPANSION));
+    long commandBytes = estimateCommandBytes(length, COMMAND_EXPANSION);
     if (command == Command.STMT_SEND_LONG_DATA) {
       connection.skipReply();
-      statements.failNextExecution(packet.readInt4(), error);
+      statements.failNextExecution(packet.readInt4(), commandBytes);
       return;
     }
     if (command == Command.STMT_EXECUTE) {
       statements.abandonExecution(packet);
     }
-    throw error;
+    throw budget.createRefusal("the statement", commandBytes);
   }
 
   private void executeCommand(int command, PacketReader packet) {

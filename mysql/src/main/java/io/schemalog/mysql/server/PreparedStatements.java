@@ -188,7 +188,8 @@ final class PreparedStatements {
               SqlError.LIMIT_EXCEEDED,
               "Long data exceeds max_allowed_packet (" + maxLength + " bytes)");
     } else if (!server.getBufferBudget().tryReserve(addedBytes)) {
-      sent.error = server.getBufferBudget().createOverloadError("long data");
+      sent.error =
+          server.getBufferBudget().createRefusal("long data", sent.reservedBytes + addedBytes);
     } else {
       ByteWriter data = sent.values.computeIfAbsent(parameterIndex, _ -> new ByteWriter(0));
       data.writeRaw(packet.array(), packet.skip(length), length);
@@ -203,10 +204,14 @@ final class PreparedStatements {
     return ConnectionBudget.estimateArrayBytes(2 * length);
   }
 
-  void failNextExecution(int id, SqlException error) {
+  /**
+   * Fails the next execution, since a packet of its long data could not get {@code commandBytes}.
+   */
+  void failNextExecution(int id, long commandBytes) {
     LongData sent = findOrAddLongData(id);
-    if (sent != null) {
-      sent.error = error;
+    if (sent != null && sent.error == null) {
+      sent.error =
+          server.getBufferBudget().createRefusal("long data", commandBytes + sent.reservedBytes);
     }
   }
 

@@ -22,6 +22,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What many connections hold is bounded by the server's budgets, and not by their number. */
 class ConnectionMemoryTest {
@@ -138,6 +140,35 @@ class ConnectionMemoryTest {
 
     client.expectError(SqlError.LIMIT_EXCEEDED);
     assertThat(server.getBufferBudget().getReservedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 250000", "10, 100000", "104, 10000", "30, 100000"})
+  void longDataThatNeverFitsIsNotRetryable(int packetCount, int packetLength) {
+    executeWithLongData(packetCount, packetLength).expectError(SqlError.LIMIT_EXCEEDED);
+
+    assertThat(server.getBufferBudget().getReservedBytes()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 10000", "1, 100000"})
+  void longDataThatFitsAnIdleServerIsRetryable(int packetCount, int packetLength) {
+    assertThat(server.getBufferBudget().tryReserve(BUDGET_BYTES)).isTrue();
+
+    executeWithLongData(packetCount, packetLength).expectError(SqlError.OVERLOADED);
+  }
+
+  private ScriptedClient executeWithLongData(int packetCount, int packetLength) {
+    ScriptedClient client = ScriptedClient.logIn(server);
+    int id = client.prepareStatement(1);
+    for (int count = 0; count < packetCount; count++) {
+      sendLongData(client, id, 0, packetLength);
+    }
+    client.send(packet -> {
+      packet.writeInt1(Command.STMT_EXECUTE).writeInt4(id).writeZeros(6);
+      packet.writeInt1(1).writeInt2(FieldType.STRING);
+    });
+    return client;
   }
 
   @Test
