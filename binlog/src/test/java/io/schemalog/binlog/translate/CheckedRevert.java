@@ -1,31 +1,40 @@
 package io.schemalog.binlog.translate;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.binlog.change.FailureCheck;
 import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
 import io.schemalog.binlog.schema.TableInspector;
-import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.RolloutArchive;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Checks and executes the changes of a revert in the order in which a cluster does. */
 record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, boolean allowBreaking) {
+  /** Asserts that the refusal of {@code revert} for {@code reason} is justified. */
+  interface RefusalVerifier {
+    void verifyRefusal(CheckedRevert revert, String reason) throws Exception;
+  }
+
   /**
    * Returns the reason for a refusal, or null once all changes have run. Throws if MySQL rejects a
    * change that the check has passed or, without the flag, accepts those that it has said would
    * fail.
    */
   @Nullable String runUnlessRefused(Consumer<String> statementListener) throws Exception {
+    return runUnlessRefused(statementListener, CheckedRevert::assertMysqlRejects);
+  }
+
+  /** Like the other overload, for a refusal that prevents something else than an error of MySQL. */
+  @Nullable String runUnlessRefused(Consumer<String> statementListener, RefusalVerifier verifier)
+      throws Exception {
+    String executedSet = database.session.queryValue("SELECT @@gtid_executed");
     changes.forEach(change -> statementListener.accept(change.ddl()));
     FailureCheck failures =
         new FailureCheck(
@@ -39,6 +48,7 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
         new ValueCheck(database.history, RolloutArchive.EMPTY, change).checkRows(database.session);
       }
     } catch (SqlException refusal) {
+      assertThat(database.session.queryValue("SELECT @@gtid_executed")).isEqualTo(executedSet);
       return refusal.getMessage();
     }
     try {
@@ -46,13 +56,9 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
         failures.checkChange(change);
       }
     } catch (SqlException refusal) {
-      // A refusal that the flag lifts does not say that MySQL would reject the revert.
-      if (!allowBreaking && !refusal.getMessage().endsWith("pass --allow-breaking")) {
-        if (refusal.getMessage().endsWith("incorrect DOUBLE value: 'true'")) {
-          lengthenOverlookedText();
-        }
-        assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", refusal.getMessage())
-            .isInstanceOf(SQLException.class);
+      assertThat(database.session.queryValue("SELECT @@gtid_executed")).isEqualTo(executedSet);
+      if (!allowBreaking) {
+        verifier.verifyRefusal(this, refusal.getMessage());
       }
       return refusal.getMessage();
     }
@@ -60,30 +66,21 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
     return null;
   }
 
-  /**
-   * MySQL 8.4.2 overlooks exactly four bytes that are no number in a long VARCHAR, and rejects
-   * five.
-   */
-  private void lengthenOverlookedText() throws SQLException {
-    for (Map.Entry<String, TableDefinition> table :
-        database.history.catalog().toSortedMap().entrySet()) {
-      for (Column column : table.getValue().columns()) {
-        if (column.type().kind() == TypeKind.VARCHAR && column.generation() == null) {
-          database.execute(
-              "UPDATE IGNORE %s SET `%s` = 'true!' WHERE `%2$s` = 'true'"
-                  .formatted(table.getKey(), column.name()));
-        }
-      }
-    }
+  void assertMysqlRejects(String reason) {
+    assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", reason)
+        .isInstanceOf(SQLException.class);
+  }
+
+  /** Asserts that a change is the instant rename after which MySQL 8.4.2 fails and then crashes. */
+  void assertBreaksForeignKey(String reason) {
+    assertThatThrownBy(this::executeChanges, "MySQL accepts despite: %s", reason)
+        .isInstanceOf(SqlException.class)
+        .hasMessageStartingWith("MySQL breaks the foreign key");
   }
 
   private void executeChanges() throws Exception {
     for (SchemaChange change : changes) {
-      try {
-        RenameCheck.checkChange(database.session, database.history, change);
-      } catch (SqlException refusal) {
-        throw new SQLException("not executed, since it would crash mysqld", refusal);
-      }
+      RenameCheck.checkChange(database.session, database.history, change);
       ValueCheck check = new ValueCheck(database.history, RolloutArchive.EMPTY, change);
       try {
         if (!allowBreaking && check.needsLock()) {

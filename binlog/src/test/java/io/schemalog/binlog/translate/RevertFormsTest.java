@@ -516,7 +516,8 @@ final class RevertFormsTest {
     database.executeAndCheck("CREATE TABLE t (c INT, fees INT)", "CREATE TABLE log (fee INT)");
     Revert revert = planRevert("ALTER TABLE t " + clause, database, "CREATE " + object);
     if (isRefused) {
-      assertThat(runRevert(revert, false, database)).contains(" x uses ");
+      // The last assertion verifies this refusal.
+      assertThat(runRevert(revert, false, database, (_, _) -> {})).contains(" x uses ");
     }
     assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
     Throwable failure =
@@ -632,7 +633,8 @@ final class RevertFormsTest {
             "ALTER TABLE t DROP c, RENAME COLUMN id TO c",
             database,
             "CREATE TABLE u (n INT, FOREIGN KEY (n) REFERENCES t (c))");
-    assertThat(runRevert(revert, false, database)).contains("whose names other columns take");
+    assertThat(runRevert(revert, false, database, CheckedRevert::assertBreaksForeignKey))
+        .contains("whose names other columns take");
   }
 
   @Test
@@ -678,12 +680,21 @@ final class RevertFormsTest {
 
   private static @Nullable String runRevert(
       Revert revert, boolean allowBreaking, FollowedDatabase database) throws Exception {
+    return runRevert(revert, allowBreaking, database, CheckedRevert::assertMysqlRejects);
+  }
+
+  private static @Nullable String runRevert(
+      Revert revert,
+      boolean allowBreaking,
+      FollowedDatabase database,
+      CheckedRevert.RefusalVerifier verifier)
+      throws Exception {
     return revert.conflicts().isEmpty()
         ? new CheckedRevert(
                 database,
                 revert.changes().stream().map(undo -> undo.toSchemaChange("r2")).toList(),
                 allowBreaking)
-            .runUnlessRefused(_ -> {})
+            .runUnlessRefused(_ -> {}, verifier)
         : revert.conflicts().getFirst();
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.binlog.translate;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.source.UnfollowableException;
@@ -26,7 +27,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,8 +44,22 @@ import org.junit.jupiter.params.provider.CsvSource;
 final class SeededRevertTest {
   private static final int ROUND_COUNT = 25;
 
+  /** By seed, the one statement after which MySQL 8.4.2 corrupts a table or crashes. */
+  private static final Map<Integer, String> CRASHING_STATEMENTS =
+      Map.of(
+          242, "ALTER TABLE t1 RENAME COLUMN `id` TO c8, ADD c6 TIMESTAMP(2) AFTER `n`",
+          276, "ALTER TABLE `t0` DROP COLUMN `c8`, RENAME COLUMN `é 1` TO `id`",
+          506, "ALTER TABLE orders.t0 RENAME COLUMN `é 0` TO c0, RENAME COLUMN `id` TO `é 0`");
+
+  /** The seeds that have the check of {@link #mysqlExpandsATwoDigitYearToAnEquivalentCheck}. */
+  private static final Set<Integer> TWO_DIGIT_YEAR_SEEDS = Set.of(146, 169);
+
+  /** The seed that restores a numeric index on the text 'true'. */
+  private static final int FOUR_BYTE_TEXT_SEED = 178;
+
   private final Map<String, Integer> outcomeCounts = new TreeMap<>();
   private final List<String> executed = new ArrayList<>();
+  private int currentSeed;
 
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true"})
@@ -76,6 +94,21 @@ final class SeededRevertTest {
     assertThat(outcomeCounts).containsKey("restored");
   }
 
+  @Test
+  void mysqlExpandsATwoDigitYearToAnEquivalentCheck(FollowedDatabase database) throws Exception {
+    String allYears =
+        IntStream.rangeClosed(1901, 2155).mapToObj(year -> ", (" + year + ")").collect(joining());
+    database.execute("CREATE TABLE t (n YEAR, CHECK (n <> 77))");
+    for (String literal : List.of("77", "1977")) {
+      assertThat(database.session.queryRows("SHOW CREATE TABLE t").getFirst().getLast())
+          .contains("CHECK ((`n` <> " + literal + "))");
+      database.execute("INSERT IGNORE t VALUES (0)" + allYears);
+      assertThat(database.session.queryRows("SELECT COUNT(*), SUM(n + 0 = 1977) FROM t"))
+          .containsExactly(List.of("255", "0"));
+      database.execute("DELETE FROM t", "ALTER TABLE t COMMENT ''");
+    }
+  }
+
   private void runSeeds(
       int firstSeed,
       int seedCount,
@@ -86,6 +119,7 @@ final class SeededRevertTest {
     List<String> failures = new ArrayList<>();
     for (int seed = firstSeed; seed < firstSeed + seedCount; seed++) {
       database.reset();
+      currentSeed = seed;
       RandomStatements statements = new RandomStatements(seed);
       try {
         for (int round = 0; round < ROUND_COUNT; round++) {
@@ -152,7 +186,8 @@ final class SeededRevertTest {
     List<SchemaChange> changes =
         revert.changes().stream().map(undo -> undo.toSchemaChange("r2")).toList();
     String refusal =
-        new CheckedRevert(database, changes, allowBreaking).runUnlessRefused(executed::add);
+        new CheckedRevert(database, changes, allowBreaking)
+            .runUnlessRefused(executed::add, this::verifyRefusal);
     if (refusal != null) {
       return refusal.endsWith("--allow-breaking") ? "would discard values" : "would fail";
     }
@@ -164,6 +199,24 @@ final class SeededRevertTest {
     return "restored";
   }
 
+  private void verifyRefusal(CheckedRevert revert, String reason) throws SQLException {
+    if (revert.changes().stream().map(SchemaChange::ddl).anyMatch(this::crashesMysql)) {
+      assertThat(reason).contains("of a foreign key in a statement that adds or drops a column");
+      revert.assertBreaksForeignKey(reason);
+      return;
+    }
+    if (currentSeed == FOUR_BYTE_TEXT_SEED
+        && reason.endsWith("index functional_index: Truncated incorrect DOUBLE value: 'true'")) {
+      // MySQL 8.4.2 omits the error for exactly four non-numeric bytes in a long VARCHAR.
+      revert.database().execute("UPDATE IGNORE t2 SET n = 'true!' WHERE n = 'true'");
+    }
+    revert.assertMysqlRejects(reason);
+  }
+
+  private boolean crashesMysql(String sql) {
+    return sql.equals(CRASHING_STATEMENTS.get(currentSeed));
+  }
+
   /** Executes {@code count} statements that start with {@code pattern}, and that MySQL accepts. */
   private void executeStatements(
       FollowedDatabase database, RandomStatements statements, String pattern, int count)
@@ -171,9 +224,10 @@ final class SeededRevertTest {
     for (int attempt = 0, remaining = count; remaining > 0 && attempt < 100; attempt++) {
       String sql = statements.createStatement(database.history.catalog());
 
-      if (sql.matches("(?s)(" + pattern + ") .*")
-          && !sql.matches("(?s).*(SELECT|PARTITION p0).*")
-          && !isRefusedInRollout(sql, database)) {
+      if (crashesMysql(sql)) {
+        assertRolloutIsRefused(sql, database);
+      } else if (sql.matches("(?s)(" + pattern + ") .*")
+          && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
         try {
           database.execute(sql);
           executed.add(sql);
@@ -188,26 +242,21 @@ final class SeededRevertTest {
     }
   }
 
-  /** Applies the check with which a shard refuses the statements that would crash MySQL. */
-  private static boolean isRefusedInRollout(String sql, FollowedDatabase database)
+  private static void assertRolloutIsRefused(String sql, FollowedDatabase database)
       throws SQLException {
     SchemaHistory history = database.history;
     String executedSet = database.session.queryValue("SELECT @@gtid_executed");
-    List<TableChange> changes = List.of();
-    try {
-      changes =
-          DdlResolver.parse(sql.replaceFirst("`?orders`?\\.", ""), DdlRules.OFFLINE)
-              .resolve(history.getVersionsAt(history.knownIndex()), Instant.EPOCH);
-      RenameCheck.checkChange(database.session, history, new SchemaChange("", sql, "r1", changes));
-      return false;
-    } catch (SqlException failure) {
-      if (failure.error() != SqlError.ROLLOUT_STOPPED) {
-        return false;
-      }
-    }
+    List<TableChange> changes =
+        DdlResolver.parse(sql.replace("orders.", ""), DdlRules.OFFLINE)
+            .resolve(history.getVersionsAt(history.knownIndex()), Instant.EPOCH);
     assertThat(changes).as(sql).anyMatch(change -> hasHarmfulRename(change, history));
+    assertThatThrownBy(() ->
+            RenameCheck.checkChange(
+                database.session, history, new SchemaChange("", sql, "r1", changes)))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            refusal -> assertThat(refusal.error()).isEqualTo(SqlError.ROLLOUT_STOPPED));
     assertThat(database.session.queryValue("SELECT @@gtid_executed")).isEqualTo(executedSet);
-    return true;
   }
 
   /**
@@ -237,13 +286,12 @@ final class SeededRevertTest {
    * Omits counters, storage options, the order of indexes, and clauses that the history does not
    * keep.
    */
-  private static Map<String, String> readDefinitions(FollowedDatabase database)
-      throws SQLException {
+  private Map<String, String> readDefinitions(FollowedDatabase database) throws SQLException {
     Map<String, String> definitions = new TreeMap<>();
     for (List<String> row : database.session.queryRows("SHOW TABLES")) {
       String text =
           database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1);
-      if (text.contains("\n  `n` year")) {
+      if (TWO_DIGIT_YEAR_SEEDS.contains(currentSeed) && text.contains("\n  `n` year")) {
         // Any ALTER TABLE, even one without effect, makes MySQL spell this year in full.
         text = text.replace("CHECK ((`n` <> 77))", "CHECK ((`n` <> 1977))");
       }
