@@ -251,8 +251,9 @@ public final class FailureCheck {
     }
     List<Constraint> added = Revert.listAddedConstraints(rows.source(), rows.target());
     added.forEach(this::requireUniqueName);
-    ForeignKeyCheck.listAddedKeys(rows.source(), rows.target())
-        .forEach(key -> requireCurrentSelfReference(rows, statement.newName(), key));
+    for (Constraint key : ForeignKeyCheck.listAddedKeys(rows.source(), rows.target())) {
+      requireCurrentSelfReference(rows, statement.newName(), key);
+    }
     for (Constraint constraint : rows.target().constraints()) {
       String sql = constraint.sql();
       if (!added.contains(constraint)
@@ -272,19 +273,56 @@ public final class FailureCheck {
   }
 
   /** MySQL looks for the parent of an added foreign key among the names before the statement. */
-  private static void requireCurrentSelfReference(
-      RestoredRows rows, TableName newName, Constraint constraint) {
+  private void requireCurrentSelfReference(
+      RestoredRows rows, TableName newName, Constraint constraint) throws SQLException {
     ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
-    if (key.parent().equals(newName)
-        && (!newName.name().equals(rows.table())
-            || key.parentColumns().stream()
-                .anyMatch(name ->
-                    !hasSameTypeClass(
-                        rows.source().findColumn(name), rows.target().findColumn(name))))) {
-      throw createError(
-          "MySQL cannot restore the self-referencing foreign key %s together with the name of its table, or the name or type of its parent column; restore that yourself first"
-              .formatted(constraint.name()));
+    for (String name : key.parent().equals(newName) ? key.parentColumns() : List.<String>of()) {
+      Column current = rows.source().findColumn(name);
+      Column restored = rows.target().findColumn(name);
+      if (!newName.name().equals(rows.table())
+          || !(hasSameTypeClass(current, restored)
+              || keepsIndexEntries(rows.table(), current, restored))) {
+        throw createError(
+            "MySQL cannot restore the self-referencing foreign key %s together with the name of its table, or the name or type of its parent column; restore that yourself first"
+                .formatted(constraint.name()));
+      }
     }
+  }
+
+  /**
+   * Returns whether the values of a text column have the same bytes and order in the collation of
+   * {@code restored}, with which MySQL searches the index of {@code current} during the copy.
+   */
+  private boolean keepsIndexEntries(
+      String table, @Nullable Column current, @Nullable Column restored) throws SQLException {
+    if (current == null
+        || restored == null
+        || current.id() != restored.id()
+        || current.type().kind() != restored.type().kind()
+        || restored.generation() != null) {
+      return false;
+    }
+    // The index of a CHAR has trailing spaces, which no query shows.
+    boolean hasNoSignificantPadding =
+        switch (current.type().kind()) {
+          case VARCHAR -> true;
+          case CHAR ->
+              !StoredExpression.forcesConversion(requireNonNull(current.type().collation()))
+                  && !StoredExpression.forcesConversion(
+                      requireNonNull(restored.type().collation()));
+          default -> false;
+        };
+    if (!hasNoSignificantPadding) {
+      return false;
+    }
+    String value = quoteIdentifier(current.name());
+    String entries =
+        "(SELECT HEX(%1$s) <> HEX(%2$s) OR RANK() OVER (ORDER BY %1$s) <> RANK() OVER (ORDER BY %2$s) AS `schemalog differs` FROM %3$s)"
+            .formatted(
+                value,
+                RestoredRows.formatConversion(value, restored.type()),
+                quoteIdentifier(table));
+    return findMatch(entries, List.of("`schemalog differs`")) < 0;
   }
 
   private static boolean hasSameTypeClass(@Nullable Column first, @Nullable Column second) {

@@ -625,6 +625,59 @@ final class RevertFormsTest {
         .contains("rewrites expressions");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"sjis", "utf16", "swe7"})
+  void restoresTheCharacterSetOfATableWithNumericExpressions(
+      String charset, FollowedDatabase database) throws Exception {
+    database.execute(
+        "CREATE TABLE t (c INT, d DECIMAL(9,2), title VARCHAR(9), g INT AS (c DIV 2), KEY ((c + 1)), CHECK (c > 0), CHECK (d IS NULL OR d BETWEEN -1 AND 5.5 OR c NOT IN (1, 2))) CHARSET "
+            + charset);
+    database.follow(Integer.MAX_VALUE);
+    List<List<String>> expected = readTable(database);
+
+    assertThat(
+            runRevert(
+                planRevert("ALTER TABLE t CONVERT TO CHARSET utf8mb4", database), false, database))
+        .isNull();
+
+    // MySQL shows a character set that a statement has named, even if it is the table's.
+    assertThat(
+            readTable(database)
+                .toString()
+                .replaceAll(" CHARACTER SET " + charset + " COLLATE \\w+", ""))
+        .isEqualTo(expected.toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "VARCHAR(9) CHARSET utf8mb3, VARCHAR(9), b, false",
+    "CHAR(9) CHARSET latin1, CHAR(9), b, false",
+    "VARCHAR(9) COLLATE utf8mb4_bin, VARCHAR(9), b, false",
+    "VARCHAR(9) COLLATE utf8mb4_bin, VARCHAR(9), B, true",
+    "VARCHAR(9) CHARSET utf8mb3, VARCHAR(9), _, true",
+    "VARCHAR(9) CHARSET latin1, VARCHAR(9), é, true",
+    "VARCHAR(9) CHARSET utf16, VARCHAR(9), b, true",
+    "VARCHAR(9), CHAR(9) CHARSET latin1, b, true"
+  })
+  void restoresTheCollationOfASelfReferenceExactlyIfMysqlAcceptsIt(
+      String original, String changed, String value, boolean isRefused, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id %s UNIQUE, up %1$s, KEY (up), CONSTRAINT k FOREIGN KEY (up) REFERENCES t (id))"
+            .formatted(original),
+        "INSERT t VALUES ('a', 'a'), ('%s', '%1$s')".formatted(value));
+    Revert revert =
+        planRevert(
+            "ALTER TABLE t DROP FOREIGN KEY k, MODIFY id %s, MODIFY up %1$s".formatted(changed),
+            database);
+
+    String refusal = runRevert(revert, false, database);
+
+    assertThat(refusal != null).as(refusal).isEqualTo(isRefused);
+    assertThat(database.session.queryRows("TABLE t"))
+        .containsExactlyInAnyOrder(List.of("a", "a"), List.of(value, value));
+  }
+
   @Test
   void refusesToGiveAReferencedColumnsNameToAnother(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (id INT PRIMARY KEY, c INT)");

@@ -5,13 +5,15 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TypeKind.Family;
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,6 +21,12 @@ import java.util.stream.Stream;
  * The tokens of the SQL that a definition has for a generated column, default, key part or check.
  */
 public record StoredExpression(List<Token> tokens) {
+  private static final Pattern NUMERIC_SYNTAX =
+      Pattern.compile(
+          "(?i)[-+*/%<>=!(),]+|AND|OR|XOR|NOT|IS|NULL|TRUE|FALSE|BETWEEN|IN|DIV|MOD|CHECK|ENFORCED|GENERATED|ALWAYS|AS|VIRTUAL|STORED");
+  private static final Set<Family> NUMERIC_FAMILIES =
+      Set.of(Family.INTEGER, Family.DECIMAL, Family.FLOAT, Family.DOUBLE);
+
   public static StoredExpression parse(String sql) {
     return new StoredExpression(
         Stream.generate(new SqlLexer(sql)::readToken)
@@ -49,14 +57,33 @@ public record StoredExpression(List<Token> tokens) {
   }
 
   /**
-   * Returns whether the tables share an expression, and only one has a default character set that
-   * is no superset of ASCII. MySQL converts the numbers in string functions to such a character
-   * set, and keeps that conversion in the expression.
+   * Returns whether the tables share an expression that is not purely numeric, and only one has a
+   * default character set that is no superset of ASCII. MySQL converts the numbers in string
+   * functions to such a character set, and keeps that conversion in the expression.
    */
   public static boolean isRewrittenByCharset(TableDefinition from, TableDefinition to) {
     return !from.collation().charset().equals(to.collation().charset())
         && Stream.of(from, to).anyMatch(table -> forcesConversion(table.collation()))
-        && !Collections.disjoint(listSql(from), listSql(to));
+        && listSql(from).stream()
+            .filter(listSql(to)::contains)
+            .map(StoredExpression::parse)
+            .anyMatch(expression -> !expression.isNumeric(from) || !expression.isNumeric(to));
+  }
+
+  /**
+   * Returns whether this has only numbers, numeric columns of {@code table} and their operators.
+   */
+  private boolean isNumeric(TableDefinition table) {
+    return tokens.stream()
+        .allMatch(token ->
+            switch (token.kind()) {
+              case NUMBER -> true;
+              case WORD, SYMBOL -> NUMERIC_SYNTAX.matcher(token.value()).matches();
+              case QUOTED_IDENTIFIER ->
+                  Stream.ofNullable(table.findColumn(token.value()))
+                      .anyMatch(column -> NUMERIC_FAMILIES.contains(column.type().family()));
+              default -> false;
+            });
   }
 
   /** Returns the expression of a {@code GENERATED ALWAYS AS} clause, in its parentheses. */
