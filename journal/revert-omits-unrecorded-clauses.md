@@ -8,7 +8,7 @@
 A table with `UNION` or `DATA DIRECTORY` needs more privileges than the account has, so its revert is refused with the statement. Recording the clauses in the history was
 rejected: 0.4.0 cannot read such definitions, and equal shards would differ. Refusing every such revert was rejected too, since many dumps have `USING BTREE` on each index.
 
-**Left.** For repairs and the rollouts of 0.4.0, see `repair-omits-unrecorded-clauses.md`. A statement that changes only such a clause is not undone, since the plan compares definitions; see the known issue `revert_keeps_unrecorded_clause`.
+**Left.** For repairs and the rollouts of 0.4.0, see `repair-omits-unrecorded-clauses.md`. For a statement that changes only such a clause, see `revert-keeps-unrecorded-clause.md`.
 
 A second tester (a model) found that the revert then failed halfway if the table's general tablespace had been dropped. The account cannot list tablespaces, so such a table is refused too.
 

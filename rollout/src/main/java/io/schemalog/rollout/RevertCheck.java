@@ -11,8 +11,11 @@ import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.render.HistoryErrors;
+import io.schemalog.sql.revert.RetainedClauses;
 import io.schemalog.sql.revert.Revert;
 import io.schemalog.sql.revert.RevertNotes;
 import java.util.ArrayList;
@@ -76,15 +79,19 @@ final class RevertCheck {
                         .formatted(rollout.id());
                 check.addShard(shard, new Revert(List.of(), List.of(), List.of(conflict)));
               } else {
+                HistoryErrors errors = baseline.fetchHistoryErrors(context, shard, rollout.id());
                 Revert revert =
                     ShardRevert.planRevert(
-                        context,
-                        rollout.id(),
-                        history,
-                        baseline.fetchHistoryErrors(context, shard, rollout.id()),
-                        ColumnAlignment.NONE);
+                        context, rollout.id(), history, errors, ColumnAlignment.NONE);
                 if (context.followsMysql()) {
                   check.addStorageNotes(rollout.id(), plan.getScript(shard), history.changes());
+                  check.addClauseConflicts(
+                      new MysqlInspection(context.control(), shard),
+                      rollout.id(),
+                      plan.getScript(shard),
+                      history,
+                      errors,
+                      revert);
                 }
                 check.addShard(shard, revert);
                 check.addAffected(revert, history.current().tables());
@@ -129,6 +136,40 @@ final class RevertCheck {
       if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
         addShard(
             shard, new Revert(List.of(), List.of(), List.of(String.valueOf(error.getMessage()))));
+      }
+    }
+  }
+
+  /** The plan compares definitions, and so misses a change of only a clause that they omit. */
+  private void addClauseConflicts(
+      MysqlInspection inspection,
+      String id,
+      ParsedScript script,
+      ControlResponse.RolloutChanges history,
+      HistoryErrors errors,
+      Revert revert) {
+    if (!errors.isComplete() || !revert.conflicts().isEmpty()) {
+      return;
+    }
+    Map<String, String> sqlByChangeId =
+        script.steps().stream()
+            .collect(
+                Collectors.toMap(step -> step.getChangeId(id), step -> step.statement().sql()));
+    List<RetainedClauses> tables =
+        ResolutionLock.callExclusively(() ->
+            RetainedClauses.listTables(
+                id, sqlByChangeId, history.changes(), history.current().tables(), revert));
+    Map<String, InspectedTable> inspected =
+        inspection.inspectTables(tables.stream().map(RetainedClauses::table).toList());
+    Map<String, Map<String, String>> originalClauses = errors.groupOmittedClauses();
+    for (RetainedClauses table : tables) {
+      InspectedTable current = inspected.get(table.table());
+      if (current != null) {
+        List<String> conflicts =
+            table.listConflicts(
+                originalClauses.getOrDefault(table.originalTable(), Map.of()),
+                current.mapClauseSql());
+        addShard(inspection.shard(), new Revert(List.of(), List.of(), conflicts));
       }
     }
   }

@@ -144,6 +144,31 @@ final class MysqlInspectionTest {
     assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary())).isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          u1 | n INT                      | MODIFY n INT COLUMN_FORMAT FIXED | column n | MODIFY n INT
+          u2 | n INT COLUMN_FORMAT FIXED  | CHANGE n m INT, ADD note INT     | column m | MODIFY m INT COLUMN_FORMAT FIXED
+          u3 | n INT, KEY (n) USING BTREE | DROP KEY n, ADD KEY (n)          | index n  | DROP KEY n, ADD KEY (n) USING BTREE
+          """)
+  void revertIsRefusedWhileItWouldKeepAChangedClause(
+      String table, String elements, String clause, String part, String undo) throws Exception {
+    createTable(table + " (" + elements + ")");
+    String expected = FollowedShard.readDefinitions(shard.mysql.getPrimary()).get(table);
+    String id = runRollout("ALTER TABLE " + table + " " + clause).requireSuccess().strip();
+
+    assertThat(shard.run("rollout", "revert", id, "--wait").errors())
+        .contains("cannot restore the clauses of " + part + " of table " + table);
+
+    shard.execute("ALTER TABLE " + table + " " + undo);
+    shard.waitUntilSaved();
+    shard.run("rollout", "revert", id, "--wait").requireSuccess();
+    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary()))
+        .containsEntry(table, expected);
+  }
+
   @Test
   void repairLeavesATableWithUnsavedDdlAlone(@TempDir Path directory) throws Exception {
     createTable("tariff (rate DECIMAL(10,2))");

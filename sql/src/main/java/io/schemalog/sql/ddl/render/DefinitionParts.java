@@ -49,7 +49,7 @@ public final class DefinitionParts {
   /**
    * Returns whether the ALTER TABLE from {@code from} to {@code to} has the SQL of {@code part}.
    */
-  static boolean isWritten(String part, TableDefinition from, TableDefinition to) {
+  public static boolean isWritten(String part, TableDefinition from, TableDefinition to) {
     if (part.equals(WHOLE_TABLE)) {
       return mapSql(to).keySet().stream().anyMatch(other -> isWritten(other, from, to));
     } else if (part.startsWith("column ")) {
