@@ -23,7 +23,7 @@
 
 A temporary thread that sampled the loop's stack whenever a 10 ms timer was late showed it. In three passing runs of the test, the loop stalled four times, for 243 to 787 ms, all below `StatementRun.execute`. With the fix, three runs had no stall over 150 ms. The first six seconds of each process were left out.
 
-**Fix.** `FirstStepBudget` sums the work of expensive first steps until the loop has polled again. Beyond a soft limit, further statements on the tables that caused it start in a slice; beyond a hard limit, all do. On the loop, a comparison of `LIKE` counts as 32 ns. The limit that gives error 9008 is unchanged.
+**Fix.** `FirstStepBudget` sums the work of expensive first steps until the loop has polled again. Beyond a soft limit, further statements on the tables that caused it start in a slice; beyond a hard limit, all do. On the loop, a comparison of a `LIKE` that mostly backtracks counts as 32 ns. The limit that gives error 9008 is unchanged.
 
 Six bursts of `LIKE '%aaa...b%'` with 990 characters, over 20 rows of 5,000, beside a writer of another table; one run each, on seven shared cores:
 
@@ -38,6 +38,6 @@ With one limit, a cheap write that arrived in the burst waited for all of its fi
 
 **Test.** `StatementBurstTest`. Its reads and writes failed without the budget, and `aLongMatchRunsOnTheWorker` without the weight.
 
-**Cost.** A lookup that arrives in a burst on its own table still waits for the first steps before it. A row that needs over 16,384 comparisons moves its statement to the worker, where that took 131,072.
+**Cost.** A lookup that arrives in a burst on its own table still waits for the first steps before it. A row that needs over 16,384 such comparisons moves its statement to the worker, where that took 131,072.
 The same bound applies when a write is compared with locked `LIKE` conditions, so a large write waits for such a lock sooner, whether or not it matches.
 With the command in [query-path-cost-0.4.1.md](query-path-cost-0.4.1.md) and a 30 s warm-up, servers used 3.4, 3.2 and 3.1 cores before, and 3.3, 3.1 and 3.2 after. Read p99 was 15.0, 2.5 and 2.9 ms before, and 6.4, 2.9 and 2.8 after.

@@ -10,7 +10,6 @@ import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.catalog.value.EncodedText;
 import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Operations on character strings in a collation, and on binary strings. */
@@ -78,7 +77,7 @@ public final class Strings {
 
   /** {@code workConsumer} is told how many characters are compared. */
   static boolean matchesLike(
-      Object text, Object pattern, Collation collation, LongConsumer workConsumer) {
+      Object text, Object pattern, Collation collation, WildcardSyntax.WorkConsumer workConsumer) {
     if (!isString(text) || !isString(pattern) || collation.equals(Collation.BINARY)) {
       throw Refusals.create("LIKE on anything but character strings");
     }

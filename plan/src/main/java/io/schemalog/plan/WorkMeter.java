@@ -18,8 +18,11 @@ public final class WorkMeter {
 
   private static final int WORK_PER_LIKE_COMPARISON = 4;
 
-  /** A comparison can take a microsecond in unoptimized code that the worker runs too. */
-  private static final int WORK_PER_PREEMPTIBLE_LIKE_COMPARISON = 32;
+  /**
+   * A match that mostly backtracks is probably quadratic, so it leaves an event loop early: a
+   * comparison can take a microsecond in unoptimized code.
+   */
+  private static final int WORK_PER_QUADRATIC_LIKE_COMPARISON = 32;
 
   /** Ends an execution that is too slow for an event loop. It can start again on another thread. */
   public static final class PreemptedException extends RuntimeException {
@@ -67,9 +70,13 @@ public final class WorkMeter {
     workLimit = totalWork + (preemptible ? MAX_PREEMPTIBLE_ROW_WORK : MAX_ROW_WORK);
   }
 
-  void addLikeComparisons(long count) {
+  void addLikeComparisons(long comparisonCount, long backtrackedCount) {
+    boolean isQuadratic = 4 * backtrackedCount > 3 * comparisonCount;
     addWork(
-        count * (preemptible ? WORK_PER_PREEMPTIBLE_LIKE_COMPARISON : WORK_PER_LIKE_COMPARISON));
+        comparisonCount
+            * (preemptible && isQuadratic
+                ? WORK_PER_QUADRATIC_LIKE_COMPARISON
+                : WORK_PER_LIKE_COMPARISON));
   }
 
   public void addWork(long units) {

@@ -95,6 +95,34 @@ class StatementBurstTest {
   }
 
   @Test
+  void aLinearMatchNeedsNeitherTheWorkerNorALock() {
+    RouterFixture holder = new RouterFixture(server).begin();
+    holder.write("UPDATE item SET n = 1 WHERE body LIKE '%recalled%'");
+    router.write("INSERT INTO item VALUES (0, 0, '" + "a real item ".repeat(4000) + "')");
+    server.runUntilIdle();
+
+    assertThat(router.submit("SELECT id FROM item WHERE id = 0 AND body LIKE '%recalled%'"))
+        .isDone();
+  }
+
+  @Test
+  void checksOfLockedConditionsYieldToTheLoop() {
+    RouterFixture holder = new RouterFixture(server).begin();
+    holder.write("UPDATE item SET n = 1 WHERE n IN (1" + ", 123456789".repeat(1500) + ")");
+    server.runUntilIdle();
+    var writes =
+        IntStream.rangeClosed(1, STATEMENT_COUNT)
+            .mapToObj(id ->
+                new RouterFixture(server)
+                    .begin()
+                    .submit("INSERT INTO item VALUES (" + -id + ", 0, '')"))
+            .toList();
+
+    assertThat(writes.stream().filter(CompletableFuture::isDone)).hasSizeBetween(1, 8);
+    assertThat(writes).map(server::await).hasOnlyElementsOfType(QueryResponse.Written.class);
+  }
+
+  @Test
   void lookupsDoNotYield() {
     for (int count = 0; count < 20; count++) {
       assertThat(submitBurst(id -> "SELECT * FROM item WHERE id = " + id))

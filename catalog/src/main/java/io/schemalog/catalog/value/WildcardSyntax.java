@@ -1,7 +1,6 @@
 package io.schemalog.catalog.value;
 
 import java.util.function.IntUnaryOperator;
-import java.util.function.LongConsumer;
 
 /**
  * The syntaxes of patterns with two wildcards, for any sequence and for any one code point.
@@ -18,6 +17,12 @@ public enum WildcardSyntax {
   private static final int END_OF_PATTERN = -1;
   private static final int COMPARISONS_PER_REPORT = 4096;
 
+  /** Receives the work of a match as it proceeds, and may throw to end it. */
+  public interface WorkConsumer {
+    /** {@code backtrackedCount} is the length of the partial matches that were abandoned. */
+    void accept(long comparisonCount, long backtrackedCount);
+  }
+
   private final char anySequence;
   private final char anyCharacter;
 
@@ -28,17 +33,17 @@ public enum WildcardSyntax {
 
   /** Returns whether {@code pattern} matches all of {@code text}. */
   public boolean matches(String pattern, String text) {
-    return matches(pattern, text, this::foldCase, _ -> {});
+    return matches(pattern, text, this::foldCase, (_, _) -> {});
   }
 
   /**
    * Like {@link #matches(String, String)}, where two code points match if {@code fold} maps them to
-   * the same value. {@code workConsumer} receives the number of comparisons as they proceed, and
-   * may throw to end the match.
+   * the same value.
    */
   public boolean matches(
-      String pattern, String text, IntUnaryOperator fold, LongConsumer workConsumer) {
+      String pattern, String text, IntUnaryOperator fold, WorkConsumer workConsumer) {
     int comparisonCount = 0;
+    long backtrackedCount = 0;
     int patternIndex = 0;
     int textIndex = 0;
     // Where to resume after a mismatch: the last sequence wildcard takes one more character.
@@ -46,8 +51,9 @@ public enum WildcardSyntax {
     int resumeTextIndex = 0;
     while (textIndex < text.length()) {
       if (++comparisonCount == COMPARISONS_PER_REPORT) {
-        workConsumer.accept(comparisonCount);
+        workConsumer.accept(comparisonCount, backtrackedCount);
         comparisonCount = 0;
+        backtrackedCount = 0;
       }
       int symbol =
           patternIndex < pattern.length() ? pattern.codePointAt(patternIndex) : END_OF_PATTERN;
@@ -66,15 +72,16 @@ public enum WildcardSyntax {
         patternIndex += (escaped ? 1 : 0) + Character.charCount(literal);
         textIndex += Character.charCount(character);
       } else if (resumePatternIndex >= 0) {
+        backtrackedCount += textIndex - resumeTextIndex;
         resumeTextIndex += Character.charCount(text.codePointAt(resumeTextIndex));
         patternIndex = resumePatternIndex;
         textIndex = resumeTextIndex;
       } else {
-        workConsumer.accept(comparisonCount);
+        workConsumer.accept(comparisonCount, backtrackedCount);
         return false;
       }
     }
-    workConsumer.accept(comparisonCount);
+    workConsumer.accept(comparisonCount, backtrackedCount);
     while (patternIndex < pattern.length() && pattern.charAt(patternIndex) == anySequence) {
       patternIndex++;
     }

@@ -149,7 +149,7 @@ public final class EngineFunctions {
     checkLength(pattern.length(), MAX_PATTERN_LENGTH);
     if (collation != null) {
       return WildcardSyntax.LIKE.matches(
-          pattern, text, getCollator(collation)::foldForLike, _ -> {});
+          pattern, text, getCollator(collation)::foldForLike, (_, _) -> {});
     }
     return (ignoresCase(left, right) ? WildcardSyntax.LIKE_IGNORING_CASE : WildcardSyntax.LIKE)
         .matches(pattern, text);

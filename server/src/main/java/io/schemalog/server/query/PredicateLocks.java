@@ -45,12 +45,12 @@ final class PredicateLocks {
       String table,
       TableDefinition definition,
       List<RowChange> changes,
-      @Nullable OpenTransaction writer) {
+      @Nullable OpenTransaction writer,
+      WorkMeter meter) {
     Map<OpenTransaction, List<RowPredicate>> holders = holdersByTable.get(table);
     if (holders == null || changes.isEmpty()) {
       return null;
     }
-    WorkMeter meter = WorkMeter.createPreemptible();
     WrittenKeys keys = new WrittenKeys(definition, changes, meter);
     for (Map.Entry<OpenTransaction, List<RowPredicate>> holder : holders.entrySet()) {
       if (!holder.getKey().equals(writer)
@@ -73,8 +73,8 @@ final class PredicateLocks {
       String table,
       TableVersion version,
       RowPredicate predicate,
-      OpenTransaction reader) {
-    WorkMeter meter = WorkMeter.createPreemptible();
+      OpenTransaction reader,
+      WorkMeter meter) {
     for (OpenTransaction candidate : candidates) {
       if (candidate.equals(reader) || !candidate.usesTable(table)) {
         continue;

@@ -6,6 +6,7 @@ import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -255,9 +256,12 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       return;
     }
     StoredTable table = requireNonNull(this.table);
+    WorkMeter meter = WorkMeter.createPreemptible();
     LockTable.RowLock conflict =
         path.getTransactions()
-            .findConflict(request.table(), table.getLayout(), result, keys, predicate, transaction);
+            .findConflict(
+                request.table(), table.getLayout(), result, keys, predicate, transaction, meter);
+    service.getFirstStepBudget().recordStep(request.table(), meter.getTotalWork());
     long byteCount =
         OpenTransaction.measureBytes(result) + (predicate == null ? 0 : predicate.getSizeBytes());
     int maxBytes = path.getContext().memory().getLimits().statementBytes();

@@ -14,6 +14,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.VersionLookup;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.HashedKey;
@@ -67,7 +68,8 @@ final class TransactionRegistry {
       ExecutionResult result,
       @Nullable Set<HashedKey> storageKeys,
       @Nullable RowPredicate predicate,
-      @Nullable OpenTransaction requester) {
+      @Nullable OpenTransaction requester,
+      WorkMeter meter) {
     LockTable.RowLock rowLock =
         storageKeys != null
             ? locks.findConflict(storageKeys, requester)
@@ -78,12 +80,13 @@ final class TransactionRegistry {
     OpenTransaction blocker =
         result instanceof ExecutionResult.Changes changes
             ? predicateLocks.findHolder(
-                table, layout.getVersion().definition(), changes.changes(), requester)
+                table, layout.getVersion().definition(), changes.changes(), requester, meter)
             : null;
     if (blocker == null && predicate != null) {
+      meter.startRow();
       blocker =
           PredicateLocks.findWriter(
-              open, table, layout.getVersion(), predicate, requireNonNull(requester));
+              open, table, layout.getVersion(), predicate, requireNonNull(requester), meter);
     }
     return blocker == null ? null : blocker.getEndLock();
   }
