@@ -113,6 +113,7 @@ final class CorrectedClockTest {
       assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
       CommandResult shown = machines.runCommand(HOSTS.getFirst(), SHOW_COMMAND + start);
       assertThat(shown.output() + shown.errors()).containsAnyOf("old_name", "is ambiguous");
+      assertThat(shown.exitStatus()).isIn(0, 3);
     }
   }
 

@@ -3,6 +3,8 @@ package io.schemalog.cli.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.cli.ClusterOption;
@@ -105,6 +107,11 @@ public final class SchemaCommand {
               + "\n"
               + CreateTableText.format(table, version.definition())
               + ";");
+    } catch (SqlException e) {
+      if (time != null && e.error() == SqlError.WRONG_ARGUMENTS) {
+        throw new CommandException(ExitStatus.POSITION_PRUNED, requireNonNull(e.getMessage()));
+      }
+      throw e;
     }
   }
 
