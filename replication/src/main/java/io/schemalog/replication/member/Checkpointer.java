@@ -42,6 +42,10 @@ final class Checkpointer {
     current = store.current();
   }
 
+  boolean isBusy() {
+    return busy;
+  }
+
   CheckpointStore.Description getCurrent() {
     return current;
   }

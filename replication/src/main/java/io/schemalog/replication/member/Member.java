@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
  * its own, so the same code runs in a server and in the simulator.
  */
 public final class Member implements ReplicatedLog {
+  private static final long CHECKPOINT_STALL_TIMEOUT_COUNT = 6;
+
   /** Proposals that may be logged but unapplied before {@link #isOverloaded}. */
   public static final int MAX_UNAPPLIED_BYTES = 16 << 20;
 
@@ -57,6 +59,7 @@ public final class Member implements ReplicatedLog {
   private final long startIndex;
   private final ProgressTimer syncProgress = new ProgressTimer();
   private final ProgressTimer commitProgress = new ProgressTimer();
+  private final ProgressTimer applyProgressInCheckpoint = new ProgressTimer();
   private @Nullable StateMachine stateMachine;
   private Role role = Role.RECOVERING;
   private long term;
@@ -400,6 +403,7 @@ public final class Member implements ReplicatedLog {
     updateRole(stateMachine);
     log.evictThrough(Math.min(applier.appliedIndex(), raft.sentIndex()));
     checkpointer.advance(stateMachine, raft.commitIndex());
+    detectCheckpointStall(raft);
     syncProgress.update(log.durableIndex(), log.lastIndex(), runtime.nowMillis());
     commitProgress.update(
         raft.commitIndex(), raft.asLeader() == null ? 0 : log.lastIndex(), runtime.nowMillis());
@@ -414,6 +418,21 @@ public final class Member implements ReplicatedLog {
       deadlineMillis = Math.min(deadlineMillis, scrubber.advance());
     }
     return Math.min(deadlineMillis, raft.nextDeadlineMillis());
+  }
+
+  /**
+   * A checkpoint can hang, or wait for those of other packed servers, while the log still syncs.
+   */
+  private void detectCheckpointStall(RaftNode raft) {
+    long nowMillis = runtime.nowMillis();
+    applyProgressInCheckpoint.update(
+        applier.appliedIndex(), checkpointer.isBusy() ? raft.commitIndex() : 0, nowMillis);
+    Leader raftLeader = raft.asLeader();
+    if (raftLeader != null) {
+      raftLeader.setBlockedByCheckpoint(
+          applyProgressInCheckpoint.getStallMillis(nowMillis)
+              > CHECKPOINT_STALL_TIMEOUT_COUNT * config.settings().electionTimeoutMillis());
+    }
   }
 
   /**

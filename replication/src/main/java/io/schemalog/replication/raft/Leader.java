@@ -57,7 +57,11 @@ public final class Leader {
   private int lastConfirmingPeer;
   private int transferTarget = NO_MEMBER;
   private boolean transferring;
-  private boolean timeoutNowSent;
+  private boolean blockedByCheckpoint;
+
+  /** A {@link TimeoutNow} may be lost, so another may follow after an election timeout. */
+  private long nextTimeoutNowMillis = Long.MIN_VALUE;
+
   private long backlogDeadlineMillis = NO_DEADLINE;
 
   Leader(RaftContext context, boolean electedByTransfer) {
@@ -123,11 +127,15 @@ public final class Leader {
   public void startTransfer(int target) {
     transferTarget = target;
     transferring = true;
-    timeoutNowSent = false;
+    nextTimeoutNowMillis = Long.MIN_VALUE;
   }
 
   public void cancelTransfer() {
     transferring = false;
+  }
+
+  public void setBlockedByCheckpoint(boolean blocked) {
+    blockedByCheckpoint = blocked;
   }
 
   /** Sends what is due, and returns false if this leader has lost its quorum. */
@@ -359,7 +367,7 @@ public final class Leader {
 
   /** A checkpoint that hangs in a sync eventually keeps the state machine from applying entries. */
   private boolean isBlockedByDisk() {
-    return syncLag.isLagging() && context.applyLag.isLagging();
+    return blockedByCheckpoint || (syncLag.isLagging() && context.applyLag.isLagging());
   }
 
   /** Returns whether {@code peer} answers, has recovered, and reports no backlog. */
@@ -382,13 +390,13 @@ public final class Leader {
   private void continueTransfer() {
     syncLag.update(log.durableIndex(), context.commitIndex, context.nowMillis());
     if (!(transferring || hasBacklogTimedOut() || isBlockedByDisk())
-        || timeoutNowSent
+        || context.nowMillis() < nextTimeoutNowMillis
         || context.commitIndex < log.lastIndex()) {
       return;
     }
     for (int peer : context.peers) {
       if (isAcceptableSuccessor(peer) && followers[peer].acknowledgedIndex == log.lastIndex()) {
-        timeoutNowSent = true;
+        nextTimeoutNowMillis = context.nowMillis() + context.getTermStartTimeoutMillis();
         context.host.send(peer, new TimeoutNow(context.term));
         return;
       }

@@ -4,11 +4,13 @@ import io.schemalog.replication.member.Member;
 import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.MachineTime;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** One run of one member, from its start to its crash, with three threads and its own clocks. */
@@ -28,6 +30,8 @@ public final class SimulatedProcess implements MemberEnvironment {
   private long pausedUntilMillis;
   private long stoppedClockMillis;
   private long timerCount;
+  private Predicate<PeerMessage> isDropped = _ -> false;
+  private int extraBackgroundMillis;
   private boolean onEventLoop;
 
   /** The time that the event loop has reached by blocking, if it is ahead of the scheduler's. */
@@ -40,8 +44,9 @@ public final class SimulatedProcess implements MemberEnvironment {
         new SimulatedThread(
             () -> extraSyncMillis + random().nextInt(simulation.conditions().maxSyncMillis() + 1));
     backgroundThread =
-        new SimulatedThread(
-            () -> random().nextInt(simulation.conditions().maxBackgroundMillis() + 1));
+        new SimulatedThread(() ->
+            extraBackgroundMillis
+                + random().nextInt(simulation.conditions().maxBackgroundMillis() + 1));
     clockSkewMillis = random().nextInt(200);
     member = new Member(config, disk, this);
   }
@@ -49,6 +54,14 @@ public final class SimulatedProcess implements MemberEnvironment {
   /** Delays the syncs that do not run on the event loop. */
   void delayBackgroundSyncs(int delayMillis) {
     extraSyncMillis = delayMillis;
+  }
+
+  void delayBackgroundTasks(int delayMillis) {
+    extraBackgroundMillis = delayMillis;
+  }
+
+  void dropMessages(Predicate<PeerMessage> predicate) {
+    isDropped = predicate;
   }
 
   public int memberIndex() {
@@ -147,6 +160,9 @@ public final class SimulatedProcess implements MemberEnvironment {
 
   @Override
   public void send(int peer, Envelope envelope) {
+    if (isDropped.test(envelope.message())) {
+      return;
+    }
     simulation.invariants().forEach(invariant -> invariant.onSent(this, envelope.message()));
     long blockedMillis = blockedUntilMillis - simulation.scheduler().nowMillis();
     if (blockedMillis > 0) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
+import io.schemalog.replication.message.PeerMessage;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -132,6 +133,41 @@ final class SlowMemberTest extends ScriptedScenario {
       }
       runFor(10 * TIMEOUT);
       assertThat(primary.member().role() == Role.PRIMARY).isEqualTo(keepsRole);
+    });
+  }
+
+  @Test
+  void failedTransferDoesNotPreventTheHandoverAfterADiskHangs() {
+    runScenario(() -> {
+      application.stopPruning();
+      runFor(3 * TIMEOUT);
+      SimulatedProcess target = replicas.getFirst();
+      primary.dropMessages(message -> message instanceof PeerMessage.TimeoutNow);
+      primary.member().transferLeadership(target.memberIndex(), _ -> {});
+      runFor(2 * TIMEOUT);
+      assertThat(primary.member().role()).isEqualTo(Role.PRIMARY);
+      primary.dropMessages(_ -> false);
+
+      primary.delayBackgroundSyncs(100 * TIMEOUT);
+      application.blockApply(primary);
+      runFor(10 * TIMEOUT);
+      assertThat(primary.member().role()).isNotEqualTo(Role.PRIMARY);
+    });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void primaryHandsItsRoleOverIfAHungCheckpointKeepsItFromApplying(boolean blocksApply) {
+    runScenario(() -> {
+      application.stopPruning();
+      runFor(3 * TIMEOUT);
+      primary.delayBackgroundTasks(100 * TIMEOUT);
+      runFor(10 * TIMEOUT);
+      if (blocksApply) {
+        application.blockApply(primary);
+      }
+      runFor(10 * TIMEOUT);
+      assertThat(primary.member().role() == Role.PRIMARY).isEqualTo(!blocksApply);
     });
   }
 
