@@ -37,7 +37,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   /** Receives a link's events. */
   interface Listener {
     /** Returns false to treat the server as silent. */
-    boolean admitHeartbeat(Heartbeat heartbeat);
+    boolean admitHeartbeat(HeartbeatLink link, Heartbeat heartbeat);
 
     void onHeartbeat(HeartbeatLink link, boolean roleChanged);
 
@@ -145,7 +145,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
       listener.onMessage(this, message);
       return;
     }
-    if (!listener.admitHeartbeat(next)) {
+    if (!listener.admitHeartbeat(this, next)) {
       return;
     }
     boolean roleChanged =

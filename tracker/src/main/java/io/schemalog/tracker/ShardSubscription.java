@@ -18,7 +18,9 @@ import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +56,9 @@ final class ShardSubscription implements HeartbeatLink.Listener {
           .thenComparing(ShardSubscription::isLagging)
           .thenComparingInt(HeartbeatLink::getSuspicion)
           .thenComparing(link -> !link.equals(findPrimary()));
+
+  /** The servers whose last heartbeat had a term from before a restore or a move of their data. */
+  private final Set<HeartbeatLink> outdatedLinks = new HashSet<>();
 
   /** The lowest schema index that the next view may have. */
   private long minimumIndex = UNCONFIRMED;
@@ -139,8 +144,9 @@ final class ShardSubscription implements HeartbeatLink.Listener {
    * Log indexes from before and after a restore are not comparable, so a view must not mix them.
    */
   @Override
-  public boolean admitHeartbeat(Heartbeat heartbeat) {
+  public boolean admitHeartbeat(HeartbeatLink sender, Heartbeat heartbeat) {
     long termGap = highestTerm == 0 ? 0 : heartbeat.term() - highestTerm;
+    outdatedLinks.remove(sender);
     if (termGap >= MIN_RESTORE_TERM_GAP && minimumIndex == UNCONFIRMED) {
       // Only an unrestored server has answered so far, and no view is based on it.
       if (heartbeat.role() != ServerRole.RECOVERING) {
@@ -170,7 +176,18 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       return true;
     }
     highestTerm = Math.max(highestTerm, heartbeat.term());
-    return termGap > -MIN_RESTORE_TERM_GAP;
+    if (termGap > -MIN_RESTORE_TERM_GAP) {
+      return true;
+    }
+    outdatedLinks.add(sender);
+    if (outdatedLinks.size() == links.size()) {
+      cluster
+          .getRestoreNotice()
+          .complete(
+              "shard %d was restored from earlier data directories: its term fell from %d to %d"
+                  .formatted(shard, highestTerm, heartbeat.term()));
+    }
+    return false;
   }
 
   @Override

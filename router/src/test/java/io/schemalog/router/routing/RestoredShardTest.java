@@ -92,6 +92,23 @@ class RestoredShardTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void noticesThatAllServersHaveReturnedToTheirDataFromBeforeAMove(int serverCount) {
+    for (ScriptedQueryServer server : servers) {
+      server.electedTermCount = 500_000;
+      server.term += server.electedTermCount;
+    }
+    fixture.loop.runFor(Duration.ofSeconds(15));
+    for (ScriptedQueryServer server : servers.subList(0, serverCount)) {
+      server.term -= server.electedTermCount;
+      server.electedTermCount = 0;
+    }
+    fixture.loop.runFor(Duration.ofSeconds(15));
+
+    assertThat(view.getRestoreNotice().isDone()).isEqualTo(serverCount == servers.size());
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void distinguishesUnobservedRestartsFromARestore(boolean isRestored) {
     for (ScriptedQueryServer server : servers) {
