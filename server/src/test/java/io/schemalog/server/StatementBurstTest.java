@@ -123,6 +123,19 @@ class StatementBurstTest {
   }
 
   @Test
+  void aReleasedLockPassesToItsFirstWaiterDuringABurst() {
+    String update = "UPDATE item SET n = n + 1 WHERE id = 1";
+    RouterFixture owner = new RouterFixture(server).begin();
+    owner.write(update);
+    var waiter = new RouterFixture(server).begin().submit(update);
+    var _ = submitBurst(_ -> "SELECT n FROM item WHERE " + listExpensiveConditions().getLast());
+
+    assertThat(waiter).isNotDone();
+    owner.rollBack();
+    assertThat(waiter).isCompletedWithValueMatching(QueryResponse.Written.class::isInstance);
+  }
+
+  @Test
   void lookupsDoNotYield() {
     for (int count = 0; count < 20; count++) {
       assertThat(submitBurst(id -> "SELECT * FROM item WHERE id = " + id))

@@ -142,6 +142,12 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     }
   }
 
+  /** {@link LockTable#release} wakes every waiter of a row unless one takes its lock at once. */
+  @Override
+  boolean mustYield() {
+    return (transaction == null || lockWait == null) && super.mustYield();
+  }
+
   private void readSnapshot(OpenTransaction transaction, StoredTable table) {
     ReadSnapshot snapshot = transaction.getSnapshot();
     if (snapshot == null) {

@@ -104,6 +104,11 @@ abstract class StatementRun implements SliceScheduler.Task {
         service.getContext().state().getSchemaIndex());
   }
 
+  /** Returns whether even the first step must run in a slice. */
+  boolean mustYield() {
+    return service.getFirstStepBudget().isExhausted(request.table());
+  }
+
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
@@ -111,7 +116,7 @@ abstract class StatementRun implements SliceScheduler.Task {
       identity = service.getContext().state().getTableIdentities().findIdentity(request.table());
     }
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
-    boolean startsNow = !usesWorker && !service.getFirstStepBudget().isExhausted(request.table());
+    boolean startsNow = !usesWorker && !mustYield();
     if (remainingNanos <= 0) {
       failAsOverloaded(WAITED_TOO_LONG);
       return true;
