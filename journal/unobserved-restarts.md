@@ -6,7 +6,7 @@ Found by a developer (a model) who reviewed an earlier fix.
 
 **Cause.** It had only the two terms to compare.
 
-**Fix.** Each server takes part in every such election, and stores the last term that it reached by a larger jump. If its term has risen by 100,000 since, it sends that range before its heartbeat. A server knows no range from before its own replacement.
+**Fix.** Each server takes part in every such election, and stores the last term that it reached by a larger jump. If its term has risen by 100,000 since, it sends that range before its heartbeat. A server knows no range from before its own replacement: the known issue `router_mistakes_replacement_for_restore`. Passing it the range needs another replication message, and waiting for a second server would delay the exit after a real restore. Neither was tried.
 
 **Test.** `RestoredShardTest.distinguishesUnobservedRestartsFromARestore`, `MemberFileTest.lastJumpSurvivesElectionsAndRestarts`.
 
