@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.collation.Collator;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigInteger;
@@ -235,11 +236,19 @@ public final class Evaluator {
       Expression.Call call,
       int rightIndex,
       FieldValues row) {
+    return left == null && operator != Operator.NULL_SAFE_EQUAL
+        ? null
+        : compareValues(
+            operator, left, evaluate(call.operands().get(rightIndex), row), call, rightIndex);
+  }
+
+  private @Nullable Long compareValues(
+      Operator operator,
+      @Nullable Object left,
+      @Nullable Object right,
+      Expression.Call call,
+      int rightIndex) {
     List<Expression> operands = call.operands();
-    if (left == null && operator != Operator.NULL_SAFE_EQUAL) {
-      return null;
-    }
-    Object right = evaluate(operands.get(rightIndex), row);
     if (call.operator() == Operator.BETWEEN && left != null && !(right instanceof String)) {
       left = convertBesideNumericBound(left, call);
     }
@@ -364,6 +373,9 @@ public final class Evaluator {
   private @Nullable Long evaluateIn(Expression.Call call, FieldValues row) {
     List<Expression> operands = call.operands();
     Object value = evaluate(operands.get(0), row);
+    if (value == null) {
+      return null;
+    }
     boolean unknown = false;
     // One date among the values makes all comparisons those of dates.
     boolean comparesDates =
@@ -379,14 +391,26 @@ public final class Evaluator {
             .anyMatch(operand -> OperandKind.inferKind(operand, this) == OperandKind.NUMBER)) {
       throw Refusals.create("comparing a string with both dates and numbers in IN; use OR");
     }
+    Collation collation = resolveCollation(call.collation());
+    Collator collator = comparesDates ? null : Strings.findTextCollator(value, collation);
+    // Each comparison without the collator may convert the whole value again.
+    int conversionWork =
+        value instanceof String || (value instanceof byte[] && !collation.equals(Collation.BINARY))
+            ? WorkMeter.measureValue(value)
+            : 0;
     for (int index = 1; index < operands.size(); index++) {
-      if (comparesDates
-          && value instanceof String text
-          && evaluate(operands.get(index), row) instanceof String other
-          && Comparisons.compareAsDates(text, other) == 0) {
+      Object item = evaluate(operands.get(index), row);
+      if (collator != null && item instanceof String) {
+        if (collator.compare(value.toString(), Strings.convertToText(item, collation)) == 0) {
+          return TRUE;
+        }
+        continue;
+      }
+      meter.addWork(item == null || index == 1 ? 0 : conversionWork);
+      if (comparesDates && item instanceof String && Comparisons.compareAsDates(value, item) == 0) {
         return TRUE;
       }
-      Long equal = evaluateComparison(Operator.EQUAL, value, call, index, row);
+      Long equal = compareValues(Operator.EQUAL, value, item, call, index);
       if (TRUE.equals(equal)) {
         return TRUE;
       }

@@ -88,7 +88,20 @@ public final class Strings {
         workConsumer);
   }
 
-  private static String convertToText(Object value, Collation collation) {
+  /**
+   * Returns the collator that compares {@code value} with other text, or null unless it is a {@link
+   * String} that is valid in an implemented text {@code collation}.
+   */
+  static @Nullable Collator findTextCollator(Object value, Collation collation) {
+    return value instanceof String
+            && !collation.equals(Collation.BINARY)
+            && collation.findCollator() != null
+            && findText(value, collation) != null
+        ? collation.findCollator()
+        : null;
+  }
+
+  static String convertToText(Object value, Collation collation) {
     String text = findText(value, collation);
     if (text != null) {
       return text;

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.catalog.Collation;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,25 @@ class EvaluatorTest {
     assertThat(evaluate(Operator.LESS, "\uFFEE", "😀")).isEqualTo(1L);
     assertThat(evaluate(Operator.LESS, "a", "a ")).isEqualTo(1L);
     assertThat(evaluate(Operator.LIKE, "a".repeat(2000), "%a".repeat(100) + "b")).isEqualTo(0L);
+  }
+
+  @Test
+  void inChargesOnlyRepeatedConversionsOfItsValue() {
+    assertThat(evaluateLongIn("v")).isEqualTo(0L);
+    assertThatThrownBy(() -> evaluateLongIn(new BinaryLiteral(new byte[] {'v'})))
+        .isInstanceOf(WorkMeter.PreemptedException.class);
+  }
+
+  /** Compares 60,000 latin1 characters with 1,000 copies of {@code item}, as on an event loop. */
+  private static Object evaluateLongIn(Object item) {
+    List<Expression> operands =
+        new ArrayList<>(Collections.nCopies(1000, new Expression.Constant(item)));
+    operands.addFirst(new Expression.Constant("é".repeat(60_000)));
+    return new Evaluator(
+            NO_PARAMETERS, false, WorkMeter.createPreemptible(), StatementMemory.UNACCOUNTED)
+        .evaluate(
+            new Expression.Call(Operator.IN, operands, new Collation("latin1_swedish_ci")),
+            FieldValues.NONE);
   }
 
   private static Object evaluate(Operator operator, Object... operands) {
