@@ -22,6 +22,7 @@ final class ConnectionLimitTest {
               })
           .hasMessageContaining("Too many connections");
 
+      assertThat(connections).hasSizeBetween(2500, 2600);
       assertThat(TestCluster.queryRows(connections.getFirst(), "SELECT @@max_connections"))
           .containsExactly(String.valueOf(connections.size()));
     } finally {

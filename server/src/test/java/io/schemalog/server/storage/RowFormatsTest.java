@@ -34,7 +34,9 @@ class RowFormatsTest {
     RowFormats formats = new RowFormats();
     formats.countRow(formats.encode(new byte[0]), 1);
 
-    assertThat(formats.evolve(change, new ConverterCache(0)).exceedsConverterLimit(0, rowBytes))
-        .isEqualTo(expected);
+    RowFormats evolved = formats.evolve(change, new ConverterCache(0));
+    assertThat(evolved.exceedsConverterLimit(0, rowBytes)).isEqualTo(expected);
+    assertThat(evolved.exceedsConverterLimit(4096, rowBytes)).isEqualTo(expected);
+    assertThat(evolved.exceedsConverterLimit(16 << 20, rowBytes)).isFalse();
   }
 }
