@@ -9,4 +9,4 @@ Found by an independent tester (a model). At the history limit, `prune --through
 **Test.** `MysqlStopTest.readerOfAStoppedShardReachesTheEndOfTheLogAndSurvivesAPrune`. **Cost.** One subscription for each reader and new entry during a stop.
 
 Another tester found that `--until now` then ended successfully on a stopped shard. A `LogEnd` before `Subscribed` now tells such a reader to wait, so a prune can
-still refuse it. A reader of release 0.4.0 ignores that, and ends once.
+still refuse it. For release 0.4.0, see `mysql-old-reader-of-stopped-shard.md`.

@@ -39,6 +39,13 @@ final class ReaderChannel {
     return connection.getPeerRevision() >= 1;
   }
 
+  /**
+   * Returns whether a reader with an end waits after a {@code LogEnd} before {@code Subscribed}.
+   */
+  boolean supportsStopNotice() {
+    return connection.getPeerRevision() >= 2;
+  }
+
   boolean supportsCommitTimes() {
     return connection.getPeerRevision() >= 2;
   }

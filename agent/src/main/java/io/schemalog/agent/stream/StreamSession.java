@@ -393,7 +393,9 @@ final class StreamSession {
       decline("the server does not store entry " + position.index());
     } else if (!stored.equals(position)) {
       channel.finish(new Foreign("the entry at that index is " + stored));
-    } else if (stop != null && position.index() >= source.getAppliedPosition().index()) {
+    } else if (stop != null
+        && (!channel.supportsStopNotice()
+            || position.index() >= source.getAppliedPosition().index())) {
       // A reader first passes the entries without events, so that pruning them does not refuse it.
       decline(stop);
     } else {
