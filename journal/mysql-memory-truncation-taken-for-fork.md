@@ -4,6 +4,6 @@ Found by an independent tester (a model). A switchover to that replica stopped t
 
 **Cause.** The promoted server had a statement with an effect under a GTID that was saved as empty.
 
-**Fix.** An implicit truncation is a fork only if another server has more rows. The table is not opened there for the count, so one that is not in the table cache passes.
+**Fix.** An implicit truncation is a fork only if another server has more rows. For a table outside the table cache, see `mysql-flushed-memory-truncation.md`.
 
 **Test.** `MysqlDivergenceTest.injectedMemoryTruncationIsAForkOnlyIfItLostRows`. **Cost.** None: the queries run only where the shard stopped.

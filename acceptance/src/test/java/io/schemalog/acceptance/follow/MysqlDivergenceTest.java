@@ -196,6 +196,55 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
+  void skippedReplacementOfAColumnInTwoStatementsIsDetected() throws Exception {
+    shard.execute("ALTER TABLE item ADD total INT", "INSERT item VALUES (1, 'one', 100)");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+
+    String skipped = skipOnReplica("ALTER TABLE item DROP total");
+    skipOnReplica("ALTER TABLE item ADD total INT");
+
+    shard.waitUntilSaved();
+    waitUntilRebuildIsRequested(skipped);
+  }
+
+  @Test
+  void skippedRenameToTheNameOfAnExtraColumnIsDetected() throws Exception {
+    shard.execute("ALTER TABLE item ADD total INT", "INSERT item VALUES (1, 'one', 100)");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    otherReplica.execute("STOP REPLICA");
+    replica.execute(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "ALTER TABLE shop.item ADD previous INT");
+
+    String skipped =
+        skipOnReplica("ALTER TABLE item RENAME COLUMN total TO previous, ADD total INT AFTER name");
+
+    shard.waitUntilSaved();
+    waitUntilRebuildIsRequested(skipped);
+  }
+
+  @Test
+  void separatelyAppliedCutOverOfAColumnInTwoStatementsIsNoFork() throws Exception {
+    shard.execute("ALTER TABLE item ADD title TEXT");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    String dropSql = "ALTER TABLE shop.item DROP name";
+    String renameSql = "ALTER TABLE shop.item RENAME COLUMN title TO name";
+    replica.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", dropSql, renameSql);
+    skipOnReplica(dropSql);
+    skipOnReplica(renameSql);
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
+  }
+
+  @Test
   void failoverDirectlyAfterSeparatelyAppliedDdlIsNoFork() throws Exception {
     shard.startCluster();
     String sql = "ALTER TABLE shop.item ADD KEY (name)";
@@ -256,6 +305,25 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     replica.restart();
     commitErrantAndInject(replica, "SELECT * FROM shop.cart");
     shard.startCluster();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().state() == SourceStatus.State.STOPPED).isEqualTo(hasRow);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void injectedTruncationOfAFlushedMemoryTableIsAForkOnlyIfItLostRows(boolean hasRow)
+      throws Exception {
+    shard.execute(
+        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY",
+        hasRow ? "INSERT cart VALUES (1)" : "DO 0");
+    shard.mysql.waitForReplicas();
+    replica.restart();
+    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
+    shard.startCluster();
+    primary.execute("FLUSH LOCAL TABLES");
+    otherReplica.execute("FLUSH LOCAL TABLES");
 
     switchPrimary(replica);
 

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
@@ -93,7 +94,11 @@ public final class MemoryTruncations {
    * Returns whether {@code statement} is an implicit truncation after which {@code server} has the
    * rows of {@code other}.
    */
-  static boolean isLossless(@Nullable QueryEvent statement, MysqlSession server, MysqlSession other)
+  static boolean isLossless(
+      @Nullable QueryEvent statement,
+      MysqlSession server,
+      MysqlSession other,
+      MysqlConnector otherConnector)
       throws SQLException {
     Matcher truncation = matchStatement(statement);
     if (!truncation.matches()) {
@@ -101,11 +106,40 @@ public final class MemoryTruncations {
     }
     String countSql =
         "SELECT COUNT(*) FROM `%s`.`%s`".formatted(truncation.group(1), truncation.group(2));
-    // Opening the table could give the other server a truncation of its own.
-    return other.queryRows("SHOW OPEN TABLES FROM `" + truncation.group(1) + "`").stream()
-            .noneMatch(row -> row.get(1).equals(truncation.group(2).replace("``", "`")))
-        || Long.parseLong(other.queryValue(countSql))
-            <= Long.parseLong(server.queryValue(countSql));
+    String table = truncation.group(2).replace("``", "`");
+    long otherCount =
+        other.queryRows("SHOW OPEN TABLES FROM `" + truncation.group(1) + "`").stream()
+                .anyMatch(row -> row.get(1).equals(table))
+            ? Long.parseLong(other.queryValue(countSql))
+            : countRowsOfClosedTable(
+                other, otherConnector, truncation.group(1).replace("``", "`"), table);
+    return otherCount == 0 || otherCount <= Long.parseLong(server.queryValue(countSql));
+  }
+
+  /**
+   * If a truncation is due, opening the table would log it, and reading its statistics would
+   * suppress it. A table that is gone or has another engine counts as empty.
+   */
+  private static long countRowsOfClosedTable(
+      MysqlSession session, MysqlConnector connector, String database, String table)
+      throws SQLException {
+    String fromClause =
+        " FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND engine = 'MEMORY'";
+    String olderSql =
+        "SELECT 1"
+            + fromClause
+            + " AND UNIX_TIMESTAMP(create_time) < "
+            + session.queryStartSecond();
+    if (!session.queryRows(olderSql, database, table).isEmpty()) {
+      Set<String> untruncated = new HashSet<>(Set.of(table));
+      retainUntruncatedTables(connector, database, untruncated);
+      if (!untruncated.isEmpty()) {
+        return 0;
+      }
+    }
+    session.execute("SET information_schema_stats_expiry = 0");
+    return Long.parseLong(
+        session.queryValue("SELECT IFNULL(MAX(table_rows), 0)" + fromClause, database, table));
   }
 
   private static Matcher matchStatement(@Nullable QueryEvent statement) {

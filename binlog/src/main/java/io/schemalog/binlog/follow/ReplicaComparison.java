@@ -12,6 +12,7 @@ import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.protocol.change.Gtid;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.HashMap;
@@ -31,9 +32,13 @@ final class ReplicaComparison {
   /** {@code remaining} has {@code first} and the transactions that the replica logged after it. */
   private record Difference(Gtid first, GtidSet remaining) {}
 
+  /** {@code gtid} gives a removed column's name to a new column, or else to a renamed one. */
+  private record NameReuse(Gtid gtid, boolean isAddition) {}
+
   @FunctionalInterface
   private interface SummaryPredicate {
-    boolean test(Summary expected, Summary actual) throws SQLException;
+    boolean test(Summary expected, Summary actual)
+        throws IOException, SQLException, UnfollowableException;
   }
 
   private final TailerContext context;
@@ -242,7 +247,8 @@ final class ReplicaComparison {
         == null;
   }
 
-  private boolean isAppliedSeparately(Summary expected, Summary actual) throws SQLException {
+  private boolean isAppliedSeparately(Summary expected, Summary actual)
+      throws IOException, SQLException, UnfollowableException {
     LoggedStatement statement = findStatement(expected);
     if (statement == null
         || actual.statement() != null
@@ -260,7 +266,7 @@ final class ReplicaComparison {
           /* isDeliberate= */ !actual.header().isReplicated())) {
         return false;
       }
-      if (ddl.dropsExistingColumn(database, replicaSession)) {
+      if (mayKeepOldValues(ddl, actual.header().gtid(), sourceSession, replicaSession)) {
         recordDivergent(actual.header().gtid());
       } else {
         context.monitor().getRecords().addSeparateDdl(replicaUuid, actual.header().gtid());
@@ -269,13 +275,80 @@ final class ReplicaComparison {
     }
   }
 
-  private boolean isErrantEffectShared(Summary empty, Summary errant) throws SQLException {
+  /** Equal definitions do not show whether the replica has replaced a column with a new one. */
+  private boolean mayKeepOldValues(
+      UnreplicatedStatement skipped,
+      Gtid gtid,
+      MysqlSession sourceSession,
+      MysqlSession replicaSession)
+      throws IOException, SQLException, UnfollowableException {
+    for (String column : skipped.listRemovedColumns(database, replicaSession)) {
+      NameReuse reuse =
+          findNameReuse(skipped, column, sourceSession.queryExecutedSet().selectFrom(gtid));
+      if (reuse == null
+          || (reuse.isAddition() && !hasLoggedStatement(replicaSession, reuse.gtid()))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns the first of the source's transactions {@code selected} that names {@code column}
+   * again, or null.
+   */
+  private @Nullable NameReuse findNameReuse(
+      UnreplicatedStatement removal, String column, GtidSet selected)
+      throws IOException, SQLException, UnfollowableException {
+    try (SummaryReader log = openLog(source, selected)) {
+      for (GtidSet unread = selected; !unread.isEmpty(); ) {
+        Summary summary = log.readSummary();
+        unread = unread.remove(summary.header().gtid());
+        LoggedStatement statement = findStatement(summary);
+        TableClause clause =
+            statement == null
+                ? null
+                : new UnreplicatedStatement(statement, removal.history())
+                    .findNameReuse(removal, column);
+        if (clause != null) {
+          return new NameReuse(summary.header().gtid(), clause instanceof TableClause.AddColumn);
+        }
+      }
+    }
+    return null;
+  }
+
+  private boolean hasLoggedStatement(MysqlSession replicaSession, Gtid gtid)
+      throws IOException, SQLException, UnfollowableException {
+    if (!replicaSession.queryExecutedSet().contains(gtid)) {
+      return false;
+    }
+    try (SummaryReader log = openLog(replica, GtidSet.EMPTY.add(gtid))) {
+      return log.readSummary().statement() != null;
+    }
+  }
+
+  private SummaryReader openLog(int server, GtidSet selected) throws SQLException {
+    return new SummaryReader(
+        context.openSession(server),
+        facts,
+        database,
+        selected,
+        Thread.currentThread()::isInterrupted);
+  }
+
+  private boolean isErrantEffectShared(Summary empty, Summary errant)
+      throws IOException, SQLException, UnfollowableException {
     if (mayChangeRows(errant)) {
       return false;
     }
     try (MysqlSession sourceSession = context.openSession(source);
         MysqlSession replicaSession = context.openSession(replica)) {
-      return MemoryTruncations.isLossless(errant.statement(), replicaSession, sourceSession)
+      return MemoryTruncations.isLossless(
+              errant.statement(),
+              replicaSession,
+              sourceSession,
+              context.shard().getConnector(source, TailSession.SILENCE_TIMEOUT))
           || isAppliedSeparately(/* expected= */ errant, /* actual= */ empty);
     }
   }
@@ -306,7 +379,8 @@ final class ReplicaComparison {
     return context.history().get().findCurrent(table) != null;
   }
 
-  private boolean hasSameChanges(Summary expected, Summary actual) throws SQLException {
+  private boolean hasSameChanges(Summary expected, Summary actual)
+      throws IOException, SQLException, UnfollowableException {
     recordSeparateDdl(expected, actual);
     if (isInjected(expected, actual)) {
       // The replica can lose nothing of an empty transaction, so saving need not wait.

@@ -105,28 +105,48 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
     return true;
   }
 
-  /**
-   * Returns whether {@code replica} has a column that the statement drops while it reuses a name,
-   * and so perhaps its old values.
-   */
-  public boolean dropsExistingColumn(String database, MysqlSession replica) throws SQLException {
+  /** Returns the stored columns of {@code replica} that the statement drops or renames. */
+  public List<String> listRemovedColumns(String database, MysqlSession replica)
+      throws SQLException {
     if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
-        || findRearrangedTable() == null) {
-      return false;
+        || statement.getTableNames().normalizeName(alter.newName()).database() != null) {
+      return List.of();
     }
-    List<List<String>> columns =
-        replica.queryRows(
+    return replica
+        .queryRows(
             "SELECT column_name FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND generation_expression = ''",
             database,
-            alter.newName().name());
+            alter.newName().name())
+        .stream()
+        .map(List::getFirst)
+        .filter(column -> removesName(alter, column))
+        .toList();
+  }
+
+  /**
+   * Returns the clause that names {@code column} again after {@code removal}, which may be this
+   * statement; or null.
+   */
+  public @Nullable TableClause findNameReuse(UnreplicatedStatement removal, String column) {
+    if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
+        || !(removal.statement.findParsedDdl() instanceof DdlStatement.AlterTable earlier)
+        || !statement
+            .getTableNames()
+            .normalizeName(alter.newName())
+            .equals(removal.statement.getTableNames().normalizeName(earlier.newName()))) {
+      return null;
+    }
     return alter.clauses().stream()
-        .anyMatch(clause ->
-            clause instanceof TableClause.DropColumn(String name)
-                && alter.clauses().stream()
-                    .anyMatch(other ->
-                        other instanceof TableClause.AddColumn add
-                            && removesName(alter, add.column().name()))
-                && columns.stream().anyMatch(row -> row.getFirst().equalsIgnoreCase(name)));
+        .filter(clause ->
+            switch (clause) {
+              case TableClause.AddColumn add -> add.column().name().equalsIgnoreCase(column);
+              case TableClause.ChangeColumn change ->
+                  change.column().name().equalsIgnoreCase(column);
+              case TableClause.RenameColumn rename -> rename.newName().equalsIgnoreCase(column);
+              default -> false;
+            })
+        .findFirst()
+        .orElse(null);
   }
 
   /**

@@ -98,6 +98,13 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return intersect(new GtidSet(latest));
   }
 
+  /** Returns the transactions of the source of {@code first}, from its number on. */
+  public GtidSet selectFrom(Gtid first) {
+    SortedMap<String, List<Interval>> later = new TreeMap<>();
+    later.put(first.source(), List.of(new Interval(first.number(), Long.MAX_VALUE - 1)));
+    return intersect(new GtidSet(later));
+  }
+
   public GtidSet remove(Gtid gtid) {
     return subtract(EMPTY.add(gtid));
   }
