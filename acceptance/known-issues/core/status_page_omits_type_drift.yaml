@@ -1,2 +1,2 @@
-issue: 'The status page omits drift on the only shard that a paused revert has reached, or a rollout that creates or renames that table or keeps old names.'
+issue: 'The status page omits drift on the only shard that a paused revert, or a paused rollout that keeps old names, has reached.'
 failure: 'actual: no warning'

@@ -18,20 +18,18 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.drift.TableDrift;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,75 +48,111 @@ final class StageDifferences {
       Pattern.compile(
           "(?i)\\b(?:(?:create|drop)\\s+tables?\\b|rename\\s++(?!column\\b|index\\b|key\\b))");
 
-  /** Each rollout's statements. */
-  private final LoadingCache<String, List<String>> scripts;
+  /** Omits what MySQL's settings can give a new table: its engine and a generated primary key. */
+  private static final Pattern ELEMENT_DIFFERENCE =
+      Pattern.compile("[-+~] (?:column|(?:UNIQUE )?KEY) (?!`my_row_id`)");
+
+  private final LoadingCache<String, RolloutContent> scripts;
 
   StageDifferences(Function<String, RolloutContent> contentLoader) {
     scripts =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_SCRIPTS)
             .softValues()
-            .build(id -> contentLoader.apply(id).statements());
+            .build(contentLoader::apply);
   }
 
   /** Compares {@code saved} with the result of the rollout's statements on {@code unreached}. */
   List<String> findAlteredTables(
       Rollout rollout, Set<String> tables, Catalog unreached, Catalog saved) {
-    Map<String, List<DdlStatement>> statements = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    RolloutContent content = findContent(rollout, tables);
+    if (content == null) {
+      return List.of();
+    }
+    List<DdlStatement> statements;
     try {
-      for (String sql : listStatements(rollout, tables)) {
-        DdlStatement statement = DdlParser.parseStatement(sql);
-        statement
-            .listTableNames()
-            .forEach(
-                table -> statements.computeIfAbsent(table, _ -> new ArrayList<>()).add(statement));
-      }
+      statements = content.statements().stream().map(DdlParser::parseStatement).toList();
     } catch (SqlException _) {
       return List.of();
     }
-    return selectComparableTables(rollout, tables).stream()
-        .filter(table ->
-            statements.containsKey(table)
-                && hasOtherAttribute(table, statements.get(table), unreached, saved))
+    // The two kinds of shard record some defaults differently.
+    List<Map<String, TableVersion>> replays =
+        Stream.of(
+                DdlRules.forMysql(content.defaultCollation()),
+                DdlRules.forCluster(1, content.defaultCollation()))
+            .map(rules -> replayStatements(statements, unreached, rules))
+            .toList();
+    Set<String> retained = selectComparableTables(rollout, tables);
+    return tables.stream()
+        .filter(table -> !hasNewAlias(unreached.find(table), saved.find(table)))
+        .filter(table -> hasOtherAttribute(table, replays, !retained.contains(table), saved))
         .toList();
   }
 
   private static boolean hasOtherAttribute(
-      String table, List<DdlStatement> statements, Catalog unreached, Catalog saved) {
-    TableDefinition original = unreached.find(table);
+      String table, List<Map<String, TableVersion>> replays, boolean isReplaced, Catalog saved) {
     TableDefinition actual = saved.find(table);
-    if (original == null || actual == null) {
+    List<TableDefinition> results =
+        replays.stream()
+            .flatMap(replay -> Stream.ofNullable(replay.get(table)))
+            .map(TableVersion::definition)
+            .toList();
+    if (actual == null || results.isEmpty()) {
       return false;
     }
-    // The two kinds of shard record some defaults differently.
-    List<TableDefinition> results =
-        Stream.of(DdlRules.OFFLINE, DdlRules.forCluster(1))
-            .flatMap(rules -> replayStatements(table, original, statements, rules).stream())
-            .toList();
-    return !results.isEmpty()
-        && results.stream()
-            .allMatch(expected ->
-                !TableEquivalence.areEquivalent(expected, actual)
-                    && DefinitionDiff.describeByName(expected, actual).stream()
-                        .anyMatch(line -> line.startsWith("~ ")))
-        // The statements do not show --keep-old-names.
-        && actual.columns().stream()
-            .allMatch(column -> column.alias() == null || original.columns().contains(column));
+    return results.stream()
+        .allMatch(expected ->
+            !TableEquivalence.areEquivalent(expected, actual)
+                && DefinitionDiff.describeByName(expected, actual).stream()
+                    .anyMatch(line ->
+                        isReplaced
+                            ? ELEMENT_DIFFERENCE.matcher(line).lookingAt()
+                            : line.startsWith("~ ")));
   }
 
-  private static Optional<TableDefinition> replayStatements(
-      String table, TableDefinition original, List<DdlStatement> statements, DdlRules rules) {
+  /** The statements do not show --keep-old-names. */
+  private static boolean hasNewAlias(
+      @Nullable TableDefinition original, @Nullable TableDefinition actual) {
+    return actual != null
+        && actual.columns().stream()
+            .anyMatch(column ->
+                column.alias() != null
+                    && (original == null || !original.columns().contains(column)));
+  }
+
+  /** Omits the tables that depend on a statement that cannot be resolved. */
+  private static Map<String, TableVersion> replayStatements(
+      List<DdlStatement> statements, Catalog unreached, DdlRules rules) {
     InMemorySchema schema = new InMemorySchema(Map.of());
-    schema.applyChanges(List.of(new TableChange.Create(table, TableChange.ABSENT, original)));
-    try {
-      for (DdlStatement statement : statements) {
+    Set<String> unresolved = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    for (String table :
+        statements.stream()
+            .flatMap(statement -> statement.listTableNames().stream())
+            .distinct()
+            .toList()) {
+      TableDefinition original = unreached.find(table);
+      if (original != null) {
+        schema.applyChanges(List.of(new TableChange.Create(table, TableChange.ABSENT, original)));
+      } else if (unreached.find(table.toLowerCase(Locale.ROOT)) != null) {
+        // The shard may have lower_case_table_names.
+        unresolved.add(table);
+      }
+    }
+    for (DdlStatement statement : statements) {
+      List<String> names = statement.listTableNames();
+      try {
         schema.applyChanges(
             new DdlResolver(statement, rules).resolve(schema.getTables(), Instant.EPOCH));
+      } catch (SqlException _) {
+        unresolved.addAll(names);
       }
-    } catch (SqlException _) {
-      return Optional.empty();
+      if (names.stream().anyMatch(unresolved::contains)) {
+        unresolved.addAll(names);
+      }
     }
-    return Optional.ofNullable(schema.getTables().get(table)).map(TableVersion::definition);
+    Map<String, TableVersion> results = new HashMap<>(schema.getTables());
+    results.keySet().removeIf(unresolved::contains);
+    return results;
   }
 
   List<String> findUnexplainedTables(
@@ -150,14 +184,19 @@ final class StageDifferences {
   }
 
   private List<String> listStatements(Rollout rollout, Set<String> tables) {
+    RolloutContent content = findContent(rollout, tables);
+    return content == null ? List.of() : content.statements();
+  }
+
+  private @Nullable RolloutContent findContent(Rollout rollout, Set<String> tables) {
     if (rollout.status().needsDriver() || tables.isEmpty()) {
-      return List.of();
+      return null;
     }
     try {
       return scripts.get(rollout.id());
     } catch (RuntimeException e) {
       LOG.warn("cannot read rollout {} to find drift: {}", rollout.id(), e.toString());
-      return List.of();
+      return null;
     }
   }
 
