@@ -3,6 +3,7 @@ package io.schemalog.sql.drift;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
@@ -17,8 +18,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +41,18 @@ public final class IntendedSchema {
   /** For each statement, the new state of each name that it changed, or null if it removed it. */
   private final List<Map<String, @Nullable State>> statements = new ArrayList<>();
 
+  /** The result of each rename of a table, in the order of the statements. */
+  private final List<State> renamedStates = new ArrayList<>();
+
   /** Adds the effects of the next statement. */
   public void applyChanges(String sql, List<TableChange> changes) {
     Map<String, @Nullable State> states = new HashMap<>();
     for (TableChange change : changes) {
-      states.put(change.name(), computeState(sql, change));
+      State state = computeState(sql, change);
+      states.put(change.name(), state);
+      if (change instanceof TableChange.Alter alter && alter.isRename()) {
+        renamedStates.add(requireNonNull(state));
+      }
     }
     applyStates(states, tables);
     statements.add(states);
@@ -134,12 +144,55 @@ public final class IntendedSchema {
                 .toList());
       }
     }
-    return ScriptMatcher.matchItems(
-        actual.entrySet().stream()
-            .map(table ->
-                createTableItem(-1, origins.getOrigin(table.getKey()).names(), table.getValue()))
-            .toList(),
-        history);
+    Map<String, String> intendedNames =
+        ScriptMatcher.matchItems(
+            actual.entrySet().stream()
+                .map(table ->
+                    createTableItem(
+                        -1, origins.getOrigin(table.getKey()).names(), table.getValue()))
+                .toList(),
+            history);
+    intendedNames.forEach((name, target) -> {
+      if (!name.equals(target)) {
+        List<TableOrigins.Origin> others = new ArrayList<>(origins.dropped());
+        actual.keySet().stream()
+            .filter(other -> !other.equals(name))
+            .map(origins::getOrigin)
+            .forEach(others::add);
+        requirePendingRenames(origins.getOrigin(name), requireNonNull(tables.get(target)), others);
+      }
+    });
+    return intendedNames;
+  }
+
+  /**
+   * Throws if a rename that {@code table} needs to become {@code target} has run on {@code others}.
+   */
+  private void requirePendingRenames(
+      TableOrigins.Origin table, State target, List<TableOrigins.Origin> others) {
+    List<List<String>> recorded = new ArrayList<>();
+    others.forEach(other -> recorded.addAll(listRenamePairs(other.names())));
+    List<List<String>> ownRenames = new ArrayList<>(listRenamePairs(table.names()));
+    for (State state : renamedStates) {
+      List<String> rename = listRenamePairs(state.names()).getLast();
+      if (state.id() != target.id()) {
+        recorded.remove(rename);
+      } else if (!ownRenames.remove(rename) && recorded.contains(rename)) {
+        throw createRepeatedRenameError("table", rename.getFirst());
+      }
+    }
+  }
+
+  private static List<List<String>> listRenamePairs(List<String> names) {
+    return IntStream.range(1, names.size())
+        .mapToObj(index -> names.subList(index - 1, index + 1))
+        .toList();
+  }
+
+  private static UnrepairableException createRepeatedRenameError(String kind, String name) {
+    return new UnrepairableException(
+        "an earlier %s `%s` has already been renamed, so the file's rename may have run; run it yourself, or pass a dump as --file"
+            .formatted(kind, name));
   }
 
   /** Returns the intended name of each column of {@code actual} that stays, all in lower case. */
@@ -148,7 +201,41 @@ public final class IntendedSchema {
     for (State state = tables.get(table); state != null; state = state.previous()) {
       history.add(listColumnItems(state.definition(), state.id()));
     }
-    return ScriptMatcher.matchItems(listColumnItems(actual, -1), history.reversed());
+    Map<String, String> intendedNames =
+        ScriptMatcher.matchItems(listColumnItems(actual, -1), history.reversed());
+    intendedNames.forEach((name, target) -> {
+      if (!name.equals(target)) {
+        requireSameGeneration(
+            requireNonNull(tables.get(table)), requireNonNull(actual.findColumn(name)), target);
+      }
+    });
+    return intendedNames;
+  }
+
+  /**
+   * Throws if {@code column} took a name later than the scripts' column {@code target} did, as
+   * another column of the scripts does.
+   */
+  private static void requireSameGeneration(State table, Column column, String target) {
+    Column intended = requireNonNull(table.definition().findColumn(target));
+    for (String name : Lineages.listNames(intended)) {
+      int generation = getFirstGeneration(intended, name);
+      if (getFirstGeneration(column, name) > generation
+          && Stream.iterate(table, Objects::nonNull, State::previous)
+              .flatMap(state -> state.definition().columns().stream())
+              .anyMatch(other -> getFirstGeneration(other, name) > generation)) {
+        throw createRepeatedRenameError("column", name);
+      }
+    }
+  }
+
+  /** Returns -1 if {@code column} has never had {@code name}. */
+  private static int getFirstGeneration(Column column, String name) {
+    return column.lineage().formerNames().stream()
+        .filter(former -> former.text().equals(name))
+        .mapToInt(ColumnLineage.Name::generation)
+        .findFirst()
+        .orElse(column.name().equalsIgnoreCase(name) ? column.lineage().generation() : -1);
   }
 
   private @Nullable State computeState(String sql, TableChange change) {

@@ -10,6 +10,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scripts for particular differences. {@link RepairModelTest} covers random ones. */
@@ -118,6 +119,35 @@ class RepairTest {
     assertThat(planRepair(file + "; ALTER TABLE t ADD d INT", true))
         .contains("ALTER TABLE `t` ADD COLUMN `d` int DEFAULT NULL AFTER `c`;")
         .doesNotContain("RENAME", "CHANGE", "DROP", "not repaired");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          RENAME TABLE t TO old; CREATE TABLE t LIKE old                            | DROP TABLE old
+          RENAME TABLE t TO old; CREATE TABLE t LIKE old; RENAME TABLE old TO older | DROP TABLE older
+          ALTER TABLE t RENAME COLUMN b TO old; ALTER TABLE t ADD b INT             | ALTER TABLE t DROP old
+          ALTER TABLE t RENAME COLUMN b TO old; ALTER TABLE t ADD b INT             | ALTER TABLE t DROP old, DROP a
+          """)
+  void recordedRenameIsNotRepeatedOnTheSuccessor(String renames, String drop) {
+    String file = CREATE + "; " + renames;
+    cluster.rollOut(ALL_SHARDS, file.split(";"));
+    cluster.rollOut(ALL_SHARDS, drop);
+    assertThat(planRepair(file, true))
+        .contains("not repaired")
+        .doesNotContain("RENAME", "ALTER", "DROP");
+  }
+
+  @Test
+  void secondRotationIsFollowedIfOnlyTheFirstIsRecorded() {
+    String rotation = "; RENAME TABLE t TO old; CREATE TABLE t LIKE old";
+    String executedSql = CREATE + rotation + "; DROP TABLE old; ALTER TABLE t ADD c INT";
+    cluster.rollOut(ALL_SHARDS, executedSql.split(";"));
+    assertThat(planRepair(executedSql + rotation, false))
+        .contains("`t` TO `old`")
+        .doesNotContain("not repaired");
   }
 
   @Test
