@@ -78,6 +78,10 @@ final class ShardMigration implements ShardTask {
     control.callPrimary(shard, new ControlRequest.FenceRollout(changeIdPrefix, epoch));
     completed.set(0, known.completedStatements());
     refreshProgress();
+    if (lastPosition == null && known.completedStatements() >= script.steps().size()) {
+      // No statement had an effect, so the shard has no record with a position.
+      lastPosition = context.describeTables(shard, List.of()).position();
+    }
   }
 
   @Override

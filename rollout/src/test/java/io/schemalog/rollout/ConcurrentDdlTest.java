@@ -142,6 +142,21 @@ class ConcurrentDdlTest {
     });
   }
 
+  @Test
+  void shardWithoutAnEffectIsSavedAgainAfterAFailedAudit() {
+    cluster.run(() -> {
+      String sql = "ALTER TABLE blue MODIFY b BIGINT";
+      canary.execute(sql);
+      RolloutCommands commands = startCanary(sql, false);
+      canary.execute("ALTER TABLE blue MODIFY b INT");
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+
+      canary.execute(sql);
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.DONE);
+    });
+  }
+
   private RolloutCommands startCanary(String script, boolean allowBreaking) {
     RolloutCommands commands = cluster.startRouter().commands();
     commands.start(
