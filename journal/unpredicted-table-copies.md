@@ -10,6 +10,6 @@ Seed 610 showed a third copy: a revert drops and adds a renamed index, which may
 compared equal to the largest `DECIMAL(53,18)`. The check has both rules now, and `RevertFormsTest` a case for each.
 
 **Left.** Seeds 307, 394 and 439 are refused although MySQL would accept them: the bytes of a non-ASCII label in `hp8` or `cp1256` are unknown offline, so a copy is assumed. A cluster refuses their rollouts.
-Seeds 736 and 740 are refused for a predicted copy too; see the known issue `revert_is_refused_for_assumed_copy`. Seeds 302 and 489 fail only because the test omits the inspection that refuses them on a cluster, and 661 because it compares the text of a `FLOAT` and a `DOUBLE`.
+Seeds 736 and 740 were refused for a predicted copy too; see `revert-refused-for-assumed-copy.md`. Seeds 302 and 489 fail only because the test omits the inspection that refuses them on a cluster, and 661 because it compares the text of a `FLOAT` and a `DOUBLE`.
 
 **Tests.** `RevertFormsTest.refusesAnUnobviousCopyOfAZeroDate`, and seeds 498 and 574. **Cost.** None: it reads only definitions.

@@ -234,8 +234,16 @@ public final class FailureCheck {
     PartitionScheme scheme = storage.getScheme();
     checkPartitioning(rows, scheme);
     rows.target().columns().forEach(FailureCheck::requireValidDefault);
+    List<TableClause> clauses = new ArrayList<>(statement.clauses());
+    if (storage.isCompressed()
+        && rows.target().columns().stream()
+            .anyMatch(column ->
+                column.generation() == null && rows.source().findColumnById(column.id()) == null)) {
+      // MySQL cannot add a stored column to a compressed table instantly.
+      clauses.add(new TableClause.StorageOption("ALGORITHM", "INPLACE"));
+    }
     AlterAlgorithm algorithm =
-        AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm();
+        AlterCost.predict(clauses, rows.source(), rows.target(), scheme).algorithm();
     if (algorithm == AlterAlgorithm.COPY) {
       requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ true, "copies the table");
     } else if (algorithm == AlterAlgorithm.INSTANT && RenameCheck.addsOrDropsColumn(statement)) {

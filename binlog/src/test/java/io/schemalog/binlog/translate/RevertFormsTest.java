@@ -12,10 +12,12 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.InspectedTable;
+import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
@@ -581,6 +583,35 @@ final class RevertFormsTest {
     assertThat(revert.changes().getFirst().statements().getFirst()).doesNotContain("FORCE");
     assertThat(runRevert(revert, false, database)).isNull();
     database.executeAndCheck("FLUSH TABLES", "ALTER TABLE t ADD last INT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ROW_FORMAT DYNAMIC, false", "ROW_FORMAT COMPRESSED, true", "KEY_BLOCK_SIZE 8, true"})
+  void zeroDatePreventsRestoringColumnsOnlyIfMysqlCopies(
+      String option, boolean isRefused, FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT KEY, d DATE, c INT, v INT AS (id * 2), KEY ((id + 1))) " + option);
+    Revert revert =
+        planRevert("ALTER TABLE t DROP v, DROP c", database, "INSERT IGNORE t VALUES (1, 0)");
+
+    assertThat(runRevert(revert, false, database) != null).isEqualTo(isRefused);
+    database.check();
+  }
+
+  @Test
+  void findsAnInstantRenameBesideAnAddedVirtualColumn(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (id INT KEY, n INT, KEY ((n + 1)))",
+        "CREATE TABLE u (n INT, FOREIGN KEY (n) REFERENCES t (id))");
+    String sql = "ALTER TABLE t RENAME COLUMN id TO k, ADD c INT, ADD v INT AS (n)";
+    List<TableChange> tables =
+        DdlResolver.parse(sql, DdlRules.OFFLINE)
+            .resolve(database.history.getVersionsAt(database.history.knownIndex()), Instant.EPOCH);
+
+    assertThatThrownBy(() ->
+            RenameCheck.checkChange(
+                database.session, database.history, new SchemaChange("", sql, "r2", tables)))
+        .hasMessageContaining("breaks the foreign key");
   }
 
   @Test
