@@ -6,6 +6,7 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest.InspectTables;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.InspectedTable;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -68,6 +69,23 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
       return inspected == null ? null : inspected.mapClauseSql();
     } catch (UncheckedIOException _) {
       return null;
+    }
+  }
+
+  /** Returns the parts of {@code table} that differ between the history and the primary. */
+  public HistoryErrors fetchHistoryErrors(String table) {
+    try {
+      InspectedTable inspected = inspectTables(List.of(table)).get(table);
+      if (inspected == null) {
+        return HistoryErrors.UNKNOWN;
+      }
+      List<HistoryErrors.Difference> differences =
+          inspected.differingParts().entrySet().stream()
+              .map(part -> new HistoryErrors.Difference(table, part.getKey(), part.getValue()))
+              .toList();
+      return new HistoryErrors(differences, true, Map.of());
+    } catch (UncheckedIOException _) {
+      return HistoryErrors.UNKNOWN;
     }
   }
 

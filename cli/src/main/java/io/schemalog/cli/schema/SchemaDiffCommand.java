@@ -16,6 +16,7 @@ import io.schemalog.rollout.MysqlInspection;
 import io.schemalog.rollout.NameFolding;
 import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.drift.IntendedSchema;
 import io.schemalog.sql.drift.RepairPlanner;
 import io.schemalog.sql.drift.RepairScript;
@@ -196,6 +197,18 @@ final class SchemaDiffCommand implements Callable<Integer> {
     return !script.isEmpty();
   }
 
+  private record PrimaryReader(ControlClient control) implements RepairPlanner.ClauseReader {
+    @Override
+    public @Nullable Map<String, String> readClauses(int shard, String table) {
+      return MysqlInspection.create(control, shard).findClauses(table);
+    }
+
+    @Override
+    public HistoryErrors readErrors(int shard, String table) {
+      return MysqlInspection.create(control, shard).fetchHistoryErrors(table);
+    }
+  }
+
   /** Returns whether there is a difference, repairable or not. */
   private boolean printRepair(
       ControlClient control,
@@ -229,10 +242,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
                 intended,
                 rules,
                 allowsBreaking,
-                (shard, table) ->
-                    followed == null
-                        ? Map.of()
-                        : MysqlInspection.create(control, shard).findClauses(table))
+                followed == null ? (_, _) -> Map.of() : new PrimaryReader(control))
             .planRepair(exclusions);
     System.out.print(followed == null ? script.format() : script.format(followed::formatPreamble));
     if (script.hasOmissions()) {

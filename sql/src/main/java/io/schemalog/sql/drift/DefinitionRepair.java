@@ -9,6 +9,7 @@ import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
@@ -59,6 +60,11 @@ final class DefinitionRepair {
   /** The {@link UnrecordedClauses} of the intended table; null if they cannot be read. */
   private @Nullable Map<String, String> intendedClauses;
 
+  /** Without a file, the shard whose table is copied, and where its history differs from MySQL. */
+  private int referenceShard;
+
+  private HistoryErrors referenceErrors = HistoryErrors.NONE;
+
   DefinitionRepair(
       String table,
       NavigableMap<Integer, Shard> shards,
@@ -93,8 +99,13 @@ final class DefinitionRepair {
     }
     List<Integer> majorityNumbers = requireNonNull(drift.findMajority()).shards();
     List<Shard> majority = majorityNumbers.stream().map(shards::get).toList();
-    intendedClauses =
-        clauseReader.readClauses(majorityNumbers.getFirst(), getCurrentName(majority.getFirst()));
+    referenceShard = majorityNumbers.getFirst();
+    String referenceName = getCurrentName(majority.getFirst());
+    intendedClauses = clauseReader.readClauses(referenceShard, referenceName);
+    referenceErrors =
+        intendedClauses == null
+            ? HistoryErrors.UNKNOWN
+            : clauseReader.readErrors(referenceShard, referenceName);
     majority.forEach(shard -> majorityDefinitions.add(shard.tables().get(table)));
     results.addAll(majorityDefinitions);
     // The majority may agree in names only, which another shard's definition can reveal.
@@ -132,6 +143,9 @@ final class DefinitionRepair {
       List<String> comments = new ArrayList<>(repair.losses());
       List<String> statements = repair.statements();
       if (rules.isOffline() && !statements.isEmpty()) {
+        if (schema == null) {
+          requireExactReference(actual, repair.result());
+        }
         if (actual != null) {
           MysqlRepair.checkAlteration(
               requireNonNull(wholeShards.get(number)).tables(),
@@ -151,6 +165,17 @@ final class DefinitionRepair {
       countShards(repair.result(), 1);
     } catch (UnrepairableException e) {
       script.addOmission(number, List.of(table), e.getReason());
+    }
+  }
+
+  /** Throws if DDL from {@code actual} to {@code target} would copy an error of the history. */
+  private void requireExactReference(@Nullable TableDefinition actual, TableDefinition target) {
+    String name = getCurrentName(requireNonNull(shards.get(referenceShard)));
+    String problem = referenceErrors.findProblem(name, actual, target);
+    if (problem != null) {
+      throw new UnrepairableException(
+          "on shard %d, %s; pass a dump of that shard as --file"
+              .formatted(referenceShard, problem));
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.RenameSequence;
+import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +35,14 @@ public final class RepairPlanner {
      * Returns the {@link UnrecordedClauses} of {@code table}, or null if {@code shard} cannot tell.
      */
     @Nullable Map<String, String> readClauses(int shard, String table);
+
+    /**
+     * Returns the parts of {@code table} that differ between the history and MySQL on {@code
+     * shard}.
+     */
+    default HistoryErrors readErrors(int shard, String table) {
+      return HistoryErrors.NONE;
+    }
   }
 
   private final ClauseReader clauseReader;

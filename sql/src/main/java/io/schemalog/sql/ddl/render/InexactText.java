@@ -65,6 +65,8 @@ public final class InexactText {
       Token previous, Token token, Token next, TableDefinition table) {
     if (token.matches("|") && next.matches("|")) {
       return "|| may be OR or a concatenation";
+    } else if (token.matches("&") && next.matches("&")) {
+      return "release 0.4.0 may have regrouped the operands of &&";
     } else if (next.kind() == Token.Kind.STRING
         && token.value().startsWith("_")
         && NAME_KEYWORDS.stream().anyMatch(previous::matches)) {
