@@ -6,9 +6,9 @@
 
 **Cause.** Without the archive, the shard equals the file's state before the rename. Its record of that rename was ignored.
 
-**Fix.** `IntendedSchema` does not repair a table if the shard records the needed rename for more other tables than the file has before it. For a column, the generation of its name is that record.
+**Fix.** `IntendedSchema` does not repair a table if the shard records the needed rename for more other tables than the file has before it, and the file gives the freed name to another table. For a column, the generation of its name is that record.
 A shard without such a record, as after a load from a dump, cannot be told from one that has not run the rename.
 
 **Tests.** `RepairTest.recordedRenameIsNotRepeatedOnTheSuccessor` and `secondRotationIsFollowedIfOnlyTheFirstIsRecorded`.
 
-**Cost.** A pending rename is not repaired if an equal one precedes the file's first statement.
+**Cost.** A pending rotation is not repaired if an equal one precedes the file's first statement.

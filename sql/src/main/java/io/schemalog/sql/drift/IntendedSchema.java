@@ -35,14 +35,16 @@ public final class IntendedSchema {
       Map<String, String> clauses,
       @Nullable State previous) {}
 
+  /** The {@code result} of the rename of a table. */
+  private record Rename(State result, int statementIndex) {}
+
   private final Map<String, State> tables = new TreeMap<>();
   private final Map<String, State> removedTables = new HashMap<>();
 
   /** For each statement, the new state of each name that it changed, or null if it removed it. */
   private final List<Map<String, @Nullable State>> statements = new ArrayList<>();
 
-  /** The result of each rename of a table, in the order of the statements. */
-  private final List<State> renamedStates = new ArrayList<>();
+  private final List<Rename> renames = new ArrayList<>();
 
   /** Adds the effects of the next statement. */
   public void applyChanges(String sql, List<TableChange> changes) {
@@ -51,7 +53,7 @@ public final class IntendedSchema {
       State state = computeState(sql, change);
       states.put(change.name(), state);
       if (change instanceof TableChange.Alter alter && alter.isRename()) {
-        renamedStates.add(requireNonNull(state));
+        renames.add(new Rename(requireNonNull(state), statements.size()));
       }
     }
     applyStates(states, tables);
@@ -173,14 +175,26 @@ public final class IntendedSchema {
     List<List<String>> recorded = new ArrayList<>();
     others.forEach(other -> recorded.addAll(listRenamePairs(other.names())));
     List<List<String>> ownRenames = new ArrayList<>(listRenamePairs(table.names()));
-    for (State state : renamedStates) {
-      List<String> rename = listRenamePairs(state.names()).getLast();
-      if (state.id() != target.id()) {
-        recorded.remove(rename);
-      } else if (!ownRenames.remove(rename) && recorded.contains(rename)) {
-        throw createRepeatedRenameError("table", rename.getFirst());
+    for (Rename rename : renames) {
+      List<String> pair = listRenamePairs(rename.result().names()).getLast();
+      if (rename.result().id() != target.id()) {
+        recorded.remove(pair);
+      } else if (!ownRenames.remove(pair)
+          && recorded.contains(pair)
+          && isNameReused(pair.getFirst(), rename)) {
+        throw createRepeatedRenameError("table", pair.getFirst());
       }
     }
+  }
+
+  /**
+   * Returns whether another table of the scripts takes the {@code name} that {@code rename} frees.
+   */
+  private boolean isNameReused(String name, Rename rename) {
+    return statements.stream()
+        .skip(rename.statementIndex())
+        .flatMap(states -> Stream.ofNullable(states.get(name)))
+        .anyMatch(state -> state.id() != rename.result().id());
   }
 
   private static List<List<String>> listRenamePairs(List<String> names) {
