@@ -103,6 +103,27 @@ class InterruptedStatementTest {
   }
 
   @Test
+  void commitFailsIfTheDriverHidTheRollbackOfAPrepare() throws Exception {
+    try (TestCluster small = TestCluster.start(1, 1, "router_heap=128MB");
+        Connection writer = small.connect("orders", "useServerPrepStmts=true");
+        PreparedStatement upload = writer.prepareStatement("INSERT INTO line VALUES (?, ?)")) {
+      execute(writer, "CREATE TABLE line (id INT PRIMARY KEY, note LONGTEXT)");
+      // The second argument fails, so the long data of the first keeps the router's memory.
+      upload.setBinaryStream(1, new ByteArrayInputStream(new byte[10_000_000]));
+      upload.setBinaryStream(2, new PipedInputStream());
+      assertThatThrownBy(upload::execute).hasMessageContaining("binary stream");
+      writer.setAutoCommit(false);
+      execute(writer, "INSERT INTO line VALUES (1, '')");
+
+      writer
+          .prepareStatement("SELECT id FROM line WHERE note = '" + "x".repeat(5_000_000) + "'")
+          .close();
+
+      assertThatThrownBy(writer::commit).hasMessageContaining("has rolled back the transaction");
+    }
+  }
+
+  @Test
   void killQueryThatPrecedesItsStatementReportsAnUnknownOutcome() throws Exception {
     try (Connection idle = cluster.connect("orders")) {
       String id = TestCluster.queryRows(idle, "SELECT CONNECTION_ID()").getFirst();

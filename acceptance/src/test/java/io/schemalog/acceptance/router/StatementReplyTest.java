@@ -227,6 +227,54 @@ class StatementReplyTest {
   }
 
   @Test
+  @RequiresTool(ExternalTool.NODE_MYSQL2)
+  void queuedWritesOfAnUnknownDriverDoNotRunOutsideTheirTransaction() throws SQLException {
+    createLines("pipelined");
+    String source =
+        """
+        (async () => {
+          const connect = () => require("mysql2/promise").createConnection(
+            {uri: process.argv[1], user: "app", password: process.argv[2], connectAttributes: {_client_name: "other"}});
+          const [writer, admin] = [await connect(), await connect()];
+          const increment = () => writer.query("UPDATE pipelined SET amount = amount + 1 WHERE id = 1");
+          await writer.beginTransaction();
+          await increment();
+          await admin.query("ALTER TABLE pipelined ADD UNIQUE (id, line, amount)");
+          await Promise.allSettled([increment(), increment(), increment()]);
+          await writer.rollback();
+          await increment();
+          await Promise.all([writer.end(), admin.end()]);
+        })();
+        """;
+    runNodeScript(source);
+    assertThat(cluster.queryRows("orders", "SELECT amount FROM pipelined ORDER BY line"))
+        .containsExactly("6", "7");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.DBD_MARIADB)
+  void reusedPerlHandleGetsNoValueUnderAnotherName() throws SQLException {
+    createLines("labelled");
+    String source =
+        """
+        use DBI;
+        my $database = DBI->connect(
+          "DBI:MariaDB:database=orders;mariadb_read_default_file=$ARGV[0]", undef, undef, {RaiseError => 1, PrintError => 0});
+        my $statement = $database->prepare("SELECT * FROM labelled WHERE id = 1 AND line = 1");
+        for my $clause ("", "ADD appended INT", "ADD inserted INT DEFAULT 9 AFTER line") {
+          $database->do("ALTER TABLE labelled $clause") if $clause;
+          my $amount = eval { $statement->execute; $statement->fetchrow_hashref("NAME_lc")->{amount} };
+          print $amount // $statement->err, ";";
+          $statement->finish if defined $amount;
+        }
+        """;
+    assertThat(
+            CommandResult.run(List.of("perl", "-e", source, RouterFixtures.getOptionFile(cluster)))
+                .requireSuccess())
+        .contains("5;5;9001;");
+  }
+
+  @Test
   void resultOfSeveralShardsIsUpdatable() throws SQLException {
     createLines("merged");
     try (Connection connection = cluster.connect("orders");

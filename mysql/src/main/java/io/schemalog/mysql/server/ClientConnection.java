@@ -66,6 +66,7 @@ public final class ClientConnection {
   private boolean wasLastSuccessOk;
   private boolean hasRolledBackSinceSuccess;
   private boolean statementTranscoded;
+  private boolean isPreparing;
   private @Nullable Runnable errorListener;
 
   /** Whether the client decodes every result of a statement with the types of the first. */
@@ -391,7 +392,7 @@ public final class ClientConnection {
     return handshake.cachesColumnNames();
   }
 
-  /** Returns whether the driver sends statements that its user issued before the previous reply. */
+  /** Returns whether the driver may send statements that were issued before the previous reply. */
   public boolean queuesStatements() {
     return handshake.queuesStatements();
   }
@@ -400,7 +401,12 @@ public final class ClientConnection {
    * Returns whether the client may label the current text result with the names of an earlier one.
    */
   public boolean cachesTextColumnNames() {
-    return !binaryRows && handshake.cachesTextColumnNames();
+    return !binaryRows && (handshake.cachesTextColumnNames() || cachesColumnCount());
+  }
+
+  /** Perl's DBI keeps a handle's first names even for a result with another number of columns. */
+  public boolean cachesColumnCount() {
+    return cachesColumnTypes;
   }
 
   /** Sends {@code error} as the connection's last reply. */
@@ -446,6 +452,16 @@ public final class ClientConnection {
     replyPending = true;
     errorListener = null;
     statementTranscoded = false;
+    isPreparing = false;
+  }
+
+  void markPreparing() {
+    isPreparing = true;
+  }
+
+  /** The JDBC drivers discard the error of a prepare, and prepare the statement on the client. */
+  public boolean mayDiscardError() {
+    return isPreparing && (isConnectorJ() || isMariadbConnectorJ());
   }
 
   /** Ends a command to which the protocol defines no reply. */

@@ -204,6 +204,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private void dispatchCommand(PacketReader packet) {
     int command = packet.remaining() == 0 ? -1 : packet.readInt1();
     connection.beginCommand(assembler.getNextSequence(), command == Command.STMT_EXECUTE);
+    if (command == Command.STMT_PREPARE) {
+      connection.markPreparing();
+    }
     boolean shed = truncated || !tryReserve(packet.remaining(), COMMAND_EXPANSION);
     truncated = false;
     try {

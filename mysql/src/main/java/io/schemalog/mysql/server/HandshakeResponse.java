@@ -41,6 +41,10 @@ record HandshakeResponse(
   private static final Set<String> NAME_READING_CLIENTS =
       Set.of(CONNECTOR_J, MARIADB_CONNECTOR_J, MYSQL2);
 
+  /** These send a statement only after the application or batch has seen the previous reply. */
+  private static final Set<String> SYNCHRONOUS_CLIENTS =
+      Set.of(CONNECTOR_J, "libmysql", "libmariadb", "mysqlnd", "pymysql", "Go-MySQL-Driver");
+
   static HandshakeResponse decode(PacketReader packet) {
     int capabilities = packet.readInt4();
     packet.skip(Integer.BYTES);
@@ -79,7 +83,7 @@ record HandshakeResponse(
   }
 
   boolean queuesStatements() {
-    return clientName.equals(MYSQL2) || isMariadbConnectorJ();
+    return !clientName.isEmpty() && !SYNCHRONOUS_CLIENTS.contains(clientName);
   }
 
   /**

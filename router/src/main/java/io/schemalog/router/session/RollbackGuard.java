@@ -24,7 +24,9 @@ final class RollbackGuard {
   /** Whether a statement has failed since the last one that cannot be part of a batch. */
   private boolean hasBatchFailed;
 
-  /** MariaDB Connector/J reports only the first error of a batch. */
+  /**
+   * MariaDB Connector/J reports only the first error of a batch, and no JDBC driver a prepare's.
+   */
   private boolean isRollbackHidden;
 
   private @Nullable Long queueDeadlineNanos;
@@ -91,9 +93,9 @@ final class RollbackGuard {
     }
   }
 
-  /** MariaDB Connector/J sends COMMIT and ROLLBACK only if replies report an open transaction. */
+  /** MariaDB's drivers send COMMIT and ROLLBACK only if replies report an open transaction. */
   boolean awaitsTransactionEnd() {
-    return isRollbackHidden || (mayBeQueued() && connection.isMariadbConnectorJ());
+    return isRollbackHidden || mayBeQueued();
   }
 
   /** Called for a query of a transaction. */
@@ -112,7 +114,8 @@ final class RollbackGuard {
   /** Without {@code isAutocommit}, queued writes begin a transaction, which ROLLBACK undoes. */
   void onRolledBack(boolean mayBeWrite, SqlError cause, boolean isAutocommit) {
     mayContinueBatch = mayBeWrite && connection.isConnectorJ() && cause != SqlError.CONFLICT;
-    isRollbackHidden = hasBatchFailed && connection.isMariadbConnectorJ();
+    isRollbackHidden =
+        (hasBatchFailed && connection.isMariadbConnectorJ()) || connection.mayDiscardError();
     if (isAutocommit && connection.queuesStatements()) {
       queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
     }
