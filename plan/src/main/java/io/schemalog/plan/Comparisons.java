@@ -20,6 +20,7 @@ final class Comparisons {
   private static final ColumnType DATETIME = ColumnType.of(TypeKind.DATETIME, 0, 6);
   private static final ColumnType TIME = ColumnType.of(TypeKind.TIME, 0, 6);
   private static final Pattern NONZERO_OFFSET = Pattern.compile("[+-](?!00:00)\\d\\d:\\d\\d\\s*$");
+  private static final Pattern ZERO_TEXT = Pattern.compile("[0 :.-]*+");
   private static final Pattern SUFFIXED_DATE =
       Pattern.compile("\\s*+\\d[\\d\\p{Punct} T]{5,40}[A-Za-z]++\\s*+");
 
@@ -84,16 +85,25 @@ final class Comparisons {
     throw createRefusal(value, 0L);
   }
 
-  /** Compares two strings of a BETWEEN or IN that has a date as another operand. */
-  static int compareAsDates(Object left, Object right) {
-    return parseDateOrZero(left).compareTo(parseDateOrZero(right));
-  }
-
-  private static LocalDateTime parseDateOrZero(Object value) {
+  /**
+   * Converts a string of a BETWEEN or IN that has a date as another operand. In MySQL, an invalid
+   * date fails a write, is NULL as a date argument, and is otherwise the zero date. A literal
+   * cannot be told from an argument, so it is refused if {@code mayBeDateArgument}.
+   */
+  static LocalDateTime parseDateOrZero(Object value, boolean isWrite, boolean mayBeDateArgument) {
     if (!(value instanceof String text)) {
       throw createRefusal(value, ZERO_DATE);
     }
-    return DateText.isNoDate(text) ? ZERO_DATE : (LocalDateTime) parse(text, DATETIME);
+    if (DateText.isNoDate(text)) {
+      if (isWrite) {
+        throw new SqlException(
+            SqlError.TRUNCATED_WRONG_VALUE,
+            "Incorrect datetime value: '" + text.substring(0, Math.min(text.length(), 128)) + "'");
+      } else if (!mayBeDateArgument || ZERO_TEXT.matcher(text).matches()) {
+        return ZERO_DATE;
+      }
+    }
+    return (LocalDateTime) parse(text, DATETIME);
   }
 
   /**

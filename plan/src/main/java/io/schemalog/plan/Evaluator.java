@@ -348,7 +348,7 @@ public final class Evaluator {
       Object value, Object bound, List<Expression> operands, int boundIndex) {
     OperandKind otherKind = OperandKind.inferKnownKind(operands.get(3 - boundIndex), this);
     if (otherKind != OperandKind.NUMBER) {
-      return otherKind.isDate() ? Comparisons.compareAsDates(value, bound) : null;
+      return otherKind.isDate() ? compareAsDates(value, bound, operands, boundIndex) : null;
     }
     Expression valueOperand = operands.getFirst();
     Expression boundOperand = operands.get(boundIndex);
@@ -358,6 +358,17 @@ public final class Evaluator {
     }
     return Comparisons.compareAsNumbers(
         value, findType(valueOperand), bound, findType(boundOperand));
+  }
+
+  private int compareAsDates(Object left, Object right, List<Expression> operands, int rightIndex) {
+    // Any other first operand makes MySQL type the placeholders as strings.
+    boolean startsWithParameter = operands.getFirst() instanceof Expression.Parameter;
+    return Comparisons.parseDateOrZero(left, isWrite, startsWithParameter)
+        .compareTo(
+            Comparisons.parseDateOrZero(
+                right,
+                isWrite,
+                startsWithParameter && operands.get(rightIndex) instanceof Expression.Parameter));
   }
 
   /** A DOUBLE is converted to an integer only if it is constant, and not beside an aggregate. */
@@ -407,7 +418,9 @@ public final class Evaluator {
         continue;
       }
       meter.addWork(item == null || index == 1 ? 0 : conversionWork);
-      if (comparesDates && item instanceof String && Comparisons.compareAsDates(value, item) == 0) {
+      if (comparesDates
+          && item instanceof String
+          && compareAsDates(value, item, operands, index) == 0) {
         return TRUE;
       }
       Long equal = compareValues(Operator.EQUAL, value, item, call, index);

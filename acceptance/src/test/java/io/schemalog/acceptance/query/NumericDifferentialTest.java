@@ -582,7 +582,7 @@ class NumericDifferentialTest {
         "'10' BETWEEN label AND 20",
         "0x35 BETWEEN stock AND '5'",
         "'2020-01-02' BETWEEN IFNULL(day, 'none') AND NOW()",
-        "'2020-01-02' BETWEEN day AND '9999'"
+        "IFNULL(day, '') BETWEEN day AND '9999'"
       })
   void stringsBesideATypedBoundAreConvertedByTheirOwnType(String condition) {
     assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
