@@ -16,6 +16,8 @@ in the log, and the task fails if some are missing. `accept.partial.copies` pass
 **Cost.** Each cut-over rereads the last 2 minutes, 20 minutes or 3 hours of the log, or all of it, until it finds the copy's creation. An offset has up to 200 table names and counts.
 
 **Still open.** Rows that 0.4.0 has sent, tables beyond 200, and a copy whose creation is pruned are not counted. Counting them would need a snapshot of every table at each upgrade.
+Two more designs were rejected without being built. A recount of the original from the log misses the rows that precede it, which are those that `--where` usually omits.
+Refusing every uncounted cut-over would fail each complete copy of those tables too.
 
 **A fault of the first version.** A commit time that was minutes ahead of the shard's clock failed the task, since a reader refuses a future start. The check now takes its next start.
 

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +27,10 @@ import org.jspecify.annotations.Nullable;
  * Decides what a statement does to the rows that sinks hold, for which DDL has no events. Rows with
  * new values are sent again. Rows that vanish or change their key cannot be, so the task fails.
  */
-record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, TableSchema> schemas) {
+record DdlEffects(
+    RecordOptions options,
+    BiFunction<String, TableDefinition, TableSchema> schemas,
+    BiPredicate<String, Column> isColumnSent) {
   /** What a statement does to the rows under one table name. */
   private enum Effect {
     NONE,
@@ -70,7 +74,8 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
             && (effect == Effect.REPLACED
                 || (effect == Effect.ARRIVED && !options.isSelected().test(table.rowSource())))) {
           unsentTables.add(name);
-        } else if (effect != Effect.NONE && !isAccepted) {
+        } else if ((effect != Effect.NONE || contradictsFill(table, after, initial))
+            && !isAccepted) {
           staleTables.add(name);
         }
         if (table.rowSource() == null
@@ -123,6 +128,35 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
         table);
   }
 
+  /** Returns the state once some shard has added {@code column} before the connector's start. */
+  static TopicState rememberAddition(String table, Column column, TopicState initial) {
+    TopicState state = initial.withFill(createFill(table, column));
+    return !column.nullable() && isFilledBySink(column)
+        ? state.withRemoval(getAdditionName(column), new TopicState.Removal(0, ""))
+        : state;
+  }
+
+  /** Returns whether a sink may have filled a new column of {@code table} with another default. */
+  private static boolean contradictsFill(
+      ChangeEvent.ChangedTable table, TableDefinition after, TopicState state) {
+    TableDefinition before = table.before();
+    return before != null
+        && !CutOver.isToolTable(table.name())
+        && subtractColumns(after, before).stream()
+            .map(column -> createFill(table.name(), column))
+            .anyMatch(fill ->
+                !state.fills().listValues(fill.table(), fill.columnDigest()).stream()
+                    .allMatch(fill.valueDigest()::equals));
+  }
+
+  /** Returns whether a new column gets another default before any row is known to have had it. */
+  private boolean changesUnsentFill(String table, Column old, Column column, TopicState state) {
+    return !old.equals(column)
+        && !createFill(table, old).equals(createFill(table, column))
+        && !state.fills().listValues(table, digestName(column)).isEmpty()
+        && !isColumnSent.test(table, column);
+  }
+
   TopicState rememberName(FormerName name, TopicState state) {
     String table = name.table();
     TableDefinition before = name.definition();
@@ -159,6 +193,7 @@ record DdlEffects(RecordOptions options, BiFunction<String, TableDefinition, Tab
             !column.nullable() && column.defaultValue() instanceof ColumnDefault.Literal;
         if ((hasSchemaDefault || isFilledBySink(column))
             && (old == null
+                || changesUnsentFill(name, old, column, initial)
                 || (!old.defaultValue().equals(column.defaultValue())
                     && initial.findRemoval(getAdditionName(column), index) != null))) {
           state = state.withFill(createFill(name, column));

@@ -130,13 +130,16 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   @Override
   public TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
-    TopicState next = new DdlEffects(options, this::getSchema).applyChange(change, state);
+    TopicState next =
+        new DdlEffects(options, this::getSchema, sinkTypes::isColumnSent)
+            .applyChange(change, state);
     return next.sentTypes().equals(state.sentTypes()) ? next : reconcileTypes(next);
   }
 
   @Override
   public TopicState rememberName(FormerName name, TopicState state) {
-    return new DdlEffects(options, this::getSchema).rememberName(name, state);
+    return new DdlEffects(options, this::getSchema, sinkTypes::isColumnSent)
+        .rememberName(name, state);
   }
 
   @Override

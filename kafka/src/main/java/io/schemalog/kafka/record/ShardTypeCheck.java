@@ -16,7 +16,10 @@ import org.apache.kafka.connect.errors.ConnectException;
 
 /** Refuses a column whose type on one shard would round the values of another shard in a sink. */
 public final class ShardTypeCheck implements ShardComparison.Check {
+  private record UnsharedColumn(String table, Column column) {}
+
   private final RecordOptions options;
+  private final Map<Integer, List<UnsharedColumn>> unsharedColumns = new ConcurrentHashMap<>();
   private final Map<Integer, List<SentTypes.Entry>> unsharedTypes = new ConcurrentHashMap<>();
 
   public ShardTypeCheck(RecordOptions options) {
@@ -25,9 +28,15 @@ public final class ShardTypeCheck implements ShardComparison.Check {
 
   /**
    * Adds the types that the comparison of {@code shard} has found on one side only. Another shard
-   * can still create such a column with a different type.
+   * can still create such a column with a different type or default.
    */
-  public TopicState addUnsharedTypes(int shard, TopicState state) {
+  public TopicState addUnsharedTypes(int shard, TopicState initial) {
+    TopicState state = initial;
+    List<UnsharedColumn> columns =
+        Objects.requireNonNullElse(unsharedColumns.remove(shard), List.of());
+    for (UnsharedColumn unshared : columns) {
+      state = DdlEffects.rememberAddition(unshared.table(), unshared.column(), state);
+    }
     return state.withSentTypes(Objects.requireNonNullElse(unsharedTypes.remove(shard), List.of()));
   }
 
@@ -49,6 +58,9 @@ public final class ShardTypeCheck implements ShardComparison.Check {
     for (Column column : definition.columns()) {
       Column otherColumn = other.findColumn(column.name());
       if (otherColumn == null) {
+        unsharedColumns
+            .computeIfAbsent(shard, _ -> new ArrayList<>())
+            .add(new UnsharedColumn(table, column));
         recordTypes(shard, SinkTypes.describeSentColumn(table, column));
       } else if (!otherColumn.type().equals(column.type())) {
         recordTypes(shard, SinkTypes.describeLength(table, column));

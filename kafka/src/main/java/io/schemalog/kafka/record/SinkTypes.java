@@ -110,6 +110,11 @@ final class SinkTypes {
     }
   }
 
+  /** Returns whether a row is known to have had the new {@code column}. */
+  boolean isColumnSent(String table, Column column) {
+    return getEntries(table, foldName(column)).stream().anyMatch(SinkTypes::isRowType);
+  }
+
   void addSentTables(Collection<String> tables) {
     sentTables.addAll(tables);
   }

@@ -81,6 +81,41 @@ final class DdlEffectsTest {
     assertThat(sent.reconcileFills(canaryFills, _ -> false)).isEqualTo(sent);
   }
 
+  @ParameterizedTest
+  @CsvSource({"paid, 0", "open, 1"})
+  void defaultOfACanaryFromBeforeTheStartIsCompared(String value, int expectedCount) {
+    var check = new ShardTypeCheck(OPTIONS);
+    check.checkVersions(
+        "t",
+        new ShardComparison.Version(2, TABLE),
+        new ShardComparison.Version(0, createTable(ID, AMOUNT, STATUS)));
+    state = check.addUnsharedTypes(2, state);
+    Column added = STATUS.withDefault(new ColumnDefault.Literal(value));
+
+    assertThat(applyChange("t", TABLE, createTable(ID, AMOUNT, added))).hasSize(expectedCount);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1", "true, 0"})
+  void defaultThatANewColumnGetsLaterIsComparedUnlessARowHasHadTheColumn(
+      boolean hasRow, int expectedCount) {
+    state = state.withSelection(TableSelection.of(List.of("*")));
+    Column nullable = Column.of(3, "status", STATUS.type(), true);
+    applyChange("t", TABLE, createTable(ID, AMOUNT, nullable));
+    TopicState other = state;
+    if (hasRow) {
+      factory.addSentTypes(SinkTypes.describeSentColumn("t", nullable));
+    }
+    applyChange("t", createTable(ID, AMOUNT, nullable), createTable(ID, AMOUNT, STATUS));
+
+    assertThat(
+            other
+                .reconcileFills(state.fills().entries(), _ -> false)
+                .selection()
+                .listRefreshGlobs())
+        .hasSize(expectedCount);
+  }
+
   @Test
   void tableOfTheFirstDefinitionsDoesNotCountAsEmpty() {
     var tables = List.of(new ChangeEvent.ChangedTable("t", null, TABLE, null));
