@@ -192,6 +192,31 @@ class StorageBudgetTest {
     second.writeTo(OutputStream.nullOutputStream());
   }
 
+  @Test
+  void rekeyingDuringACheckpointLeavesRoomForOtherWrites() throws IOException {
+    router.insertRows("document", 280, "%1$d, '" + "x".repeat(50_000) + "'");
+    ServerFixture replica = ServerFixture.startReplica();
+    replica.replicateFrom(server);
+    var first = replica.machine.takeSnapshot();
+    router.write("UPDATE document SET id = id + 1000 LIMIT 160");
+    replica.replicateFrom(server);
+    var second = replica.machine.takeSnapshot();
+    assertSaved(
+        "ALTER TABLE document ADD n INT NOT NULL, DROP PRIMARY KEY, ADD PRIMARY KEY (id, n)");
+    assertThat(replica.machine.apply(server.log.entries.getLast())).isTrue();
+    // The loop is never idle while a build waits for a checkpoint.
+    for (int count = 0; count < 1000; count++) {
+      replica.loop.runIteration();
+    }
+    router.write("INSERT INTO item VALUES (1, 1)");
+
+    assertThat(replica.machine.apply(server.log.entries.getLast())).isTrue();
+    first.writeTo(OutputStream.nullOutputStream());
+    second.writeTo(OutputStream.nullOutputStream());
+    replica.runWithoutCommitting();
+    assertThat(replica.context.rows().findTable("document").isBuilding()).isFalse();
+  }
+
   private static String createAddColumn(int defaultLength) {
     return "ALTER TABLE item ADD extra VARCHAR(4000) DEFAULT '" + "x".repeat(defaultLength) + "'";
   }

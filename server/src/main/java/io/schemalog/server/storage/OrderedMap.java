@@ -71,6 +71,15 @@ final class OrderedMap implements KeyValueSink {
     return getRetainedBytes() > getMaxRetainedBytes();
   }
 
+  /**
+   * Returns whether maintenance must wait for a checkpoint's end. It leaves half of the snapshots'
+   * own budget to writes, all of which wait once {@link #retainsTooMuch} is true.
+   */
+  boolean retainsTooMuchForMaintenance() {
+    return getRetainedBytes() > getMaxRetainedBytes() - limits.snapshotBytes() / 2
+        && (ledger.hasUnabortableSnapshot() || retainsTooMuch());
+  }
+
   /** Frees all entries for good. Every view then throws, and every sliced task finds its end. */
   void discard() {
     expireCurrentView();

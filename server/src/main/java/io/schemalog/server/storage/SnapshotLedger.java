@@ -32,6 +32,10 @@ final class SnapshotLedger {
     return retainedBytes;
   }
 
+  boolean hasUnabortableSnapshot() {
+    return snapshots.values().stream().anyMatch(snapshot -> snapshot.abort() == null);
+  }
+
   void addSnapshot(long number, @Nullable Runnable abort) {
     removeClosedSnapshots();
     snapshots.put(number, new Entry(abort, new HashMap<>()));

@@ -172,7 +172,7 @@ public final class StorageBudget {
 
   /** Returns whether a build must skip a step, for the reasons of {@link #waitIfExhausted}. */
   boolean yieldIfExhausted() {
-    return map.retainsTooMuch() || (isPhysicallyFull() && runCleanupStep());
+    return map.retainsTooMuchForMaintenance() || (isPhysicallyFull() && runCleanupStep());
   }
 
   /** Returns whether a stored row may be rewritten with {@code byteCount} more bytes. */

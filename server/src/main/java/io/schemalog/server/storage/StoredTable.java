@@ -206,7 +206,7 @@ public final class StoredTable {
   boolean runCompactionStep() {
     if (compactionKey == null || layout.isRekeying()) {
       return true;
-    } else if (map.retainsTooMuch()) {
+    } else if (map.retainsTooMuchForMaintenance()) {
       return false;
     }
     compactionKey = map.visitStep(layout.getRows(), compactionKey, this::compactRow);

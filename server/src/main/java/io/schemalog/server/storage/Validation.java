@@ -133,7 +133,7 @@ public final class Validation {
       if (needsRoom && !budget.hasRoomForRewrite(growthBytes + unbuiltIndexBytes)) {
         violation = budget.runMaintenanceStep() ? null : budget.createFullError(alter.name());
         return violation != null;
-      } else if (needsRoom && map.retainsTooMuch()) {
+      } else if (needsRoom && map.retainsTooMuchForMaintenance()) {
         return false;
       }
       long sizeBytes = map.sizeBytes();
