@@ -42,7 +42,9 @@ final class ScalarExpressionParser {
     while (cursor.isAtAny("+", "-")) {
       sum = createSum(sum, cursor.readToken().matches("-"), readOperand());
     }
-    if (cursor.isAtAny("*", "/", "%", "=", "<", ">", "<=", ">=", "<>", "!=")) {
+    if (cursor.isAtAny("*", "/", "%", "=", "<", ">", "<=", ">=", "<>", "!=")
+        || cursor.isAtAny("<=>", "&", "|", "^", "&&", "||", "<<", ">>", "DIV", "MOD")
+        || cursor.isAtAny("AND", "OR", "XOR", "NOT", "IN", "BETWEEN", "LIKE", "REGEXP", "RLIKE")) {
       throw Refusals.create("the operator " + cursor.readToken().value() + " without a table");
     }
     return cursor.accept("IS") ? readNullTest(sum) : sum;
@@ -50,6 +52,9 @@ final class ScalarExpressionParser {
 
   private ScalarExpression readNullTest(ScalarExpression operand) {
     boolean isNegated = cursor.accept("NOT");
+    if (cursor.isAtAny("TRUE", "FALSE", "UNKNOWN")) {
+      throw Refusals.create("IS " + cursor.readToken().value() + " without a table");
+    }
     cursor.expect("NULL");
     return scope -> (operand.evaluate(scope) == null) != isNegated ? 1L : 0L;
   }
@@ -83,18 +88,39 @@ final class ScalarExpressionParser {
     }
     if (cursor.accept("(")) {
       // A subquery without a table is its one expression.
-      cursor.accept("SELECT");
+      if (cursor.accept("SELECT")
+          && (cursor.isAt("*") || (cursor.isAtIdentifier() && !isAtCall()))) {
+        throw Refusals.create("subqueries");
+      }
       ScalarExpression inner = readExpression();
+      if (cursor.isAt("FROM")) {
+        throw Refusals.create("subqueries");
+      }
       cursor.expect(")");
       return inner;
     }
     if (cursor.accept("-")) {
       return createSum(ScalarExpression.ofConstant(0L), /* subtract= */ true, readOperand());
     }
-    if (cursor.isAt(Kind.WORD) && cursor.peekToken(1).matches("(")) {
+    if (isAtCall() || cursor.isAtAny("CURRENT_TIMESTAMP", "UTC_TIMESTAMP", "CURRENT_USER")) {
       return readFunctionCall();
     }
     return ScalarExpression.ofConstant(readLiteral());
+  }
+
+  private boolean isAtCall() {
+    return cursor.isAt(Kind.WORD) && cursor.peekToken(1).matches("(");
+  }
+
+  /** Returns whether an operand begins here that MySQL has, and {@link #readLiteral} lacks. */
+  private boolean isAtUnsupportedOperand() {
+    return cursor.isAt(Kind.NUMBER)
+        || cursor.isAt(Kind.HEX_DIGITS)
+        || cursor.isAt(Kind.BINARY_DIGITS)
+        || (cursor.isAt(Kind.WORD) && cursor.peekToken(1).kind() == Kind.STRING)
+        || cursor.isAtAny("CASE", "NOT", "BINARY", "INTERVAL", "+", "~", "!", "{")
+        || cursor.isAtAny("CURRENT_DATE", "CURRENT_TIME", "UTC_DATE", "UTC_TIME")
+        || cursor.isAtAny("LOCALTIME", "LOCALTIMESTAMP");
   }
 
   private @Nullable Object readLiteral() {
@@ -110,6 +136,9 @@ final class ScalarExpressionParser {
     }
     if (cursor.accept("NULL")) {
       return null;
+    }
+    if (isAtUnsupportedOperand()) {
+      throw Refusals.create("this kind of expression without a table");
     }
     throw cursor.createError("expected a literal, a variable or a function call");
   }
@@ -145,7 +174,11 @@ final class ScalarExpressionParser {
               _ -> LocalDateTime.now(ZoneOffset.UTC).truncatedTo(ChronoUnit.SECONDS);
           default -> throw Refusals.create("the function " + name);
         };
-    cursor.expect("(", ")");
+    if (cursor.accept("(") && !cursor.accept(")")) {
+      throw cursor.isAt(Kind.END)
+          ? cursor.createError("expected )")
+          : Refusals.create("an argument of " + name + " without a table");
+    }
     return function;
   }
 

@@ -12,6 +12,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.Provide;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionStatementParserTest {
   @Provide
@@ -35,6 +37,37 @@ class SessionStatementParserTest {
             .isIn(SqlError.SYNTAX_ERROR, SqlError.EMPTY_QUERY, SqlError.NOT_SUPPORTED);
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "NOW(6)",
+        "CURRENT_DATE",
+        "LAST_INSERT_ID(5)",
+        "(SELECT 1 FROM item LIMIT 1)",
+        "(SELECT id FROM item)",
+        "CASE WHEN 1 THEN 2 END",
+        "NOT 1",
+        "1 AND 1",
+        "1 IN (1)",
+        "1e9",
+        "0x41",
+        "DATE '2020-01-02'",
+        "1 IS TRUE"
+      })
+  void validButUnsupportedExpressionsAreNoSyntaxErrors(String expression) {
+    assertThatThrownBy(
+            () -> new SessionStatementParser("SELECT " + expression, "orders").parseStatement())
+        .isInstanceOfSatisfying(
+            SqlException.class, e -> assertThat(e.error()).isEqualTo(SqlError.NOT_SUPPORTED));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CURRENT_TIMESTAMP", "UTC_TIMESTAMP", "CURRENT_USER"})
+  void someFunctionsNeedNoParentheses(String name) {
+    assertThat(new SessionStatementParser("SELECT " + name, "orders").parseStatement())
+        .isInstanceOf(SessionStatement.SelectValues.class);
   }
 
   @Test

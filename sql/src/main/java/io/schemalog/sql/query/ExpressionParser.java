@@ -110,7 +110,12 @@ final class ExpressionParser {
 
   private Expression parseSymbol() {
     if (tokens.isAt("?")) {
+      if (tokens.peekToken(1).matches("?")) {
+        throw Refusals.create("adjacent literals; write one string");
+      }
       return parseParameter();
+    } else if (tokens.isAt("{")) {
+      throw Refusals.create("ODBC escapes");
     } else if (tokens.isAt("@")) {
       throw Refusals.create("variables in a query on a table");
     } else if (tokens.isAt("~")) {
@@ -130,7 +135,8 @@ final class ExpressionParser {
     boolean isCall = tokens.peekToken(1).matches("(");
     if (tokens.isAtAny("SELECT", "EXISTS", "ALL")) {
       throw Refusals.create("subqueries");
-    } else if (tokens.isAtAny("CASE", "INTERVAL", "BINARY", "CURRENT_TIME", "CURRENT_USER")) {
+    } else if (tokens.isAtAny("CASE", "INTERVAL", "BINARY", "CURRENT_TIME", "CURRENT_USER")
+        || tokens.isAtAny("LOCALTIME", "LOCALTIMESTAMP", "UTC_DATE", "UTC_TIME", "UTC_TIMESTAMP")) {
       throw Refusals.create(word);
     } else if (tokens.isAtAny("DATE", "TIME", "TIMESTAMP")
         && (tokens.peekToken(1).matches("?") || tokens.peekToken(1).kind() == Token.Kind.STRING)) {

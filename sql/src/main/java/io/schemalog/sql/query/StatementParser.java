@@ -78,7 +78,13 @@ final class StatementParser {
     }
     // There is no query cache to bypass.
     tokens.accept("SQL_NO_CACHE");
-    refuseModifiers("SQL_CALC_FOUND_ROWS", "HIGH_PRIORITY", "STRAIGHT_JOIN", "SQL_BIG_RESULT");
+    refuseModifiers(
+        "SQL_CALC_FOUND_ROWS",
+        "HIGH_PRIORITY",
+        "STRAIGHT_JOIN",
+        "SQL_BIG_RESULT",
+        "SQL_SMALL_RESULT",
+        "SQL_BUFFER_RESULT");
     expressions.setAggregatesAllowed(true);
     List<Statement.Item> items = tokens.readList(this::parseItem);
     expressions.setAggregatesAllowed(false);

@@ -66,6 +66,12 @@ class QueryParserTest {
           SELECT a FROM x WHERE a = @v                   | variables
           SELECT a FROM x WHERE (a, b) = (1, 2)          | row constructors
           SELECT a FROM x WHERE a < NOW() - INTERVAL 1 DAY | INTERVAL
+          SELECT a FROM x WHERE a = 'b' 'c'              | adjacent
+          SELECT a FROM x WHERE a = {d '2020-01-02'}     | ODBC
+          SELECT UTC_TIMESTAMP FROM x                    | UTC_TIMESTAMP
+          SELECT a FROM x WHERE a < LOCALTIME            | LOCALTIME
+          SELECT SQL_BUFFER_RESULT a FROM x              | SQL_BUFFER_RESULT
+          SELECT SQL_SMALL_RESULT a FROM x               | SQL_SMALL_RESULT
           SELECT ? FROM x                                | select list
           INSERT IGNORE INTO x VALUES (1)                | IGNORE
           INSERT INTO x SELECT * FROM y                  | INSERT ... SELECT
