@@ -8,7 +8,8 @@ An update by key moved to the worker, and waited there for 4.6 s behind another 
 **Cause.** Every comparison on the event loop counted eight times as much as before, also in the check of locked conditions.
 
 **Fix.** Only a match that abandons over three quarters of its comparisons has the higher weight.
+A second tester showed that `'%____-__-__%'` does so on any text, so the check of locked conditions never uses that weight.
 
-**Test.** `StatementBurstTest.aLinearMatchNeedsNeitherTheWorkerNorALock`, which failed before.
+**Test.** `StatementBurstTest.aLinearMatchNeedsNeitherTheWorkerNorALock` and `aLockedPatternThatBacktracksAdmitsUnmatchedRows`, which failed before.
 
-**Cost.** A linear match of 100 KB runs on the loop again, which in unoptimized code can take about 0.1 s.
+**Cost.** A linear match of 100 KB runs on the loop again, which in unoptimized code can take about 0.1 s. A pattern that starts with `%` and four or more `_` moves to the worker from rows of about 3 KB.

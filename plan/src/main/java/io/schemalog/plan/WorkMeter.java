@@ -34,22 +34,29 @@ public final class WorkMeter {
   }
 
   private final boolean preemptible;
+  private final int workPerQuadraticComparison;
   private long totalWork;
   private long workLimit;
 
-  private WorkMeter(boolean preemptible) {
+  private WorkMeter(boolean preemptible, int workPerQuadraticComparison) {
+    this.workPerQuadraticComparison = workPerQuadraticComparison;
     this.preemptible = preemptible;
     startRow();
   }
 
   /** Returns a meter that throws {@link PreemptedException} if a row would stall an event loop. */
   public static WorkMeter createPreemptible() {
-    return new WorkMeter(true);
+    return new WorkMeter(true, WORK_PER_QUADRATIC_LIKE_COMPARISON);
+  }
+
+  /** Like {@link #createPreemptible}, but never gives up early, since no worker repeats a check. */
+  public static WorkMeter createForLockCheck() {
+    return new WorkMeter(true, WORK_PER_LIKE_COMPARISON);
   }
 
   /** Returns a meter that only enforces the limit on a row's work, with error 9008. */
   public static WorkMeter createNonPreemptible() {
-    return new WorkMeter(false);
+    return new WorkMeter(false, WORK_PER_LIKE_COMPARISON);
   }
 
   /** Returns the work of processing {@code value} once. */
@@ -73,10 +80,7 @@ public final class WorkMeter {
   void addLikeComparisons(long comparisonCount, long backtrackedCount) {
     boolean isQuadratic = 4 * backtrackedCount > 3 * comparisonCount;
     addWork(
-        comparisonCount
-            * (preemptible && isQuadratic
-                ? WORK_PER_QUADRATIC_LIKE_COMPARISON
-                : WORK_PER_LIKE_COMPARISON));
+        comparisonCount * (isQuadratic ? workPerQuadraticComparison : WORK_PER_LIKE_COMPARISON));
   }
 
   public void addWork(long units) {

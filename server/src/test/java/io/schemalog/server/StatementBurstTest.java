@@ -136,6 +136,14 @@ class StatementBurstTest {
   }
 
   @Test
+  void aLockedPatternThatBacktracksAdmitsUnmatchedRows() {
+    new RouterFixture(server).begin().write("UPDATE item SET n = 1 WHERE body LIKE '%____-__-__%'");
+
+    assertThat(router.call("INSERT INTO item VALUES (0, 0, '" + "a".repeat(10_000) + "')"))
+        .isInstanceOf(QueryResponse.Written.class);
+  }
+
+  @Test
   void lookupsDoNotYield() {
     for (int count = 0; count < 20; count++) {
       assertThat(submitBurst(id -> "SELECT * FROM item WHERE id = " + id))

@@ -262,7 +262,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
       return;
     }
     StoredTable table = requireNonNull(this.table);
-    WorkMeter meter = WorkMeter.createPreemptible();
+    WorkMeter meter = WorkMeter.createForLockCheck();
     LockTable.RowLock conflict =
         path.getTransactions()
             .findConflict(
