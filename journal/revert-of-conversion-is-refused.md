@@ -9,8 +9,8 @@
 **Fix.** An expression of only numbers, numeric columns and their operators no longer counts, for a revert or for the check of a rollout.
 
 Ignoring the key's collation would be wrong: during the copy, MySQL searches the old index with the new bytes and collation, and gives error 1452 for 'é' in latin1, or for 'a' beside 'B' in a binary collation.
-`FailureCheck` therefore scans the parent column, and accepts it if all values keep their bytes and order. Of 900 random tables, MySQL rejected none of the 634 that this condition accepts, and 211 of the 266 others.
 
-**Tests.** `RevertFormsTest.restoresTheCharacterSetOfATableWithNumericExpressions` and `restoresTheCollationOfASelfReferenceExactlyIfMysqlAcceptsIt`.
+**Tried and undone.** A scan accepted the key if all values kept their bytes and order. A second tester (a model) got error 1452 after that check, on a table with deleted rows, whose keys probably remain in the index's inner pages.
+No query shows those, and a revert that fails halfway is worse than a refusal, so the key is refused again.
 
-**Cost.** Not measured: two sorts of that column, in a revert that was refused before.
+**Tests.** `RevertFormsTest.restoresTheCharacterSetOfATableWithNumericExpressions`, and the expected failure `revert_of_conversion_is_refused`. **Cost.** None.

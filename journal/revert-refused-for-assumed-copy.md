@@ -6,10 +6,10 @@
 
 **Cause.** `AlterCost` predicted a copy for every new virtual column before another one or a functional index. MySQL adds it instantly if the statement also adds a stored column.
 
-**Fix.** `AlterCost` has that rule, for a statement that drops and moves no column. A compressed table is still copied, so `FailureCheck` now reads the row format.
+**Fix.** `RenameCheck` takes such a statement as possibly instant, and refuses it.
 
-**Left.** Seed 736 is still refused: a copy is predicted for a new collation of an indexed column, although the statement drops that index. The known issue `revert_is_refused_for_assumed_copy` now has that case.
+**Tried and undone.** `AlterCost` predicted the instant change. A second tester (a model) showed that MySQL still copies some tables for it, so a blocking copy was not announced, and a revert failed halfway.
+A definition does not show whether an instant change is available, so the copy is assumed again; see the known issue `revert_is_refused_for_assumed_copy`.
+Seed 736 is another case: a new collation for a column whose index the statement drops.
 
-**Tests.** `AlterCostTest.predictsAVirtualColumnBeforeAnother`, `RevertFormsTest.zeroDatePreventsRestoringColumnsOnlyIfMysqlCopies` and `findsAnInstantRenameBesideAnAddedVirtualColumn`.
-
-**Cost.** As for other instant statements, the account cannot see that a table has used all 64 row versions. MySQL then copies it, and a zero date fails the revert on that shard instead of in the check.
+**Test.** `RevertFormsTest.findsAnInstantRenameBesideAnAddedVirtualColumn`. **Cost.** None.

@@ -21,6 +21,10 @@ public record AlterCost(AlterAlgorithm algorithm, boolean blocksWrites, String c
   public static final Set<TypeKind> KINDS_WITHOUT_IMPLICIT_DEFAULT =
       Set.of(TypeKind.DATE, TypeKind.DATETIME, TypeKind.SPATIAL);
 
+  /** The cause of a copy that MySQL may avoid, if it can add a stored column instantly too. */
+  public static final String VIRTUAL_ORDER_CAUSE =
+      "a virtual column before another one or a functional index";
+
   /**
    * Returns the cost of {@code clauses}, which change {@code source} into {@code target}, with
    * MySQL's default settings. A definition lacks the row format and the count of earlier instant

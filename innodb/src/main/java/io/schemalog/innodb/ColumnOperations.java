@@ -61,16 +61,7 @@ record ColumnOperations(
                         .anyMatch(other -> other.parts().equals(index.parts())));
     if (!targetIds.stream().limit(retainedIds.size()).toList().equals(retainedIds)
         || (retainsHidden && targetIds.size() > retainedIds.size())) {
-      boolean canBeInstant =
-          operations.hasAny(Kind.ADD_OR_DROP_COLUMN)
-              && target.columns().stream()
-                  .map(Column::id)
-                  .filter(id -> source.findColumnById(id) != null)
-                  .toList()
-                  .equals(source.columns().stream().map(Column::id).toList());
-      operations.add(
-          canBeInstant ? Kind.INSERT_VIRTUAL_COLUMN : Kind.COPY,
-          "a virtual column before another one or a functional index");
+      operations.add(Kind.COPY, AlterCost.VIRTUAL_ORDER_CAUSE);
     } else if ((retainsHidden && source.columns().size() != target.columns().size())
         || retainedIds.stream()
             .anyMatch(id -> source.findOrdinalById(id) != target.findOrdinalById(id))) {

@@ -30,8 +30,6 @@ final class Operations {
     ADD_OR_DROP_COLUMN(true, AlterAlgorithm.REBUILD),
     REBUILD(false, AlterAlgorithm.REBUILD),
     ADD_AUTO_INCREMENT(false, AlterAlgorithm.REBUILD),
-    /** A new virtual column precedes another one, in a statement that also adds a stored one. */
-    INSERT_VIRTUAL_COLUMN(true, AlterAlgorithm.COPY),
     COPY(false, AlterAlgorithm.COPY);
 
     private final boolean canBeInstant;

@@ -234,16 +234,8 @@ public final class FailureCheck {
     PartitionScheme scheme = storage.getScheme();
     checkPartitioning(rows, scheme);
     rows.target().columns().forEach(FailureCheck::requireValidDefault);
-    List<TableClause> clauses = new ArrayList<>(statement.clauses());
-    if (storage.isCompressed()
-        && rows.target().columns().stream()
-            .anyMatch(column ->
-                column.generation() == null && rows.source().findColumnById(column.id()) == null)) {
-      // MySQL cannot add a stored column to a compressed table instantly.
-      clauses.add(new TableClause.StorageOption("ALGORITHM", "INPLACE"));
-    }
     AlterAlgorithm algorithm =
-        AlterCost.predict(clauses, rows.source(), rows.target(), scheme).algorithm();
+        AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm();
     if (algorithm == AlterAlgorithm.COPY) {
       requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ true, "copies the table");
     } else if (algorithm == AlterAlgorithm.INSTANT && RenameCheck.addsOrDropsColumn(statement)) {
@@ -259,9 +251,8 @@ public final class FailureCheck {
     }
     List<Constraint> added = Revert.listAddedConstraints(rows.source(), rows.target());
     added.forEach(this::requireUniqueName);
-    for (Constraint key : ForeignKeyCheck.listAddedKeys(rows.source(), rows.target())) {
-      requireCurrentSelfReference(rows, statement.newName(), key);
-    }
+    ForeignKeyCheck.listAddedKeys(rows.source(), rows.target())
+        .forEach(key -> requireCurrentSelfReference(rows, statement.newName(), key));
     for (Constraint constraint : rows.target().constraints()) {
       String sql = constraint.sql();
       if (!added.contains(constraint)
@@ -281,56 +272,19 @@ public final class FailureCheck {
   }
 
   /** MySQL looks for the parent of an added foreign key among the names before the statement. */
-  private void requireCurrentSelfReference(
-      RestoredRows rows, TableName newName, Constraint constraint) throws SQLException {
+  private static void requireCurrentSelfReference(
+      RestoredRows rows, TableName newName, Constraint constraint) {
     ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
-    for (String name : key.parent().equals(newName) ? key.parentColumns() : List.<String>of()) {
-      Column current = rows.source().findColumn(name);
-      Column restored = rows.target().findColumn(name);
-      if (!newName.name().equals(rows.table())
-          || !(hasSameTypeClass(current, restored)
-              || keepsIndexEntries(rows.table(), current, restored))) {
-        throw createError(
-            "MySQL cannot restore the self-referencing foreign key %s together with the name of its table, or the name or type of its parent column; restore that yourself first"
-                .formatted(constraint.name()));
-      }
+    if (key.parent().equals(newName)
+        && (!newName.name().equals(rows.table())
+            || key.parentColumns().stream()
+                .anyMatch(name ->
+                    !hasSameTypeClass(
+                        rows.source().findColumn(name), rows.target().findColumn(name))))) {
+      throw createError(
+          "MySQL cannot restore the self-referencing foreign key %s together with the name of its table, or the name or type of its parent column; restore that yourself first"
+              .formatted(constraint.name()));
     }
-  }
-
-  /**
-   * Returns whether the values of a text column have the same bytes and order in the collation of
-   * {@code restored}, with which MySQL searches the index of {@code current} during the copy.
-   */
-  private boolean keepsIndexEntries(
-      String table, @Nullable Column current, @Nullable Column restored) throws SQLException {
-    if (current == null
-        || restored == null
-        || current.id() != restored.id()
-        || current.type().kind() != restored.type().kind()
-        || restored.generation() != null) {
-      return false;
-    }
-    // The index of a CHAR has trailing spaces, which no query shows.
-    boolean hasNoSignificantPadding =
-        switch (current.type().kind()) {
-          case VARCHAR -> true;
-          case CHAR ->
-              !StoredExpression.forcesConversion(requireNonNull(current.type().collation()))
-                  && !StoredExpression.forcesConversion(
-                      requireNonNull(restored.type().collation()));
-          default -> false;
-        };
-    if (!hasNoSignificantPadding) {
-      return false;
-    }
-    String value = quoteIdentifier(current.name());
-    String entries =
-        "(SELECT HEX(%1$s) <> HEX(%2$s) OR RANK() OVER (ORDER BY %1$s) <> RANK() OVER (ORDER BY %2$s) AS `schemalog differs` FROM %3$s)"
-            .formatted(
-                value,
-                RestoredRows.formatConversion(value, restored.type()),
-                quoteIdentifier(table));
-    return findMatch(entries, List.of("`schemalog differs`")) < 0;
   }
 
   private static boolean hasSameTypeClass(@Nullable Column first, @Nullable Column second) {

@@ -130,9 +130,11 @@ public final class RenameCheck {
       if (table instanceof TableChange.Alter alter) {
         TableVersion source = history.findCurrent(alter.sourceName());
         if (source != null && source.index() == alter.expectedIndex()) {
-          return Set.of(
-              AlterCost.predict(clauses, source.definition(), alter.definition(), null)
-                  .algorithm());
+          AlterCost cost =
+              AlterCost.predict(clauses, source.definition(), alter.definition(), null);
+          return cost.cause().equals(AlterCost.VIRTUAL_ORDER_CAUSE)
+              ? EnumSet.of(AlterAlgorithm.INSTANT, cost.algorithm())
+              : Set.of(cost.algorithm());
         }
       }
     }

@@ -109,26 +109,6 @@ final class AlterCostTest {
     checkBlockingNote("CREATE TABLE t0 (n INT, c INT, v INT AS (n))", clauses, database);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "ADD z INT",
-        "ADD z INT FIRST, RENAME COLUMN c TO d",
-        "ADD z INT, ADD KEY (c)",
-        "ADD z DATE NOT NULL",
-        "DROP c",
-        "ADD z INT AS (c)"
-      })
-  void predictsAVirtualColumnBeforeAnother(String clauses, FollowedDatabase database)
-      throws Exception {
-    for (String element : List.of("v INT AS (n)", "KEY ((n + 1))")) {
-      checkBlockingNote(
-          "CREATE TABLE t0 (n INT, c INT, " + element + ")",
-          "ADD w INT AS (n) AFTER n, " + clauses,
-          database);
-    }
-  }
-
   private static TableDefinition applyStatement(String sql, InMemorySchema schema) {
     schema.applyChanges(
         DdlResolver.parse(sql, DdlRules.OFFLINE).resolve(schema.getTables(), Instant.EPOCH));

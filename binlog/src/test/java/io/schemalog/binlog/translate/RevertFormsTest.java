@@ -585,19 +585,6 @@ final class RevertFormsTest {
     database.executeAndCheck("FLUSH TABLES", "ALTER TABLE t ADD last INT");
   }
 
-  @ParameterizedTest
-  @CsvSource({"ROW_FORMAT DYNAMIC, false", "ROW_FORMAT COMPRESSED, true", "KEY_BLOCK_SIZE 8, true"})
-  void zeroDatePreventsRestoringColumnsOnlyIfMysqlCopies(
-      String option, boolean isRefused, FollowedDatabase database) throws Exception {
-    database.executeAndCheck(
-        "CREATE TABLE t (id INT KEY, d DATE, c INT, v INT AS (id * 2), KEY ((id + 1))) " + option);
-    Revert revert =
-        planRevert("ALTER TABLE t DROP v, DROP c", database, "INSERT IGNORE t VALUES (1, 0)");
-
-    assertThat(runRevert(revert, false, database) != null).isEqualTo(isRefused);
-    database.check();
-  }
-
   @Test
   void findsAnInstantRenameBesideAnAddedVirtualColumn(FollowedDatabase database) throws Exception {
     database.executeAndCheck(
@@ -677,36 +664,6 @@ final class RevertFormsTest {
                 .toString()
                 .replaceAll(" CHARACTER SET " + charset + " COLLATE \\w+", ""))
         .isEqualTo(expected.toString());
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "VARCHAR(9) CHARSET utf8mb3, VARCHAR(9), b, false",
-    "CHAR(9) CHARSET latin1, CHAR(9), b, false",
-    "VARCHAR(9) COLLATE utf8mb4_bin, VARCHAR(9), b, false",
-    "VARCHAR(9) COLLATE utf8mb4_bin, VARCHAR(9), B, true",
-    "VARCHAR(9) CHARSET utf8mb3, VARCHAR(9), _, true",
-    "VARCHAR(9) CHARSET latin1, VARCHAR(9), é, true",
-    "VARCHAR(9) CHARSET utf16, VARCHAR(9), b, true",
-    "VARCHAR(9), CHAR(9) CHARSET latin1, b, true"
-  })
-  void restoresTheCollationOfASelfReferenceExactlyIfMysqlAcceptsIt(
-      String original, String changed, String value, boolean isRefused, FollowedDatabase database)
-      throws Exception {
-    database.executeAndCheck(
-        "CREATE TABLE t (id %s UNIQUE, up %1$s, KEY (up), CONSTRAINT k FOREIGN KEY (up) REFERENCES t (id))"
-            .formatted(original),
-        "INSERT t VALUES ('a', 'a'), ('%s', '%1$s')".formatted(value));
-    Revert revert =
-        planRevert(
-            "ALTER TABLE t DROP FOREIGN KEY k, MODIFY id %s, MODIFY up %1$s".formatted(changed),
-            database);
-
-    String refusal = runRevert(revert, false, database);
-
-    assertThat(refusal != null).as(refusal).isEqualTo(isRefused);
-    assertThat(database.session.queryRows("TABLE t"))
-        .containsExactlyInAnyOrder(List.of("a", "a"), List.of(value, value));
   }
 
   @Test

@@ -70,11 +70,6 @@ public final class TableStorage {
     return scheme;
   }
 
-  public boolean isCompressed() {
-    return "COMPRESSED".equals(options.get("ROW_FORMAT"))
-        || !options.getOrDefault("KEY_BLOCK_SIZE", "0").equals("0");
-  }
-
   /** Returns an index of {@code table} with a part that is too long for this row format. */
   public Optional<IndexDefinition> findOversizedIndex(TableDefinition table) {
     return table.indexes().stream()
