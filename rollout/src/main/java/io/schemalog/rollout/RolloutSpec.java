@@ -90,6 +90,23 @@ record RolloutSpec(
     return copyWith(scripts, requirement);
   }
 
+  /** Replaces the fields in which a revert differs from a rollout of {@code statements}. */
+  RolloutSpec withAction(
+      Origin newOrigin, @Nullable String newRevertedId, List<Statement> statements) {
+    return new RolloutSpec(
+        newOrigin,
+        scripts.stream().map(script -> new Script(script.shards(), statements)).toList(),
+        tables,
+        pace,
+        pauseAfter,
+        allowBreaking,
+        defaultCollation,
+        newRevertedId,
+        revertedEpoch,
+        aliases,
+        usageRequirement);
+  }
+
   private RolloutSpec copyWith(List<Script> newScripts, @Nullable UsageRequirement requirement) {
     return new RolloutSpec(
         origin,

@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
  * <p>A router before release 0.4.1 takes over any rollout, and omits the checks on each shard and
  * of {@code resume}. So the fields that it reads have a placeholder, which resolves on no shard,
  * for each statement that needs those checks. That router can still queue behind the rollout, pause
- * it and cancel it. The real statements are in a trailer, which it ignores.
+ * it and cancel it. The real statements are in a trailer, which it ignores. It would plan a revert
+ * with its own rules, so it sees one as a rollout of the placeholder.
  */
 final class SpecFormat {
   /** The error of an earlier router quotes the table name. */
@@ -43,11 +44,22 @@ final class SpecFormat {
           return PLACEHOLDER;
         });
     return RolloutRecords.encode(writer -> {
-      masked.encode(writer);
+      if (spec.revertedId() == null) {
+        masked.encode(writer);
+      } else {
+        spec.withAction(
+                RolloutSpec.Origin.COMMAND,
+                null,
+                List.of(new RolloutSpec.Statement(0, PLACEHOLDER)))
+            .encode(writer);
+      }
       // The random suffix tells this creation from another router's with the same statements.
       writer.writeString(UUID.randomUUID().toString());
       writer.writeStrings(trailer);
       writer.writeNullable(spec.usageRequirement(), UsageRequirement::encode);
+      if (spec.revertedId() != null) {
+        writer.writeString(spec.revertedId());
+      }
     });
   }
 
@@ -61,10 +73,16 @@ final class SpecFormat {
       return masked;
     }
     Iterator<String> trailer = reader.readStrings().iterator();
+    UsageRequirement requirement = reader.readNullable(UsageRequirement::decode);
+    if (reader.remaining() > 0) {
+      return masked
+          .withAction(RolloutSpec.Origin.REVERT, reader.readString(), List.of())
+          .withUsageRequirement(requirement);
+    }
     return masked
         .mapStatements(
             statement -> statement.sql().equals(PLACEHOLDER) ? trailer.next() : statement.sql())
-        .withUsageRequirement(reader.readNullable(UsageRequirement::decode));
+        .withUsageRequirement(requirement);
   }
 
   /** MySQL can recompute generated columns in any ALTER TABLE. */
