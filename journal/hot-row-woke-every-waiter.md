@@ -6,8 +6,8 @@
 
 **Cause.** `LockTable.release` runs waiters until one has taken the lock. With the budget exhausted each went to a slice, so all ran again, which exhausted the budget for the next release.
 
-**Fix.** A transaction's statement that has waited for a lock does not yield. The script then took 1.3 to 3.6 s, with no error.
+**Fix.** A transaction's statement that has waited for a lock yields only at the hard limit. A first fix let it never yield; a second tester then got an election from waiters that no longer matched the row, and so all ran at once.
 
-**Test.** `StatementBurstTest.aReleasedLockPassesToItsFirstWaiterDuringABurst`, which failed before.
+**Tests.** `StatementBurstTest.aReleasedLockPassesToItsFirstWaiterDuringABurst` and `waitersThatNoLongerMatchYieldToTheLoop`, which failed before.
 
-**Cost.** Up to 256 transactions that wait for a locked condition, and so for no single row, still run their first steps together.
+**Cost.** At the hard limit a release still wakes every waiter.

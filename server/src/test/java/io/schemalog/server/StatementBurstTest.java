@@ -144,6 +144,23 @@ class StatementBurstTest {
   }
 
   @Test
+  void waitersThatNoLongerMatchYieldToTheLoop() {
+    String claim = "UPDATE item SET n = 1 WHERE id = 1 AND " + listExpensiveConditions().getLast();
+    RouterFixture owner = new RouterFixture(server).begin();
+    owner.write(claim);
+    var waiters =
+        IntStream.range(0, STATEMENT_COUNT)
+            .mapToObj(_ -> new RouterFixture(server).begin().submit(claim))
+            .toList();
+    server.runUntilIdle();
+    assertThat(waiters).noneMatch(CompletableFuture::isDone);
+    var _ = owner.submitCommit();
+
+    assertThat(server.context.slices().taskCount()).isPositive();
+    assertThat(waiters).map(server::await).hasOnlyElementsOfType(QueryResponse.Written.class);
+  }
+
+  @Test
   void lookupsDoNotYield() {
     for (int count = 0; count < 20; count++) {
       assertThat(submitBurst(id -> "SELECT * FROM item WHERE id = " + id))

@@ -31,8 +31,11 @@ final class FirstStepBudget {
 
   /** Returns whether a further statement on {@code table} must leave its first step to a slice. */
   boolean isExhausted(String table) {
-    return spentWork >= HARD_WORK_LIMIT
-        || (spentWork >= SOFT_WORK_LIMIT && countedTables.contains(table));
+    return exceedsHardLimit() || (spentWork >= SOFT_WORK_LIMIT && countedTables.contains(table));
+  }
+
+  boolean exceedsHardLimit() {
+    return spentWork >= HARD_WORK_LIMIT;
   }
 
   void recordStep(String table, long work) {
