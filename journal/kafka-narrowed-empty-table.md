@@ -13,3 +13,7 @@ A row is not the first if any shard's offset counts the table's rows, if the tas
 
 **Cost.** Up to two entries in an offset for an ordinary narrowing. The task fails needlessly if a table has rows but no count, the task has sent none of them since its start,
 and an insert on the canary precedes the rows that are sent again.
+Without a snapshot, the rows that are sent again cause that failure too.
+
+**A later find** of an independent tester (a model). Acceptance did not send a row again that preceded its task's reading of the narrowing. Under acceptance, every shard now counts as having sent one.
+A restart before that reading still hides the conflict.

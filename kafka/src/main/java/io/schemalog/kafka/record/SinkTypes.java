@@ -132,7 +132,9 @@ final class SinkTypes {
         var sent = replacePrefix(shared, SHARED_PREFIX, ROW_PREFIX);
         TableDefinition definition = lastDefinitionsByTable.get(shared.table());
         Column column = definition == null ? null : definition.findColumn(shared.column());
-        if (column != null && createRowEntry(shared.table(), column).equals(sent)) {
+        // A task that has failed at such a row has stored no entry for it.
+        if (options.acceptsTypeChange().test(shared.table())
+            || (column != null && createRowEntry(shared.table(), column).equals(sent))) {
           added.add(sent);
         }
       }

@@ -266,6 +266,9 @@ final class SinkTypesTest {
 
     assertThatThrownBy(() -> second.addSharedTypes(task))
         .hasMessageContaining("accept.type.changes");
+    acceptsTypeChange = true;
+    second.addSharedTypes(startTask());
+    assertThat(second.state.selection().staleTables()).containsExactly("t");
   }
 
   @ParameterizedTest
