@@ -7,9 +7,12 @@ An extra column alone gave correct rows.
 
 **Cause.** Only a single statement with a `DROP` was distrusted (`mysql-skipped-column-replacement.md`).
 
-**Fix.** If the replica has a name that a skipped statement removes, the source's log shows how that name returned. A rename passes, and so does an addition that the replica has logged.
-Otherwise the replica needs a rebuild.
+**Fix.** If the replica has a name that a skipped statement drops, the source's log shows how that name returned. If by an addition that the replica has not logged, it needs a rebuild.
 
 **Test.** `MysqlDivergenceTest.skippedReplacementOfAColumnInTwoStatementsIsDetected` and the next two.
 
-**Cost.** A replica that ran such statements separately needs the rebuild too, as it does if the name returned only after a failover. The source's log is read up to the second statement.
+**Cost.** A replica that ran such statements separately needs the rebuild too. The source's log is read up to the second statement.
+
+**A fault of the first version,** found by an independent tester (a model). It also distrusted `RENAME` with `ADD`, and a name whose return it did not find, so a failover to a healthy replica stopped the shard. Both are undone.
+
+**Still open.** The extra column, a skipped swap, and a skipped `ADD`, `DROP` and `RENAME` of a shadow column. A transaction that is skipped in advance, without a stop of the applier, is never compared; no fix was tried.

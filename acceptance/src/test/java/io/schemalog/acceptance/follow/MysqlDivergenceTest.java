@@ -210,21 +210,21 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
-  void skippedRenameToTheNameOfAnExtraColumnIsDetected() throws Exception {
-    shard.execute("ALTER TABLE item ADD total INT", "INSERT item VALUES (1, 'one', 100)");
-    shard.mysql.waitForReplicas();
+  void separatelyAppliedRenameAndAdditionIsNoFork() throws Exception {
     shard.startCluster();
+    String sql = "ALTER TABLE shop.item RENAME COLUMN name TO title, ADD name TEXT";
+    replica.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
     otherReplica.execute("STOP REPLICA");
-    replica.execute(
-        "SET GLOBAL super_read_only = OFF",
-        "SET sql_log_bin = 0",
-        "ALTER TABLE shop.item ADD previous INT");
-
-    String skipped =
-        skipOnReplica("ALTER TABLE item RENAME COLUMN total TO previous, ADD total INT AFTER name");
-
+    skipOnReplica(sql);
     shard.waitUntilSaved();
-    waitUntilRebuildIsRequested(skipped);
+    otherReplica.execute("START REPLICA");
+    shard.execute("ALTER TABLE item DROP title");
+    shard.mysql.waitForReplicas();
+    shard.waitUntilSaved();
+
+    switchPrimary(replica);
+
+    assertThat(writeAndAwaitOutcome().problem()).isNull();
   }
 
   @Test

@@ -285,8 +285,9 @@ final class ReplicaComparison {
     for (String column : skipped.listRemovedColumns(database, replicaSession)) {
       NameReuse reuse =
           findNameReuse(skipped, column, sourceSession.queryExecutedSet().selectFrom(gtid));
-      if (reuse == null
-          || (reuse.isAddition() && !hasLoggedStatement(replicaSession, reuse.gtid()))) {
+      if (reuse != null
+          && reuse.isAddition()
+          && !hasLoggedStatement(replicaSession, reuse.gtid())) {
         return true;
       }
     }

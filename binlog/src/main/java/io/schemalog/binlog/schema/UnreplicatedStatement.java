@@ -105,22 +105,32 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
     return true;
   }
 
-  /** Returns the stored columns of {@code replica} that the statement drops or renames. */
+  /**
+   * Returns the stored columns of {@code replica} that the statement drops or renames, if it drops
+   * one of them.
+   */
   public List<String> listRemovedColumns(String database, MysqlSession replica)
       throws SQLException {
     if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
         || statement.getTableNames().normalizeName(alter.newName()).database() != null) {
       return List.of();
     }
-    return replica
-        .queryRows(
-            "SELECT column_name FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND generation_expression = ''",
-            database,
-            alter.newName().name())
-        .stream()
-        .map(List::getFirst)
-        .filter(column -> removesName(alter, column))
-        .toList();
+    List<String> removed =
+        replica
+            .queryRows(
+                "SELECT column_name FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND generation_expression = ''",
+                database,
+                alter.newName().name())
+            .stream()
+            .map(List::getFirst)
+            .filter(column -> removesName(alter, column))
+            .toList();
+    boolean dropsExistingColumn =
+        alter.clauses().stream()
+            .anyMatch(clause ->
+                clause instanceof TableClause.DropColumn(String name)
+                    && removed.stream().anyMatch(name::equalsIgnoreCase));
+    return dropsExistingColumn ? removed : List.of();
   }
 
   /**
