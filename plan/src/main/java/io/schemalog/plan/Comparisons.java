@@ -106,34 +106,6 @@ final class Comparisons {
     return (LocalDateTime) parse(text, DATETIME);
   }
 
-  /**
-   * Returns the value of the type of {@code temporal} whose digits are exactly {@code number}, such
-   * as 20200102 for a DATE, or else {@code number}. Only then is MySQL's result the same whether it
-   * compares numbers or dates.
-   */
-  static Object convertDigits(Number number, Object temporal) {
-    double digits = number.doubleValue();
-    if (Numbers.compare(number, number.longValue()) != 0) {
-      return number;
-    } else if (digits == 0) {
-      return temporal instanceof Duration ? Duration.ZERO : ZERO_DATE;
-    }
-    boolean hasAllDigits =
-        switch (temporal) {
-          case LocalDate _ -> digits >= 1e7 && digits < 1e8;
-          case LocalDateTime _ -> digits >= 1e13 && digits < 1e14;
-          default -> Math.abs(digits) < 1e7;
-        };
-    try {
-      return hasAllDigits
-          ? ValueCoercion.coerce(
-              number.longValue(), temporal instanceof Duration ? TIME : DATETIME, "")
-          : number;
-    } catch (SqlException invalid) {
-      return number;
-    }
-  }
-
   private static Category findCategory(Object value) {
     if (value instanceof Number) {
       return Category.NUMBER;

@@ -10,12 +10,10 @@ import io.schemalog.catalog.collation.Collator;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigInteger;
-import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.temporal.Temporal;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -266,14 +264,6 @@ public final class Evaluator {
       left =
           new NumericText(this, isWrite)
               .convertText(text, operands.get(0), operands.get(rightIndex), call);
-    } else if (right instanceof Number number
-        && isTemporal(left)
-        && hasOnlyNumericCoalesces(call, 0)) {
-      right = Comparisons.convertDigits(number, left);
-    } else if (left instanceof Number number
-        && isTemporal(right)
-        && hasOnlyNumericCoalesces(call, rightIndex)) {
-      left = Comparisons.convertDigits(number, right);
     }
     Integer typedOrder =
         call.operator() == Operator.BETWEEN && Strings.isString(left) && Strings.isString(right)
@@ -304,26 +294,6 @@ public final class Evaluator {
           case GREATER_OR_EQUAL -> order >= 0;
           default -> order == 0;
         });
-  }
-
-  private static boolean isTemporal(Object value) {
-    return value instanceof Temporal || value instanceof Duration;
-  }
-
-  /**
-   * Returns whether a field at {@code temporalIndex} is compared only with constant numeric
-   * COALESCEs.
-   */
-  private boolean hasOnlyNumericCoalesces(Expression.Call comparison, int temporalIndex) {
-    List<Expression> operands = comparison.operands();
-    return operands.get(temporalIndex) instanceof Expression.Field
-        && IntStream.range(0, operands.size())
-            .filter(index -> index != temporalIndex)
-            .allMatch(index ->
-                operands.get(index) instanceof Expression.Call call
-                    && call.operator() == Operator.COALESCE
-                    && call.isConstant()
-                    && OperandKind.inferKnownKind(call, this) == OperandKind.NUMBER);
   }
 
   /** One numeric bound makes both comparisons of {@code value} numeric. */

@@ -612,22 +612,6 @@ class NumericDifferentialTest {
         List.of(argument));
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "day >= IFNULL(?, 0) | 20200102",
-        "day >= IFNULL(?, 0) | 20200103",
-        "day >= IFNULL(?, 0) | ''",
-        "IFNULL(?, 0.5) = added | 20200101100000",
-        "opens = IFNULL(?, 0) | 10000",
-        "day BETWEEN IFNULL(?, 0) AND IFNULL(NULL, 99991231) | 20200102"
-      })
-  void numericCoalesceIsComparedWithTheDigitsOfADate(String condition, String argument) {
-    assertSameOutcome(
-        createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of(argument));
-  }
-
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {
     assertThat(engine.execute(sql, arguments).sortRows())
         .as("%s with %s", sql, arguments)

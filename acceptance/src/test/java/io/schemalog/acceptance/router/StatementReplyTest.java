@@ -252,29 +252,6 @@ class StatementReplyTest {
   }
 
   @Test
-  @RequiresTool(ExternalTool.DBD_MARIADB)
-  void reusedPerlHandleGetsNoValueUnderAnotherName() throws SQLException {
-    createLines("labelled");
-    String source =
-        """
-        use DBI;
-        my $database = DBI->connect(
-          "DBI:MariaDB:database=orders;mariadb_read_default_file=$ARGV[0]", undef, undef, {RaiseError => 1, PrintError => 0});
-        my $statement = $database->prepare("SELECT * FROM labelled WHERE id = 1 AND line = 1");
-        for my $clause ("", "ADD appended INT", "ADD inserted INT DEFAULT 9 AFTER line") {
-          $database->do("ALTER TABLE labelled $clause") if $clause;
-          my $amount = eval { $statement->execute; $statement->fetchrow_hashref("NAME_lc")->{amount} };
-          print $amount // $statement->err, ";";
-          $statement->finish if defined $amount;
-        }
-        """;
-    assertThat(
-            CommandResult.run(List.of("perl", "-e", source, RouterFixtures.getOptionFile(cluster)))
-                .requireSuccess())
-        .contains("5;5;9001;");
-  }
-
-  @Test
   void resultOfSeveralShardsIsUpdatable() throws SQLException {
     createLines("merged");
     try (Connection connection = cluster.connect("orders");

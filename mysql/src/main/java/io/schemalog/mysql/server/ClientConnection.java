@@ -401,12 +401,7 @@ public final class ClientConnection {
    * Returns whether the client may label the current text result with the names of an earlier one.
    */
   public boolean cachesTextColumnNames() {
-    return !binaryRows && (handshake.cachesTextColumnNames() || cachesColumnCount());
-  }
-
-  /** Perl's DBI keeps a handle's first names even for a result with another number of columns. */
-  public boolean cachesColumnCount() {
-    return cachesColumnTypes;
+    return !binaryRows && handshake.cachesTextColumnNames();
   }
 
   /** Sends {@code error} as the connection's last reply. */

@@ -64,13 +64,6 @@ public final class ResultLayout {
                 .allMatch(index -> isSameColumn(index, other, index)));
   }
 
-  /** Like {@link #hasSameColumns}, but either layout may have further columns at its end. */
-  public boolean hasSameLeadingColumns(ResultLayout other) {
-    return IntStream.range(0, Math.min(names.size(), other.names.size()))
-        .allMatch(index ->
-            names.get(index).equals(other.names.get(index)) || isSameColumn(index, other, index));
-  }
-
   /** Returns the columns that {@code other} has too, in its order. */
   public ResultLayout projectColumns(ResultLayout other) {
     return new ResultLayout(findCommonOrdinals(other).stream().map(fields::get).toList());

@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +35,6 @@ final class FirstLayouts {
 
   private final Supplier<NameListIds> currentIds;
 
-  /** Whether the client applies its names to a result with any number of columns. */
-  private final BooleanSupplier cachesColumnCount;
-
   /** Null until the first eviction. */
   private @Nullable NameListIds nameListIds;
 
@@ -48,8 +44,7 @@ final class FirstLayouts {
   private final SequencedMap<Key, List<ResultLayout>> layouts =
       new LinkedHashMap<>(0, 0.75f, /* accessOrder= */ true);
 
-  FirstLayouts(Supplier<NameListIds> currentIds, BooleanSupplier cachesColumnCount) {
-    this.cachesColumnCount = cachesColumnCount;
+  FirstLayouts(Supplier<NameListIds> currentIds) {
     this.currentIds = currentIds;
   }
 
@@ -62,11 +57,7 @@ final class FirstLayouts {
     if (sent == null) {
       return tryAddKey(key, layout);
     }
-    if (!sent.stream()
-        .allMatch(
-            cachesColumnCount.getAsBoolean()
-                ? layout::hasSameLeadingColumns
-                : layout::hasSameColumns)) {
+    if (!sent.stream().allMatch(layout::hasSameColumns)) {
       return false;
     }
     return sent.stream().anyMatch(other -> other.getNames().equals(layout.getNames()))
@@ -116,10 +107,7 @@ final class FirstLayouts {
     return true;
   }
 
-  private Key createKey(Query query, ResultLayout layout) {
-    return new Key(
-        query.getTableName(),
-        query.hashSelectList(),
-        cachesColumnCount.getAsBoolean() ? 0 : layout.getNames().size());
+  private static Key createKey(Query query, ResultLayout layout) {
+    return new Key(query.getTableName(), query.hashSelectList(), layout.getNames().size());
   }
 }

@@ -65,7 +65,7 @@ final class Session implements SessionHandler {
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
     this.queries = new QueryTracker(context.getRouter().getContext().loop());
-    this.firstLayouts = new FirstLayouts(context::getNameListIds, connection::cachesColumnCount);
+    this.firstLayouts = new FirstLayouts(context::getNameListIds);
     this.rollbackGuard = new RollbackGuard(context.getRouter().getContext().loop(), connection);
     context.getSessions().addSession(connection.getId(), queries);
   }
@@ -335,11 +335,8 @@ final class Session implements SessionHandler {
       connection.closeWithError(
           new SqlException(
               SqlError.SCHEMA_MISMATCH,
-              "The columns of '%s' are %s, but %s may keep former names; connect again"
-                  .formatted(
-                      query.getTableName(),
-                      layout.getNames(),
-                      connection.cachesColumnCount() ? "DBI" : "PDO")));
+              "The columns of '%s' are %s, but PDO may keep former names; connect again"
+                  .formatted(query.getTableName(), layout.getNames())));
     }
   }
 
