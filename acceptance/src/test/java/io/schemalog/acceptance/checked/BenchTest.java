@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,8 +46,10 @@ final class BenchTest {
   @Test
   void expandThenContractCausesNoClientError() throws IOException {
     AtomicBoolean finished = new AtomicBoolean();
+    // The processes need different times to start, and must measure the same interval.
+    Instant start = Instant.now().plusSeconds(25);
     List<CompletableFuture<CommandResult>> results =
-        Stream.of("run", "consume", "monitor").map(this::startMeasurement).toList();
+        Stream.of("run", "consume", "monitor").map(name -> startMeasurement(name, start)).toList();
     results.getFirst().whenComplete((_, _) -> finished.set(true));
     for (int round = 1; !finished.get(); round++) {
       String script =
@@ -135,12 +138,14 @@ final class BenchTest {
     }
   }
 
-  private CompletableFuture<CommandResult> startMeasurement(String name) {
+  private CompletableFuture<CommandResult> startMeasurement(String name, Instant start) {
     List<String> arguments =
         new ArrayList<>(
             List.of(
                 "bench",
                 name,
+                "--start-at",
+                Long.toString(start.getEpochSecond()),
                 "--warm-up",
                 "0s",
                 "--duration",

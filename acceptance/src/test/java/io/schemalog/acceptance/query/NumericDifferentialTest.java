@@ -588,6 +588,12 @@ class NumericDifferentialTest {
     assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
   }
 
+  @Test
+  void anInvalidDateThatMayBeAnArgumentIsRefused() {
+    String sql = "SELECT id FROM sample WHERE '2020-01-02' BETWEEN day AND '9999'";
+    assertThat(createSamples(1).execute(sql, List.of()).toString()).contains("1525");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"label BETWEEN '5' AND IFNULL(stock, 0)", "grade BETWEEN 1 AND '2'"})
   void textIndexIsNotSearchedForANumericRange(String condition) {
