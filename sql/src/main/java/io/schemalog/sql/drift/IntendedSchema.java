@@ -221,9 +221,40 @@ public final class IntendedSchema {
       if (!name.equals(target)) {
         requireSameGeneration(
             requireNonNull(tables.get(table)), requireNonNull(actual.findColumn(name)), target);
+        requireUnambiguousNames(
+            history, Lineages.listNames(requireNonNull(actual.findColumn(name))), target);
       }
     });
     return intendedNames;
+  }
+
+  /**
+   * Throws if a shard's column has {@code names} that the scripts' column {@code target} never had,
+   * and that another column has had since {@code target} last used the current one, if it ever did.
+   *
+   * @param history the columns after each statement, newest first
+   */
+  private static void requireUnambiguousNames(
+      List<List<Item>> history, List<String> names, String target) {
+    long targetId =
+        history.getFirst().stream()
+            .filter(item -> item.getName().equals(target))
+            .findFirst()
+            .orElseThrow()
+            .id();
+    List<Item> uses =
+        history.stream()
+            .flatMap(List::stream)
+            .filter(item -> item.getName().equals(names.getLast()))
+            .toList();
+    if (uses.stream().noneMatch(item -> item.id() == targetId && item.names().equals(names))
+        && uses.stream()
+            .takeWhile(item -> item.id() != targetId)
+            .anyMatch(item -> item.names().equals(names))) {
+      throw new UnrepairableException(
+          "column `%s` may be another column of the file than `%s`; rename or drop it yourself, or pass a dump as --file"
+              .formatted(names.getLast(), target));
+    }
   }
 
   /**

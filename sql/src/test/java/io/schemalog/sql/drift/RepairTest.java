@@ -141,6 +141,40 @@ class RepairTest {
   }
 
   @Test
+  void laterColumnOfATemporaryNameIsNotRenamed() {
+    String executedSql =
+        """
+        CREATE TABLE t (id INT PRIMARY KEY, price INT);
+        ALTER TABLE t RENAME COLUMN price TO cost;
+        ALTER TABLE t RENAME COLUMN cost TO price;
+        ALTER TABLE t ADD cost INT;
+        ALTER TABLE t ADD note INT
+        """;
+    cluster.rollOut(ALL_SHARDS, executedSql.split(";"));
+    cluster.rollOut(ALL_SHARDS, "ALTER TABLE t DROP price");
+    assertThat(planRepair(executedSql + "; ALTER TABLE t DROP cost", false))
+        .contains("not repaired", "column `cost` may be another column")
+        .doesNotContain("ALTER");
+  }
+
+  @Test
+  void renamedColumnIsNotRenamedToItsSuccessor() {
+    String executedSql =
+        """
+        CREATE TABLE t (id INT PRIMARY KEY, a INT);
+        ALTER TABLE t ADD c INT;
+        ALTER TABLE t RENAME COLUMN c TO b;
+        ALTER TABLE t ADD c INT;
+        ALTER TABLE t DROP a
+        """;
+    cluster.rollOut(ALL_SHARDS, executedSql.split(";"));
+    cluster.rollOut(ALL_SHARDS, "ALTER TABLE t DROP c");
+    assertThat(planRepair(executedSql + "; ALTER TABLE t DROP b", false))
+        .contains("not repaired", "column `b` may be another column")
+        .doesNotContain("ALTER");
+  }
+
+  @Test
   void secondRotationIsFollowedIfOnlyTheFirstIsRecorded() {
     String rotation = "; RENAME TABLE t TO old; CREATE TABLE t LIKE old";
     String executedSql = CREATE + rotation + "; DROP TABLE old; ALTER TABLE t ADD c INT";
