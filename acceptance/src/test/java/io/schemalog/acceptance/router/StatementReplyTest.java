@@ -227,6 +227,21 @@ class StatementReplyTest {
   }
 
   @Test
+  void ddlCommitsButIsRefusedIfTheSessionHasBecomeReadOnly() throws SQLException {
+    createLines("retained");
+    try (Connection connection = cluster.connect("orders", "useLocalSessionState=true");
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN");
+      statement.execute("UPDATE retained SET amount = amount + 1 WHERE id = 1");
+      statement.execute("SET SESSION TRANSACTION READ ONLY");
+      assertThatThrownBy(() -> statement.execute("DROP TABLE retained"))
+          .hasMessageContaining("Cannot execute statement in a READ ONLY transaction");
+    }
+    assertThat(cluster.queryRows("orders", "SELECT amount FROM retained ORDER BY line"))
+        .containsExactly("6", "7");
+  }
+
+  @Test
   @RequiresTool(ExternalTool.NODE_MYSQL2)
   void queuedWritesOfAnUnknownDriverDoNotRunOutsideTheirTransaction() throws SQLException {
     createLines("pipelined");

@@ -368,7 +368,14 @@ final class Session implements SessionHandler {
     if (commits) {
       var _ = DdlResolver.parse(sql, DdlRules.forCluster(context.getShardCount()));
     }
-    state.commit(() -> applySchemaChange(target, sql, commits));
+    state.commit(() -> {
+      // After the commit, the session's access mode applies instead of the transaction's.
+      if (state.isReadOnly()) {
+        connection.sendError(createReadOnlyError());
+      } else {
+        applySchemaChange(target, sql, commits);
+      }
+    });
   }
 
   private void applySchemaChange(Target target, String sql, boolean committed) {
@@ -401,9 +408,13 @@ final class Session implements SessionHandler {
           "Target '" + state.formatTarget(target) + "' is read-only; use it without @replica");
     }
     if (state.isReadOnly()) {
-      throw new SqlException(
-          SqlError.READ_ONLY_TRANSACTION, "Cannot execute statement in a READ ONLY transaction.");
+      throw createReadOnlyError();
     }
+  }
+
+  private static SqlException createReadOnlyError() {
+    return new SqlException(
+        SqlError.READ_ONLY_TRANSACTION, "Cannot execute statement in a READ ONLY transaction.");
   }
 
   private void requireNoBinaryColumn(Query query, Target target) {
