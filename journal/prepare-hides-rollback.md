@@ -6,3 +6,4 @@
 - **Fix.** For both JDBC drivers, that rollback counts as hidden, so the next query or `COMMIT` gets 1213.
 - **Test.** `InterruptedStatementTest.commitFailsIfTheDriverHidTheRollbackOfAPrepare`.
 - **Cost.** None for an application that sends `ROLLBACK` after an error.
+- **Implicit commit.** A second tester lost the transaction through `START TRANSACTION`, which commits. That now gets one 1213 too, also if the driver did report the prepare's error; the same test failed before.

@@ -115,11 +115,17 @@ class InterruptedStatementTest {
       writer.setAutoCommit(false);
       execute(writer, "INSERT INTO line VALUES (1, '')");
 
-      writer
-          .prepareStatement("SELECT id FROM line WHERE note = '" + "x".repeat(5_000_000) + "'")
-          .close();
+      String largeQuery = "SELECT id FROM line WHERE note = '" + "x".repeat(5_000_000) + "'";
+      writer.prepareStatement(largeQuery).close();
 
       assertThatThrownBy(writer::commit).hasMessageContaining("has rolled back the transaction");
+
+      execute(writer, "INSERT INTO line VALUES (1, '')");
+      writer.prepareStatement(largeQuery).close();
+
+      assertThatThrownBy(() -> execute(writer, "START TRANSACTION"))
+          .hasMessageContaining("has rolled back the transaction");
+      execute(writer, "START TRANSACTION");
     }
   }
 

@@ -29,6 +29,9 @@ final class RollbackGuard {
    */
   private boolean isRollbackHidden;
 
+  /** The application has seen no error, so its BEGIN is an implicit commit, not a retry. */
+  private boolean isErrorDiscarded;
+
   private @Nullable Long queueDeadlineNanos;
   private long queryStartNanos;
 
@@ -45,6 +48,7 @@ final class RollbackGuard {
     mayContinueBatch = false;
     hasBatchFailed &= isWrite;
     isRollbackHidden &= isWrite;
+    isErrorDiscarded = false;
     if (isRefused) {
       throw createRefusal();
     }
@@ -69,7 +73,9 @@ final class RollbackGuard {
 
   /** Answers a commit of the rolled-back transaction with 1213, and returns whether it did. */
   boolean tryRefuseStatement(SessionStatement statement) {
-    boolean commits = statement instanceof SessionStatement.Commit;
+    boolean commits =
+        statement instanceof SessionStatement.Commit
+            || (isErrorDiscarded && statement instanceof SessionStatement.Begin);
     boolean setsAutocommit =
         statement instanceof SessionStatement.SetVariables set
             && set.assignments().stream()
@@ -114,8 +120,8 @@ final class RollbackGuard {
   /** Without {@code isAutocommit}, queued writes begin a transaction, which ROLLBACK undoes. */
   void onRolledBack(boolean mayBeWrite, SqlError cause, boolean isAutocommit) {
     mayContinueBatch = mayBeWrite && connection.isConnectorJ() && cause != SqlError.CONFLICT;
-    isRollbackHidden =
-        (hasBatchFailed && connection.isMariadbConnectorJ()) || connection.mayDiscardError();
+    isErrorDiscarded = connection.mayDiscardError();
+    isRollbackHidden = (hasBatchFailed && connection.isMariadbConnectorJ()) || isErrorDiscarded;
     if (isAutocommit && connection.queuesStatements()) {
       queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
     }
@@ -130,6 +136,7 @@ final class RollbackGuard {
   void reset() {
     onBatchEnded();
     isRollbackHidden = false;
+    isErrorDiscarded = false;
     queueDeadlineNanos = null;
   }
 
