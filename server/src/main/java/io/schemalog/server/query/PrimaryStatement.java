@@ -145,7 +145,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   /** {@link LockTable#release} wakes every waiter of a row unless one takes its lock at once. */
   @Override
   boolean mustYield() {
-    return transaction != null && lockWait != null
+    return (transaction != null && lockWait != null)
         ? service.getFirstStepBudget().exceedsHardLimit()
         : super.mustYield();
   }
