@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.schemalog</groupId>
   <artifactId>schemalog</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A position-versioned schema tracker for a sharded database.</description>
 
