@@ -44,6 +44,11 @@ public sealed interface LogRecord {
               (record, writer) -> record.writes().encode(writer),
               reader -> new RecordWrites(WriteRecords.decode(reader)))
           .add(
+              7,
+              ClockStepped.class,
+              (record, writer) -> record.interval().encode(writer),
+              reader -> new ClockStepped(ClockInterval.decode(reader)))
+          .add(
               10,
               RolloutsReleased.class,
               (record, writer) -> writer.writeStrings(record.rolloutIds()),
@@ -199,6 +204,9 @@ public sealed interface LogRecord {
 
   /** From here on, {@code floor} is the earliest position at which a reader can resume. */
   record PruneFloor(LogPosition floor) implements LogRecord {}
+
+  /** From here on, lookups of the times in {@code interval} are refused. */
+  record ClockStepped(ClockInterval interval) implements LogRecord {}
 
   /** A compare-and-set of a system record, which is evaluated when the entry is applied. */
   record RecordWrite(WriteRecord write) implements LogRecord {}

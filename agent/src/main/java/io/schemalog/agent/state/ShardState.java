@@ -1,5 +1,6 @@
 package io.schemalog.agent.state;
 
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.Column;
@@ -53,6 +54,9 @@ public final class ShardState {
   private RolloutFences fences = new RolloutFences();
   private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
   private Timeline timeline = Timeline.EMPTY;
+  private TermHistory terms = TermHistory.EMPTY;
+  private ClockIntervals clockIntervals = ClockIntervals.EMPTY;
+  private long latestTimeMillis;
 
   public ShardState(int shard, EventLoop loop, Executor background, MemoryLimits limits) {
     this.shard = shard;
@@ -124,6 +128,19 @@ public final class ShardState {
     return timeline;
   }
 
+  public TermHistory getTerms() {
+    return terms;
+  }
+
+  public ClockIntervals getClockIntervals() {
+    return clockIntervals;
+  }
+
+  /** Returns the latest time of any applied entry. */
+  public long getLatestTimeMillis() {
+    return latestTimeMillis;
+  }
+
   /** Returns an index after which no applied entry has rows or a schema change. */
   public long getLastEventIndex() {
     return lastEventIndex;
@@ -138,10 +155,11 @@ public final class ShardState {
   public void apply(long term, long index, long timeMillis, LogRecord record) {
     timeline = timeline.boundUnknownTimes(timeMillis);
     switch (record) {
-      case LogRecord.NoOp _,
-          LogRecord.SourceStopped _,
-          LogRecord.StatementAttempt _,
-          LogRecord.AttemptsEnded _ -> {}
+      case LogRecord.NoOp _ ->
+          terms = terms.add(new TermHistory.TermStart(term, index, latestTimeMillis, timeMillis));
+      case LogRecord.ClockStepped(ClockInterval interval) ->
+          clockIntervals = clockIntervals.add(interval);
+      case LogRecord.SourceStopped _, LogRecord.StatementAttempt _, LogRecord.AttemptsEnded _ -> {}
       case LogRecord.Transaction transaction -> {
         requestResults.add(transaction, term);
         lastEventIndex = index;
@@ -176,6 +194,7 @@ public final class ShardState {
         pruneAndMeasureHistory();
       }
     }
+    latestTimeMillis = Math.max(latestTimeMillis, timeMillis);
     appliedTerm = term;
     appliedIndex = index;
   }
@@ -198,6 +217,9 @@ public final class ShardState {
       fences = metadata.fences();
       rolloutArchive = metadata.rolloutArchive();
       timeline = metadata.timeline();
+      terms = metadata.terms();
+      clockIntervals = metadata.clockIntervals();
+      latestTimeMillis = metadata.latestTimeMillis();
       lastEventIndex = index;
       // Voids the prunings in progress.
       pruneCountAtRestore = ++pruneCount;
