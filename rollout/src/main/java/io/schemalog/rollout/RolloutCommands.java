@@ -195,7 +195,7 @@ final class RolloutCommands {
     store.requireNotReverted(id);
     if (usageRequirement == null && store.findUsageRequirement(id).isPresent()) {
       throw new RolloutException(
-          "rollout %s was started with --require-unused-for, which a command before release 0.4.1 does not check again; resume it with a later one"
+          "rollout %s was started with --require-unused-for; use 'rollout resume', which checks it again"
               .formatted(id));
     }
     Function<Rollout, RolloutStatus> transition =

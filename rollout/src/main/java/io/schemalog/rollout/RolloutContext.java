@@ -14,7 +14,6 @@ import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.control.VersionReference;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,32 +82,9 @@ record RolloutContext(
         repeating, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
   }
 
-  /**
-   * Runs the changes of {@code request} in order, up to the first that is refused. A primary before
-   * release 0.4.1 keeps no order, so it gets them one at a time.
-   */
+  /** Runs the changes of {@code request} in order, up to the first that is refused. */
   List<ChangeOutcome> applyChanges(int shard, ControlRequest.ApplySchemaChanges request) {
-    try {
-      return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
-    } catch (SqlException e) {
-      if (e.error() != SqlError.NOT_SUPPORTED || request.encodedChanges().size() == 1) {
-        throw e;
-      }
-    }
-    List<ChangeOutcome> outcomes = new ArrayList<>();
-    for (byte[] change : request.encodedChanges()) {
-      ControlRequest.ApplySchemaChanges single =
-          new ControlRequest.ApplySchemaChanges(
-              request.epoch(),
-              request.validateOnly(),
-              request.requiresExactValues(),
-              List.of(change));
-      outcomes.add(
-          outcomes.isEmpty() || ChangeOutcome.isSuccess(outcomes.getLast())
-              ? applyChanges(shard, single).getFirst()
-              : new ChangeOutcome.Absent());
-    }
-    return outcomes;
+    return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
   }
 
   /**

@@ -104,17 +104,6 @@ public final class RolloutService implements SchemaChangeService {
           }
 
           @Override
-          public @Nullable RouterResponse findRevisionRefusal(
-              RouterRequest request, int peerRevision) {
-            return peerRevision == 0
-                    && request instanceof RouterRequest.CompleteRollout complete
-                    && !complete.dryRun()
-                ? new RouterResponse.Failed(
-                    "rollout complete of release 0.3.0 does not check for readers of the old names; use the current command")
-                : null;
-          }
-
-          @Override
           public @Nullable RouterResponse findSizeRefusal(int length) {
             return length - REQUEST_HEADER_BYTES <= HeapLimits.MAX_STATEMENT_BYTES
                 ? null

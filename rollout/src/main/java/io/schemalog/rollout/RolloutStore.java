@@ -100,7 +100,7 @@ final class RolloutStore {
       @Nullable Long requestId,
       Runnable precondition) {
     RolloutSpec spec = plan.spec();
-    byte[] specValue = SpecFormat.encodeSpec(plan);
+    byte[] specValue = SpecFormat.encodeSpec(plan.spec());
     List<String> queueTables =
         spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
     byte[] queueValue =

@@ -115,9 +115,8 @@ final class ShardRevert implements ShardTask {
                 new ControlRequest.ApplySchemaChanges(
                     0, /* validateOnly= */ true, requiresExactValues, encodeChanges(batch, null)));
         for (int index = 0; index < batch.size(); index++) {
-          // A MySQL shard's leader of release 0.4.0 always requires exact values.
-          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected
-              && !(allowBreaking && asksForFlag(rejected))) {
+
+          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected) {
             String table = batch.get(index).tables().getFirst().name();
             conflicts.add("table " + table + ": " + rejected.error().getMessage());
           }

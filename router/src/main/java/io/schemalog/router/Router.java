@@ -27,7 +27,6 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
-import io.schemalog.router.routing.UnknownWrites;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.session.SessionRegistry;
 import io.schemalog.router.usage.RouterUsage;
@@ -103,7 +102,7 @@ final class Router {
     RoutingSettings settings =
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
-    UnknownWrites unknownWrites = new UnknownWrites();
+
     SessionRegistry sessionRegistry = createSessionRegistry(controlLoop, config, name);
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
@@ -129,7 +128,6 @@ final class Router {
               plans,
               settings,
               metrics,
-              unknownWrites,
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());

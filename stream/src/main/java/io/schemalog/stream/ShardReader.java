@@ -213,7 +213,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void onClock(Clock clock, Connection<StreamMessage> source) {
     try {
-      source.send(cursor.getLocator().onClock(clock, source.getPeerRevision()));
+      source.send(cursor.getLocator().onClock(clock));
     } catch (IllegalArgumentException e) {
       finish(new Delivery.InvalidStart(e));
     }

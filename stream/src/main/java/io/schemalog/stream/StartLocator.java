@@ -41,7 +41,7 @@ final class StartLocator {
    *
    * @throws IllegalArgumentException if the start time is too far in the primary's future
    */
-  Request onClock(Clock clock, int peerRevision) {
+  Request onClock(Clock clock) {
     Instant serverTime = Instant.EPOCH.plus(clock.epochMicros(), ChronoUnit.MICROS);
     if (estimate != null) {
       return estimate.addSample(serverTime)
@@ -55,9 +55,7 @@ final class StartLocator {
       throw new IllegalArgumentException(
           "start time " + time + " is in the future: the primary's clock shows " + serverTime);
     }
-    return peerRevision >= 2
-        ? new StreamMessage.LocateCommit(time.toEpochMilli())
-        : new Locate(time.toEpochMilli());
+    return new StreamMessage.LocateCommit(time.toEpochMilli());
   }
 
   /** Returns the instant of a {@link StartPoint.Now} by the primary's clock, and else null. */

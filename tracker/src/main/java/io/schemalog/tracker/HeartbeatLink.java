@@ -134,7 +134,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
 
   @Override
   public void onOpen(Connection<TrackerMessage> opened) {
-    if (getSkippedHeartbeatCount(opened) > 0) {
+    if (skippedHeartbeatCount > 0) {
       opened.send(new TrackerMessage.LimitHeartbeats(skippedHeartbeatCount));
     }
   }
@@ -152,7 +152,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
         !status.reachable() || next.role() != heartbeat.role() || next.term() != heartbeat.term();
     heartbeat = next;
     status = ServerStatus.of(node, true, next);
-    silentTickCount = -getSkippedHeartbeatCount(source) * TICKS_PER_HEARTBEAT;
+    silentTickCount = -skippedHeartbeatCount * TICKS_PER_HEARTBEAT;
     backoff.reset();
     refusalLogged = false;
     listener.onHeartbeat(this, roleChanged);
@@ -171,10 +171,6 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     }
     loop.schedule(backoff.nextDelay(), () -> connectionQueue.addLink(this));
     markUnreachable();
-  }
-
-  private int getSkippedHeartbeatCount(Connection<TrackerMessage> opened) {
-    return opened.getPeerRevision() >= 1 ? skippedHeartbeatCount : 0;
   }
 
   private void markUnreachable() {

@@ -145,11 +145,10 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       expectedAcknowledgements.add(subscription);
     }
     updateAwaitsAcknowledgement = false;
-    boolean compacts =
-        requireNonNull(connection).getPeerRevision() > 0 && remainingFullDeltaCount == 0;
+    boolean compacts = remainingFullDeltaCount == 0;
     remainingFullDeltaCount = Math.max(0, remainingFullDeltaCount - 1);
-    connection.send(
-        compacts && update instanceof Delta delta ? CompactDelta.compact(delta) : update);
+    requireNonNull(connection)
+        .send(compacts && update instanceof Delta delta ? CompactDelta.compact(delta) : update);
   }
 
   void sendHeartbeat(Heartbeat heartbeat) {
@@ -167,8 +166,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   private void writeHeartbeat(Connection<TrackerMessage> subscriber, Heartbeat heartbeat) {
     long distantTerm = heartbeat.term() - ShardSubscription.MIN_RESTORE_TERM_GAP;
     if ((lastHeartbeat == null ? 0 : lastHeartbeat.term()) <= distantTerm
-        && host.getLastJumpTerm() <= distantTerm
-        && subscriber.getPeerRevision() >= 2) {
+        && host.getLastJumpTerm() <= distantTerm) {
       subscriber.send(new ElectedTerms(host.getLastJumpTerm(), heartbeat.term()));
     }
     lastHeartbeat = heartbeat;

@@ -69,7 +69,7 @@ public sealed interface TrackerMessage
 
   /**
    * States that elections alone have raised the server's term from {@code firstTerm} to {@code
-   * lastTerm}. Precedes a heartbeat that could be taken for a restore. From revision 2.
+   * lastTerm}. Precedes a heartbeat that could be taken for a restore.
    */
   record ElectedTerms(long firstTerm, long lastTerm) implements TrackerMessage {
     private void encode(ByteWriter writer) {

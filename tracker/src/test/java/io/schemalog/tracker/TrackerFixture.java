@@ -144,10 +144,6 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
         .toList();
   }
 
-  void setPeerRevision(int revision) {
-    transport.peerRevision = revision;
-  }
-
   int getConnectionAttemptCount() {
     return transport.connectionAttemptCount;
   }

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -148,39 +147,6 @@ final class MysqlStopTest {
     shard.run("cluster", "up").requireSuccess();
 
     assertThat(shard.waitUntilStopped()).contains("another transaction than the saved one", gtid);
-  }
-
-  @Test
-  @RequiresTool(ExternalTool.RELEASE_0_4_0)
-  void boundedReaderOfThePreviousReleaseWaitsForAStoppedShard(@TempDir Path directory)
-      throws Exception {
-    String lastEvent =
-        shard
-            .runForJson("stream", "--from", "earliest", "--until", "now")
-            .getLast()
-            .findValue("position")
-            .asText();
-    shard.execute("SET binlog_format = STATEMENT", "INSERT item VALUES (2, 'two')");
-    shard.waitUntilStopped();
-
-    Path output = directory.resolve("stream.log");
-    Process reader =
-        new ProcessBuilder(
-                System.getenv("PREVIOUS_SCHEMALOG"),
-                "stream",
-                "--from=" + lastEvent,
-                "--until=now",
-                "--cluster=" + shard.cluster)
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      FollowedShard.waitUntil(
-          () -> !reader.isAlive() || Files.readString(output).contains("still retrying"));
-      assertThat(reader.isAlive()).as(Files.readString(output)).isTrue();
-    } finally {
-      reader.destroyForcibly().waitFor();
-    }
   }
 
   @Test

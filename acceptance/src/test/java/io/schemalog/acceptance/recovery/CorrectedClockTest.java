@@ -57,7 +57,7 @@ final class CorrectedClockTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  @RequiresTool({ExternalTool.FAKETIME, ExternalTool.RELEASE_0_4_0})
+  @RequiresTool(ExternalTool.FAKETIME)
   void timeThatTheClockShowedTwiceMeansItsFirstOccurrence(boolean restarts, @TempDir Path root)
       throws Exception {
     try (TestMachines machines = new TestMachines(root)) {
@@ -80,8 +80,6 @@ final class CorrectedClockTest {
           "the clocks have passed the time again",
           () -> Instant.now().plus(offset).isAfter(start.plusSeconds(1)));
 
-      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
-      machines.usePreviousRelease(HOSTS.getFirst());
       assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
     }
   }

@@ -288,18 +288,6 @@ final class SeveralMachinesTest {
     assertPeersExitAndCanBeRebuilt();
   }
 
-  @Test
-  @RequiresTool(ExternalTool.RELEASE_0_4_0)
-  void peersOfThePreviousReleaseThatRanThroughARestoreExit() throws Exception {
-    machines.killAll();
-    HOSTS.forEach(host -> runRestore(host).requireSuccess());
-    HOSTS.subList(1, 3).forEach(machines::usePreviousRelease);
-    machines.startAndWait();
-    restoreFirstMachineOntoEmptyDisk();
-
-    assertPeersExitAndCanBeRebuilt();
-  }
-
   @ParameterizedTest
   @ValueSource(ints = {-2, 2})
   @RequiresTool(ExternalTool.FAKETIME)

@@ -72,8 +72,7 @@ public sealed interface RouterRequest {
    * @param keepOldNames whether renamed columns keep their old names until {@link CompleteRollout}
    * @param maxReplicaLag as in {@link RolloutPace}
    * @param shards the shards to change, or none for all
-   * @param mayQueue false if the sender has made a check that waiting would outdate. A command
-   *     before revision 2 omits it, and a router before it gets no such request.
+   * @param mayQueue false if the sender has made a check that waiting would outdate.
    */
   record StartRollout(
       long requestId,
@@ -168,9 +167,7 @@ public sealed interface RouterRequest {
 
   record GetRollout(String id) implements RouterRequest {}
 
-  /**
-   * From revision 2. A KILL QUERY that another router got; see {@link RouterResponse.Interruption}.
-   */
+  /** A KILL QUERY that another router got; see {@link RouterResponse.Interruption}. */
   record InterruptQuery(long connectionId) implements RouterRequest {}
 
   /** Answered once no further shard can save the change. */
@@ -180,7 +177,7 @@ public sealed interface RouterRequest {
    * Also replaces those parts of the {@link RolloutPace} that are not null.
    *
    * @param observedEpoch the rollout's epoch when the command was given, so that a later pause
-   *     invalidates it; 0 if that is unknown, as before revision 2
+   *     invalidates it; 0 if that is unknown
    */
   record ResumeRollout(
       String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag, long observedEpoch)
@@ -273,8 +270,8 @@ public sealed interface RouterRequest {
   }
 
   /**
-   * From revision 2. A {@code command} whose sender has found {@code requirement} met. A rollout
-   * that it creates stores the requirement, and is resumed only by such a request.
+   * A {@code command} whose sender has found {@code requirement} met. A rollout that it creates
+   * stores the requirement, and is resumed only by such a request.
    */
   record UsageChecked(UsageRequirement requirement, RouterRequest command)
       implements RouterRequest {

@@ -67,7 +67,7 @@ final class StreamSession {
   private final StreamContext context;
   private final StreamSource source;
   private final ReaderChannel channel;
-  private final OldNameTranslator oldNames;
+
   private @Nullable Subscription subscription;
   private final Consumer<ReaderRecord> readerListener;
   private boolean requested;
@@ -80,7 +80,7 @@ final class StreamSession {
     this.context = context;
     this.readerListener = readerListener;
     this.source = context.source();
-    this.oldNames = new OldNameTranslator(source);
+
     this.channel = new ReaderChannel(connection, context.sendBuffers());
   }
 
@@ -276,7 +276,7 @@ final class StreamSession {
     } else if (coverage != null && coverage.attachedIndex() == 0) {
       decline("the shard does not follow MySQL yet");
     } else {
-      boolean isPresentTime = !usesCommitTimes && channel.locatesOnlyPresentTime();
+      boolean isPresentTime = !usesCommitTimes;
       TimeLookup lookup = context.log().createTimeLookup(timeMillis);
       context
           .reads()
@@ -393,13 +393,11 @@ final class StreamSession {
       decline("the server does not store entry " + position.index());
     } else if (!stored.equals(position)) {
       channel.finish(new Foreign("the entry at that index is " + stored));
-    } else if (stop != null
-        && (!channel.supportsStopNotice()
-            || position.index() >= source.getAppliedPosition().index())) {
+    } else if (stop != null && position.index() >= source.getAppliedPosition().index()) {
       // A reader first passes the entries without events, so that pruning them does not refuse it.
       decline(stop);
     } else {
-      Subscription admitted = new Subscription(context, channel, request, position, oldNames);
+      Subscription admitted = new Subscription(context, channel, request, position);
       if (admitted.tryReserveMemory()) {
         subscription = admitted;
         admitted.start(readerListener);
@@ -413,7 +411,7 @@ final class StreamSession {
     List<TableDefinition> definitions = new ArrayList<>();
     ByteWriter encoded = new ByteWriter();
     for (Fingerprint fingerprint : fingerprints) {
-      TableDefinition definition = oldNames.findDefinition(fingerprint);
+      TableDefinition definition = source.getHistory().findDefinition(fingerprint);
       if (definition == null) {
         // Pruned since the batch was sent. Subscribing again gives the reader the exact refusal.
         decline("definition " + fingerprint + " is not retained");

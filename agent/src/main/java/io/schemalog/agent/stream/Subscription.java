@@ -22,10 +22,8 @@ import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Subscribed;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
-import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +62,7 @@ final class Subscription {
   private final ReaderChannel channel;
   private final Subscribe request;
   private final ConsumerLag consumerLag = new ConsumerLag();
-  private final OldNameTranslator oldNames;
+
   private LogPosition position;
   private long positionTimestampMillis;
   private long polledIndex;
@@ -84,12 +82,7 @@ final class Subscription {
   private int ticksOnFallback;
 
   Subscription(
-      StreamContext context,
-      ReaderChannel channel,
-      Subscribe request,
-      LogPosition position,
-      OldNameTranslator oldNames) {
-    this.oldNames = oldNames;
+      StreamContext context, ReaderChannel channel, Subscribe request, LogPosition position) {
     this.context = context;
     this.source = context.source();
     this.channel = channel;
@@ -178,7 +171,7 @@ final class Subscription {
     } else {
       // On a stopped shard, each record would be another entry for which the reader connects.
       accepted = source.findStopAfter(position.index()) == null;
-      if (!accepted && channel.supportsCatchUpMessages()) {
+      if (!accepted) {
         channel.send(new LogEnd(source.getAppliedPosition().index()));
       }
       channel.send(response);
@@ -231,14 +224,8 @@ final class Subscription {
 
   /** Without memory for {@code slice}, the reader rereads it from the log at the next tick. */
   boolean trySendSlice(Slice slice) {
-    byte[] records =
-        channel.supportsCommitTimes() ? slice.records() : StreamRecord.unwrapAll(slice.records());
-    if (!channel.selectsColumnNames()) {
-      records = oldNames.translateRecords(records);
-    }
-    Batch batch = new Batch(position.index(), slice.mark(), records);
-    if (!channel.trySendBatch(
-        batch, Arrays.equals(records, slice.records()) ? slice.compressed() : null)) {
+    Batch batch = new Batch(position.index(), slice.mark(), slice.records());
+    if (!channel.trySendBatch(batch, slice.compressed())) {
       waitsForMemory = true;
       live = false;
       logScan = null;
@@ -344,9 +331,7 @@ final class Subscription {
   }
 
   private void sendLogSlice(Slice slice) {
-    if (channel.supportsCatchUpMessages()) {
-      channel.send(new LogEnd(source.getAppliedPosition().index()));
-    }
+    channel.send(new LogEnd(source.getAppliedPosition().index()));
     trySendSlice(slice);
   }
 
@@ -361,7 +346,7 @@ final class Subscription {
 
   /** Compression takes longer than reading, so it is left out while it would slow a reader down. */
   private void readSlice(Supplier<Slice> task, Consumer<Slice> sender) {
-    boolean compresses = channel.supportsCatchUpMessages() && context.reads().hasSpareTime();
+    boolean compresses = context.reads().hasSpareTime();
     read(compresses ? () -> task.get().compress() : task, sender);
   }
 

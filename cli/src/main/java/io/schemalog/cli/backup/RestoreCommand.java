@@ -152,10 +152,15 @@ public final class RestoreCommand implements Runnable {
 
   private static boolean isOwnServer(RpcClient<?, ?> rpc, NodeName node) {
     try {
-      var _ = Futures.await(rpc.getPeerRevision(node, HANDSHAKE_TIMEOUT));
+      Futures.await(rpc.connect(node, HANDSHAKE_TIMEOUT));
       return true;
-    } catch (HandshakeException | UncheckedIOException _) {
+    } catch (HandshakeException e) {
+      if (e.isReleaseMismatch()) {
+        throw e;
+      }
       return false; // The address belongs to another cluster, such as that of the backup.
+    } catch (UncheckedIOException _) {
+      return false;
     }
   }
 

@@ -34,8 +34,8 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
   }
 
   /**
-   * Retries until a server answers or the caller completes the result, which is empty if a server
-   * is older than 0.4.1 or the requested time is pruned.
+   * Retries until a server answers or the caller completes the result, which is empty if the
+   * requested time is pruned.
    */
   static <T> CompletableFuture<Optional<T>> start(
       EventLoop loop, int shard, StreamMessage.Request request, Class<T> responseType) {
@@ -62,12 +62,7 @@ final class ShardLookup<T> implements ConnectionHandler<StreamMessage> {
 
   @Override
   public void onOpen(Connection<StreamMessage> connection) {
-    if (connection.getPeerRevision() >= 2) {
-      connection.send(request);
-    } else {
-      result.complete(Optional.empty());
-      connection.close();
-    }
+    connection.send(request);
   }
 
   @Override

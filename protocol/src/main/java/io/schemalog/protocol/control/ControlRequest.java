@@ -103,7 +103,7 @@ public sealed interface ControlRequest {
    */
   record DescribeAliasedTables() implements ControlRequest {}
 
-  /** Primary, from revision 1. Gets {@link ControlResponse.Versions}. */
+  /** Primary. Gets {@link ControlResponse.Versions}. */
   record DescribeVersions(List<String> tables) implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Tables} with all tables that it has applied. */
@@ -112,7 +112,7 @@ public sealed interface ControlRequest {
   /**
    * Primary. Gets {@link ControlResponse.ChangeOutcomes} once every change is saved or refused. The
    * changes continue if the connection closes. They run in order, up to the first that is refused;
-   * if they are only validated, or before revision 2, they are independent of each other.
+   * if they are only validated, they are independent of each other.
    *
    * @param epoch compared with the fence of each change's rollout; ignored outside a rollout
    * @param validateOnly logs nothing: a change that would be saved gets {@link
@@ -121,9 +121,8 @@ public sealed interface ControlRequest {
    *     MySQL, that is checked for a revert; for any other statement the sender has checked it, and
    *     other DDL is excluded.
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
-   * @param deadlineNanos from revision 2, the reading of {@link GetClock} from which a change that
-   *     is not yet logged gets {@link ChangeOutcome.Absent}. A repetition of the request extends
-   *     it.
+   * @param deadlineNanos the reading of {@link GetClock} from which a change that is not yet logged
+   *     gets {@link ChangeOutcome.Absent}. A repetition of the request extends it.
    */
   record ApplySchemaChanges(
       long epoch,
@@ -257,10 +256,10 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Any server, from revision 2. Gets {@link ControlResponse.Clock}. */
+  /** Any server. Gets {@link ControlResponse.Clock}. */
   record GetClock() implements ControlRequest {}
 
-  /** From revision 2. Gets {@link ControlResponse.Stall}. */
+  /** Gets {@link ControlResponse.Stall}. */
   record GetStall() implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Status}. */
@@ -315,8 +314,7 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary, from revision 2. Gets the {@link ControlResponse.Inspection} of {@code tables} on the
-   * MySQL primary.
+   * Primary. Gets the {@link ControlResponse.Inspection} of {@code tables} on the MySQL primary.
    *
    * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
    * @param rolloutId if not null, the result instead has the tables that this rollout changed, with

@@ -138,7 +138,7 @@ public sealed interface QueryRequest extends QueryMessage {
 
   /**
    * The client got an error instead of a locking read's rows, so it still has their older values.
-   * It has no response. Since revision 2.
+   * It has no response.
    */
   record ResultLost(long transactionId) implements QueryRequest {
     void encode(ByteWriter writer) {
@@ -150,7 +150,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks a server for its term: a ping, or the witness of a {@link ReadMode#TERM_WITNESS} read. */
+  /** Asks a server for its term, as a ping. */
   record GetTerm(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -161,7 +161,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks a server for a {@link QueryResponse.Clock}. Since revision 2. */
+  /** Asks a server for a {@link QueryResponse.Clock}. */
   record GetClock(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -172,7 +172,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks the primary for a {@link QueryResponse.TableState}. Since revision 2. */
+  /** Asks the primary for a {@link QueryResponse.TableState}. */
   record GetTableState(long correlationId, String table) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -185,8 +185,8 @@ public sealed interface QueryRequest extends QueryMessage {
   }
 
   /**
-   * Ends an unfinished autocommit SELECT, and from revision 2 any statement that scans or waits for
-   * a lock. It has no response of its own. Since revision 1.
+   * Ends an unfinished autocommit SELECT, or any statement that scans or waits for a lock. It has
+   * no response of its own.
    */
   record Cancel(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
@@ -199,8 +199,8 @@ public sealed interface QueryRequest extends QueryMessage {
   }
 
   /**
-   * Sent at {@link #INTERVAL} while the connection may have transactions. After the first, a server
-   * rolls those back if the router falls silent. It has no response. Since revision 2.
+   * Sent at {@link #INTERVAL} while the connection may have transactions. A server rolls those back
+   * if the router falls silent. It has no response.
    */
   record KeepAlive() implements QueryRequest {
     public static final Duration INTERVAL = Duration.ofSeconds(2);

@@ -25,7 +25,7 @@ public sealed interface QueryResponse extends QueryMessage {
    *
    * @param term the server's term when it read the rows
    * @param content {@code rowCount} length-prefixed rows in the row codec
-   * @param table from revision 2, the table that was read, if its creation is known
+   * @param table the table that was read, if its creation is known
    */
   record Rows(
       long correlationId,
@@ -73,9 +73,9 @@ public sealed interface QueryResponse extends QueryMessage {
   /**
    * The result of a write or a commit. Outside a transaction, the write survives a failover.
    *
-   * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change, or 0
-   *     before revision 2. The log keeps this field, so the count survives a failover.
-   * @param isMatchOnly from revision 2: {@code affectedRows} is positive, but no row has changed
+   * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change. The
+   *     log keeps this field, so the count survives a failover.
+   * @param isMatchOnly {@code affectedRows} is positive, but no row has changed
    */
   record Written(long correlationId, long affectedRows, long lastInsertId, boolean isMatchOnly)
       implements QueryResponse {
@@ -187,8 +187,7 @@ public sealed interface QueryResponse extends QueryMessage {
 
   /**
    * The write had no effect, because it stores AUTO_INCREMENT values that other shards might
-   * generate. The router repeats it with {@link QueryRequest.Execute#reservedKeys}. Since revision
-   * 2.
+   * generate. The router repeats it with {@link QueryRequest.Execute#reservedKeys}.
    */
   record UnconfirmedKeys(long correlationId, ShardKeyLimits highestKeys) implements QueryResponse {
     void encode(ByteWriter writer) {

@@ -16,7 +16,7 @@ import io.schemalog.codec.ByteWriter;
  * @param term the term in which the sender believes the receiver to be the primary
  * @param firstTerm the term of the earliest attempt with an unknown outcome, or 0 if there is none
  * @param deadlineNanos the reading of the receiver's {@link QueryResponse.Clock} from which it must
- *     not log the write. Since revision 2, at the end of the request.
+ *     not log the write.
  */
 public record RequestId(
     long sessionId,

@@ -95,15 +95,12 @@ public sealed interface StreamMessage {
     }
   }
 
-  /**
-   * Like {@link Locate}, but by MySQL's commit times on a shard that follows it. From revision 2 of
-   * the protocol.
-   */
+  /** Like {@link Locate}, but by MySQL's commit times on a shard that follows it. */
   record LocateCommit(long timeMillis) implements Request {}
 
   /**
    * Asks the primary what a change of options means for the reader {@code name}, which has consumed
-   * the log through {@code index}. From revision 2 of the protocol.
+   * the log through {@code index}.
    *
    * @param startMillis the time from which it has read the log, or null if it began with a snapshot
    */
@@ -158,7 +155,7 @@ public sealed interface StreamMessage {
 
   /**
    * Asks the primary for the tables of {@code filter} at the retained index nearest to {@code
-   * index}. From revision 2 of the protocol.
+   * index}.
    */
   record ListTables(TableFilter filter, long index) implements Request {
     private void encode(ByteWriter writer) {
@@ -389,8 +386,8 @@ public sealed interface StreamMessage {
   }
 
   /**
-   * Accompanies the batches of a reader that is behind, from revision 1 of the protocol. Before
-   * {@link Subscribed}, it says that the shard is stopped and no event follows.
+   * Accompanies the batches of a reader that is behind. Before {@link Subscribed}, it says that the
+   * shard is stopped and no event follows.
    */
   record LogEnd(long index) implements Response {
     private void encode(ByteWriter writer) {
@@ -405,7 +402,7 @@ public sealed interface StreamMessage {
   /** Precedes {@link Subscribed} if selected tables of MySQL have cascading foreign keys there. */
   record CascadingTables(List<String> names) implements Response {}
 
-  /** Ends a subscription whose snapshot no server can give, from revision 2 of the protocol. */
+  /** Ends a subscription whose snapshot no server can give. */
   record SnapshotRefused(String reason) implements Response {}
 
   /** The snapshot is complete. Further batches come from the log. */

@@ -59,7 +59,7 @@ final class UnrestoredPeers {
               && request.lastTerm() == unrestoredLeaderTerm
               && marker.isBehind(request.lastIndex(), request.lastTerm()));
     }
-    // Release 0.4.0 sends no uptime. A peer that had probed this member would have its term.
+    // Generation 0 sends no uptime. A peer that had probed this member would have its term.
     if (isUnrestored
         || marker.isDiscarded(append.term())
         || append.term() < marker.lastTerm() + RestoreMarker.TERM_GAP

@@ -15,22 +15,6 @@ public sealed interface PeerMessage {
         || this instanceof RepairRequest;
   }
 
-  /** Returns the protocol revision that a recipient needs to decode this message. */
-  default int getRequiredRevision() {
-    return this instanceof NotRestored
-            || this instanceof Uptime
-            || this instanceof CopyNotice
-            || this instanceof BackfillRequest
-            || this instanceof BackfillReply
-            || this instanceof ApplyLagNotice
-            || this instanceof ClockMessage
-            || this instanceof RebuildNotice
-            || this instanceof ContactProbe
-            || this instanceof ContactReply
-        ? 2
-        : 0;
-  }
-
   /** Has no effect beyond the fields of its {@link Envelope}. */
   record Hello() implements PeerMessage {}
 

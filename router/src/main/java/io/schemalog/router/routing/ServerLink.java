@@ -111,10 +111,6 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     return state == State.OPEN && !isPingExpired();
   }
 
-  int getPeerRevision() {
-    return requireNonNull(connection).getPeerRevision();
-  }
-
   boolean isWritable() {
     return requireNonNull(connection).isWritable();
   }
@@ -145,7 +141,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Tells the server that no receiver awaits the read with {@code correlationId} any more. */
   void cancelRead(long correlationId) {
-    if (state == State.OPEN && getPeerRevision() >= 1) {
+    if (state == State.OPEN) {
       send(new QueryRequest.Cancel(correlationId));
     }
   }
@@ -162,7 +158,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   private void sendKeepAlive() {
-    if (state == State.OPEN && getPeerRevision() >= 2 && isWritable()) {
+    if (state == State.OPEN && isWritable()) {
       send(new QueryRequest.KeepAlive());
     }
     isKeepAliveScheduled = shard.getContext().loop().nanoTime() - keepAliveEndNanos < 0;
@@ -173,16 +169,14 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Returns {@code routerNanos} as a {@link RequestId#deadlineNanos} for this server. */
   long convertDeadline(long routerNanos) {
-    if (clock == null) {
-      return RequestId.NO_DEADLINE;
-    }
+
     long nowNanos = shard.getContext().loop().nanoTime();
     requestClockIfDue(nowNanos);
-    return clock.convertTime(routerNanos, nowNanos);
+    return requireNonNull(clock).convertTime(routerNanos, nowNanos);
   }
 
   private void requestClockIfDue(long nowNanos) {
-    if (clock != null && clock.tryStartRequest(nowNanos)) {
+    if (requireNonNull(clock).tryStartRequest(nowNanos)) {
       send(new QueryRequest.GetClock(receivers.createId()));
     }
   }
@@ -256,9 +250,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
     long nowNanos = shard.getContext().loop().nanoTime();
-    clock = opened.getPeerRevision() >= 2 ? new ServerClock(nowNanos) : null;
+    clock = new ServerClock(nowNanos);
     requestClockIfDue(nowNanos);
-    if (isKeepAliveScheduled && opened.getPeerRevision() >= 2) {
+    if (isKeepAliveScheduled) {
       opened.send(new QueryRequest.KeepAlive());
     }
     shard.onLinkRecovered(this);
@@ -281,8 +275,8 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (!(message instanceof QueryResponse response)) {
       throw new MalformedDataException(node + " sent a request to a router");
     }
-    if (response instanceof QueryResponse.Clock reading && clock != null) {
-      clock.recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
+    if (response instanceof QueryResponse.Clock reading) {
+      requireNonNull(clock).recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
     }
     Receiver receiver = removeReceiver(response.correlationId());
     if (pingTick == 0) {

@@ -2,7 +2,6 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.QueryResponse;
@@ -210,10 +209,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   }
 
   final void fail(SqlException error) {
-    if (error.error() == SqlError.OUTCOME_UNKNOWN) {
-      RoutingContext context = shard.getContext();
-      context.unknownWrites().recordWrite(shard.getNumber(), context.loop().nanoTime());
-    }
+
     finish(new Outcome.Failed(error));
   }
 

@@ -1,7 +1,6 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
@@ -126,24 +125,6 @@ final class ShardClient {
   boolean isPrimaryAnnounced() {
     ServerStatus announced = context.view().getShardStatus(number).primary();
     return announced != null && announced.term() == term;
-  }
-
-  /**
-   * Returns whether the primary alone may hold a write whose client has got error 9005. A
-   * two-replica read would then report that write as absent, although it can still commit.
-   */
-  boolean mayHaveOverdueWrite() {
-    Duration timeout = context.settings().queryTimeout();
-    if (primary != null) {
-      ServerStatus status =
-          context.view().getShardStatus(number).servers().get(primary.getMember());
-      if (status.role() == ServerRole.PRIMARY && status.lagMillis() > timeout.toMillis() / 10) {
-        return true;
-      }
-    }
-    return context
-        .unknownWrites()
-        .hasWriteSince(number, context.loop().nanoTime() - timeout.toNanos());
   }
 
   /**

@@ -118,7 +118,7 @@ public final class Transaction {
   /** Tells the primaries that the client did not get the rows of a locking read. */
   public void reportLostResult() {
     for (Branch branch : branches.values()) {
-      if (!branch.isLost() && branch.link.getPeerRevision() >= 2) {
+      if (!branch.isLost()) {
         branch.link.send(new QueryRequest.ResultLost(branch.id));
       }
     }

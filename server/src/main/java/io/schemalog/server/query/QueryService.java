@@ -189,7 +189,7 @@ public final class QueryService {
           statement.cancel();
         }
         LockWait wait = connection.getLockWaits().get(correlationId);
-        if (wait != null && connection.getPeerRevision() >= 2) {
+        if (wait != null) {
           wait.interrupt();
         }
       }
@@ -323,7 +323,7 @@ public final class QueryService {
         opened.close();
       } else if (!opened.isClosed()) {
         handleRequest(opened, request);
-        requireNonNull(watchdog).onRequest(request);
+        requireNonNull(watchdog).onRequest();
       }
     }
 

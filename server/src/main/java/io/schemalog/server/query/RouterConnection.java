@@ -46,10 +46,6 @@ final class RouterConnection {
     return memory;
   }
 
-  int getPeerRevision() {
-    return connection.getPeerRevision();
-  }
-
   boolean isNewerThan(RouterConnection other) {
     return openOrder > other.openOrder;
   }

@@ -18,7 +18,7 @@ final class RouterWatchdog {
   private final RouterConnection connection;
   private final long maxSilentTickCount;
   private long silentTickCount;
-  private boolean isEnabled;
+
   private boolean isTicking;
 
   RouterWatchdog(ServerContext context, RouterConnection connection) {
@@ -29,15 +29,13 @@ final class RouterWatchdog {
         Math.max(MIN_TIMEOUT.dividedBy(TICK), context.options().queryTimeout().dividedBy(TICK));
   }
 
-  /** A router before release 0.4.1 sends no keep-alives, so its silence means nothing. */
-  void onRequest(QueryRequest request) {
-    isEnabled |= request instanceof QueryRequest.KeepAlive;
+  void onRequest() {
     silentTickCount = 0;
     scheduleTick();
   }
 
   private void scheduleTick() {
-    if (isEnabled && !isTicking && !connection.isClosed()) {
+    if (!isTicking && !connection.isClosed()) {
       isTicking = true;
       loop.schedule(TICK, this::onTick);
     }

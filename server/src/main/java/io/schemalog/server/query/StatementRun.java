@@ -112,7 +112,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
-    if (!kind.isWrite() && connection.getPeerRevision() >= 2) {
+    if (!kind.isWrite()) {
       identity = service.getContext().state().getTableIdentities().findIdentity(request.table());
     }
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
@@ -140,7 +140,7 @@ abstract class StatementRun implements SliceScheduler.Task {
     return false;
   }
 
-  /** Ends an execution in slices. A router before revision 2 cancels only autocommit reads. */
+  /** Ends an execution in slices. */
   final void cancel() {
     if (scan == null) {
       return;
@@ -148,7 +148,7 @@ abstract class StatementRun implements SliceScheduler.Task {
       cancelled = true;
       scan.refuseIfWaiting();
     } else {
-      interrupted = connection.getPeerRevision() >= 2;
+      interrupted = true;
     }
   }
 

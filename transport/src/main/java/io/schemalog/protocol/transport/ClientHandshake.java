@@ -37,8 +37,7 @@ final class ClientHandshake implements FrameReceiver {
   @Override
   public FrameReceiver onFrame(ByteReader frame) {
     if (!frame.readBoolean()) {
-      throw new HandshakeException(
-          hello.serverName() + " refused the connection: " + frame.readString());
+      throw hello.createRefusalError(frame.readString());
     }
     byte[] serverNonce = frame.readRaw(Hello.NONCE_BYTES);
     if (!MessageDigest.isEqual(
@@ -46,25 +45,22 @@ final class ClientHandshake implements FrameReceiver {
       throw new HandshakeException(
           hello.serverName() + " holds a different " + hello.credential() + " secret");
     }
-    int revision = Hello.readRevision(frame);
-    int peerShardCount = frame.remaining() > 0 ? frame.readVarInt() : shardCount;
+
+    int peerShardCount = frame.readVarInt();
     if (peerShardCount != shardCount) {
       throw new HandshakeException(
           "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
               .formatted(hello.serverName(), peerShardCount, shardCount));
     }
-    if (frame.remaining() > 0 && frame.readVarInt() < getMinimumGeneration()) {
+    if (frame.readVarInt() < getMinimumGeneration()) {
       throw new HandshakeException(
           "%s is older than its generation %d in this cluster.yaml; it has been replaced, or its machine was not restored"
               .formatted(hello.serverName(), generation));
     }
     Hello.sendFrame(
         channel,
-        writer -> {
-          writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce));
-          writer.writeVarInt(Protocol.REVISION);
-        });
-    connection.open(revision);
+        writer -> writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce)));
+    connection.open();
     return connection;
   }
 

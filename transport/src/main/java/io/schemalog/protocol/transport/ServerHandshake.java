@@ -47,7 +47,7 @@ final class ServerHandshake implements FrameReceiver {
       }
       HANDSHAKES.removeChannel(channel);
       challenge.connection().attach(channel);
-      challenge.connection().open(Hello.readRevision(frame));
+      challenge.connection().open();
       return challenge.connection();
     }
     try {
@@ -89,7 +89,7 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeBoolean(true);
           writer.writeRaw(nonce);
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
-          writer.writeVarInt(Protocol.REVISION);
+
           writer.writeVarInt(loop.getDirectory().config().shardCount());
           writer.writeVarInt(instance.generation());
         });
