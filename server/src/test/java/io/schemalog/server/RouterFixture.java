@@ -9,6 +9,7 @@ import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
@@ -60,7 +61,7 @@ final class RouterFixture implements Connection<QueryMessage> {
 
   RouterFixture(ServerFixture server) {
     this.server = server;
-    this.handler = server.backend.getQueries().newConnectionHandler();
+    this.handler = server.backend.getQueryService().newConnectionHandler();
     handler.onOpen(this);
     server.disconnectActions.add(this::disconnect);
   }
@@ -86,10 +87,12 @@ final class RouterFixture implements Connection<QueryMessage> {
     Execute request =
         new Execute(
             LAST_ID.incrementAndGet(),
-            query.getTableName(),
-            lastPlan.definition().fingerprint(),
+            List.of(
+                new PlannedTable(
+                    query.getTableName(),
+                    lastPlan.definition().fingerprint(),
+                    view.lastReplacedIndex())),
             view.schemaPosition().index(),
-            view.lastReplacedIndex(),
             mode,
             needsId ? createRequestId() : null,
             transactionId,
@@ -109,10 +112,8 @@ final class RouterFixture implements Connection<QueryMessage> {
   static Execute copyWrite(Execute write, RequestId requestId) {
     return new Execute(
         LAST_ID.incrementAndGet(),
-        write.table(),
-        write.fingerprint(),
+        write.tables(),
         write.viewSchemaIndex(),
-        write.minimumSchemaIndex(),
         write.readMode(),
         requestId,
         write.transactionId(),

@@ -157,7 +157,7 @@ class WritePathTest {
     assertThat(scans).filteredOn(CompletableFuture::isDone).hasSize(3);
     router.disconnect();
     server.runUntilIdle();
-    assertThat(server.backend.getQueries().getCounters().getPendingCount()).isZero();
+    assertThat(server.backend.getQueryService().getCounters().getPendingCount()).isZero();
   }
 
   /** A witness cannot confirm an error, so the server runs a failing read a second time. */
@@ -192,7 +192,7 @@ class WritePathTest {
             .toList();
     server.runUntilIdle();
     assertThat(reads.stream().filter(read -> read.getNow(null) instanceof Overloaded)).hasSize(8);
-    assertThat(server.backend.getQueries().getCounters().getPendingCount()).isZero();
+    assertThat(server.backend.getQueryService().getCounters().getPendingCount()).isZero();
   }
 
   @Test

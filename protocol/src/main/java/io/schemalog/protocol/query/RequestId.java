@@ -35,22 +35,13 @@ public record RequestId(
     return new RequestId(sessionId, sequence, lowWatermark, term, firstTerm, nanos);
   }
 
-  void encodeDeadline(ByteWriter writer) {
-    if (deadlineNanos != NO_DEADLINE) {
-      writer.writeLong(deadlineNanos);
-    }
-  }
-
-  RequestId decodeDeadline(ByteReader reader) {
-    return reader.remaining() == 0 ? this : withDeadline(reader.readLong());
-  }
-
   void encode(ByteWriter writer) {
     writer.writeLong(sessionId);
     writer.writeVarLong(sequence);
     writer.writeVarLong(sequence - lowWatermark);
     writer.writeVarLong(term);
     writer.writeVarLong(firstTerm);
+    writer.writeLong(deadlineNanos);
   }
 
   static RequestId decode(ByteReader reader) {
@@ -61,6 +52,7 @@ public record RequestId(
         sequence,
         sequence - reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readLong());
   }
 }

@@ -22,7 +22,7 @@ final class AutocommitRead extends StatementRun {
 
   /** {@code bestEffort} tells that the router repeats the request if the response is lost. */
   AutocommitRead(
-      QueryService service,
+      StandInExecutor service,
       RouterConnection connection,
       QueryRequest.Execute request,
       boolean bestEffort) {
@@ -122,6 +122,7 @@ final class AutocommitRead extends StatementRun {
 
   private void respondNotPrimary() {
     connection.respond(
-        QueryService.createNotPrimary(service.getContext().log(), request.correlationId(), false));
+        StandInExecutor.createNotPrimary(
+            service.getContext().log(), request.correlationId(), false));
   }
 }

@@ -47,7 +47,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private @Nullable Set<HashedKey> storageKeys;
 
   PrimaryStatement(
-      QueryService service,
+      StandInExecutor service,
       WritePath path,
       RouterConnection connection,
       QueryRequest.Execute request,
@@ -111,7 +111,8 @@ final class PrimaryStatement extends StatementRun implements Runnable {
         run();
       } else {
         connection.respond(
-            QueryService.createNotPrimary(path.getContext().log(), request.correlationId(), false));
+            StandInExecutor.createNotPrimary(
+                path.getContext().log(), request.correlationId(), false));
       }
     });
   }

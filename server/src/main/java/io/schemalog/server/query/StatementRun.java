@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.Reservation;
+import io.schemalog.agent.query.QueryGuard;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanCodec;
@@ -46,7 +47,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   private static final String WAITED_TOO_LONG =
       "The statement has waited too long to finish within query_timeout";
 
-  final QueryService service;
+  final StandInExecutor service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
   private final PlanKind kind;
@@ -63,7 +64,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Null unless the execution continues in slices. */
   private ScanQueue.@Nullable Scan scan;
 
-  StatementRun(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
+  StatementRun(StandInExecutor service, RouterConnection connection, QueryRequest.Execute request) {
     this.service = service;
     this.connection = connection;
     this.request = request;
@@ -100,6 +101,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   final @Nullable QueryResponse findRefusal(@Nullable StoredTable table) {
     return QueryGuard.findRefusal(
         request,
+        request.tables().getFirst(),
         table == null ? null : table.getVersion(),
         service.getContext().state().getSchemaIndex());
   }

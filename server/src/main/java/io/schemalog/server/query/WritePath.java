@@ -88,7 +88,7 @@ final class WritePath {
       closeSupersededConnection(id.sessionId(), connection);
     }
     if (!term.isActive() || connection.isClosed() || (id != null && id.term() != term.number())) {
-      connection.respond(QueryService.createNotPrimary(context.log(), correlationId, false));
+      connection.respond(StandInExecutor.createNotPrimary(context.log(), correlationId, false));
       return false;
     }
     if (id == null) {
@@ -99,7 +99,7 @@ final class WritePath {
         if (applied) {
           retry.run();
         } else {
-          connection.respond(QueryService.createNotPrimary(context.log(), correlationId, true));
+          connection.respond(StandInExecutor.createNotPrimary(context.log(), correlationId, true));
         }
       });
       return false;
@@ -223,7 +223,7 @@ final class WritePath {
           connection.respond(
               applied
                   ? result
-                  : QueryService.createNotPrimary(context.log(), result.correlationId(), true));
+                  : StandInExecutor.createNotPrimary(context.log(), result.correlationId(), true));
         });
     unappliedWrites.put(key, new UnappliedWrite(id.deadlineNanos(), batches));
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, id.deadlineNanos());
@@ -254,7 +254,7 @@ final class WritePath {
       connection.respond(
           stable
               ? response
-              : QueryService.createNotPrimary(context.log(), response.correlationId(), false));
+              : StandInExecutor.createNotPrimary(context.log(), response.correlationId(), false));
       connection.addWithheldBytes(-rowBytes);
     });
   }

@@ -1,23 +1,19 @@
 package io.schemalog.server.query;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.query.RouterChannel;
+import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
-import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
-import io.schemalog.protocol.transport.Connection;
-import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.replication.LogTail;
 import io.schemalog.replication.ReplicatedLog;
@@ -26,10 +22,8 @@ import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.StoredTable;
 import org.jspecify.annotations.Nullable;
 
-/** Serves the query connections of one server. Owned by the event loop. */
-public final class QueryService {
-  /** Requests beyond this many unanswered ones are shed. */
-  static final int MAX_PENDING_REQUESTS = 8192;
+/** Runs plans on the rows of one stand-in server. Owned by the event loop. */
+public final class StandInExecutor implements StatementExecutor {
 
   /** Leaves time for the error to reach the router before it gives up, with an unknown outcome. */
   private static final double FRACTION_OF_QUERY_TIMEOUT = 0.9;
@@ -42,13 +36,12 @@ public final class QueryService {
   private final PlanExecutor executor;
   private final StatementWorker worker;
   private final ReadRelay relay;
-  private final QueryCounters counters = new QueryCounters();
+
   private @Nullable WritePath writePath;
   private @Nullable TailChanges tailChanges;
-  private long connectionCount;
 
   /** {@code connector} opens the connections on which {@code name} relays reads to its peers. */
-  public QueryService(ServerContext context, NodeName name, Connector connector) {
+  public StandInExecutor(ServerContext context, NodeName name, Connector connector) {
     this.relay = new ReadRelay(context.loop(), connector, context.log(), name);
     this.context = context;
     this.timeoutNanos =
@@ -61,10 +54,6 @@ public final class QueryService {
         new StatementWorker(
             context.worker(),
             new PlanExecutor(context.state().getShard(), context.options().shardCount()));
-  }
-
-  public QueryCounters getCounters() {
-    return counters;
   }
 
   public int getOpenTransactionCount() {
@@ -104,8 +93,18 @@ public final class QueryService {
     }
   }
 
-  public ConnectionHandler<QueryMessage> newConnectionHandler() {
-    return new Handler();
+  @Override
+  public Session openSession(RouterChannel channel) {
+    return new RouterConnection(this, channel);
+  }
+
+  @Override
+  public void onRequestArrived() {
+    context.slices().recordQuery();
+  }
+
+  void onSessionClosed(RouterConnection connection) {
+    relay.removeSession(connection);
   }
 
   ServerContext getContext() {
@@ -145,11 +144,10 @@ public final class QueryService {
     return writePath != null && writePath.getTerm().isActive() ? writePath : null;
   }
 
-  private void handleRequest(RouterConnection connection, QueryRequest request) {
+  boolean handleOther(RouterConnection connection, QueryRequest request) {
     switch (request) {
-      case QueryRequest.Execute execute -> execute(connection, execute, false, 0);
+      case QueryRequest.Execute datagram -> executeBestEffort(connection, datagram, 0);
       case QueryRequest.Identify(long sessionId) -> relay.addSession(sessionId, connection);
-      case QueryRequest.KeepAlive _ -> {}
       case QueryRequest.GetTableState get -> sendTableState(connection, get);
       case QueryRequest.CheckPrimary _ -> context.log().checkLeader();
       case QueryRequest.Relay read -> {
@@ -159,23 +157,10 @@ public final class QueryService {
       case QueryRequest.Witnessed(long sessionId, long term, QueryRequest.Execute read) -> {
         RouterConnection router = relay.findSession(sessionId);
         if (router != null) {
-          execute(router, read, true, term);
+          executeBestEffort(router, read, term);
         }
       }
-      case QueryRequest.Commit commit -> {
-        recordRequest();
-        WritePath path = requireWritePath(connection, commit.correlationId());
-        if (path != null) {
-          new CommitAttempt(path, connection, commit).run();
-        }
-      }
-      case QueryRequest.Rollback(long transactionId) -> {
-        connection.getDeferredTransactionIds().remove(transactionId);
-        OpenTransaction transaction = connection.getTransactions().get(transactionId);
-        if (transaction != null) {
-          transaction.close();
-        }
-      }
+
       case QueryRequest.ResultLost(long transactionId) -> {
         OpenTransaction transaction = connection.getTransactions().get(transactionId);
         ReadSnapshot snapshot = transaction == null ? null : transaction.getSnapshot();
@@ -183,30 +168,22 @@ public final class QueryService {
           snapshot.ignoreLockingReads();
         }
       }
-      case QueryRequest.Cancel(long correlationId) -> {
-        StatementRun statement = connection.getSlicedStatements().get(correlationId);
-        if (statement != null) {
-          statement.cancel();
-        }
-        LockWait wait = connection.getLockWaits().get(correlationId);
-        if (wait != null) {
-          wait.interrupt();
-        }
+      default -> {
+        return false;
       }
-      case QueryRequest.GetClock(long correlationId) -> {
-        counters.recordRequest();
-        connection.respond(new QueryResponse.Clock(correlationId, context.loop().nanoTime()));
-      }
-      case QueryRequest.GetTerm(long correlationId) -> {
-        recordRequest();
-        connection.respond(
-            new QueryResponse.Term(correlationId, Math.max(0, context.log().witnessTerm())));
-      }
+    }
+    return true;
+  }
+
+  void commit(RouterConnection connection, QueryRequest.Commit request) {
+    WritePath path = requireWritePath(connection, request.correlationId());
+    if (path != null) {
+      new CommitAttempt(path, connection, request).run();
     }
   }
 
   private void sendTableState(RouterConnection connection, QueryRequest.GetTableState request) {
-    recordRequest();
+    connection.getChannel().recordRequest();
     WritePath path = requireWritePath(connection, request.correlationId());
     if (path != null) {
       path.getTerm()
@@ -223,25 +200,21 @@ public final class QueryService {
     }
   }
 
-  private void recordRequest() {
-    counters.recordRequest();
-    context.slices().recordQuery();
+  private void executeBestEffort(
+      RouterConnection connection, QueryRequest.Execute read, long witnessedTerm) {
+    if (connection.getChannel().tryAdmit(read)) {
+      execute(connection, read, true, witnessedTerm);
+    }
   }
 
   /** A {@code bestEffort} request may be a duplicate or late, so it must be an autocommit read. */
-  private void execute(
+  void execute(
       RouterConnection connection,
       QueryRequest.Execute request,
       boolean bestEffort,
       long witnessedTerm) {
-    recordRequest();
     boolean autocommit = request.transactionId() == QueryRequest.AUTOCOMMIT;
-    // Open transactions are not shed, since finishing them releases their locks.
-    if (counters.getPendingCount() > MAX_PENDING_REQUESTS
-        && (autocommit || request.beginsTransaction())) {
-      connection.respond(new QueryResponse.Overloaded(request.correlationId()));
-      return;
-    }
+
     PlanKind kind;
     try {
       kind = PlanCodec.peekKind(request.plan());
@@ -250,10 +223,7 @@ public final class QueryService {
           new QueryResponse.Failed(request.correlationId(), StatementRun.toInternalError(e)));
       return;
     }
-    if (!connection.getMemory().tryHoldRequest(request, kind)) {
-      connection.respond(new QueryResponse.Overloaded(request.correlationId()));
-      return;
-    }
+
     if (autocommit && kind == PlanKind.SELECT && request.readMode() == ReadMode.QUORUM) {
       new QuorumReadPart(this, connection, request).start();
       return;
@@ -285,71 +255,5 @@ public final class QueryService {
   static QueryResponse createNotPrimary(
       ReplicatedLog log, long correlationId, boolean outcomeUnknown) {
     return new QueryResponse.NotPrimary(correlationId, log.term(), log.leader(), outcomeUnknown);
-  }
-
-  private final class Handler implements ConnectionHandler<QueryMessage> {
-    /**
-     * Taken now, not on opening: only handlers are created in the order of a router's connections.
-     */
-    private final long number = ++connectionCount;
-
-    private @Nullable RouterConnection router;
-    private @Nullable RouterWatchdog watchdog;
-
-    @Override
-    public void onOpen(Connection<QueryMessage> connection) {
-      router = new RouterConnection(connection, number, counters, context.memory());
-      watchdog = new RouterWatchdog(context, router);
-    }
-
-    @Override
-    public boolean admitLargeMessage(int length, ByteReader prefix) {
-      RouterConnection opened = requireNonNull(router);
-      // Requests and responses start alike.
-      QueryResponse refusal =
-          opened.getMemory().admitArrivingRequest(QueryResponse.readCorrelationId(prefix), length);
-      if (refusal != null) {
-        counters.recordRequest();
-        opened.respond(refusal);
-      }
-      return refusal == null;
-    }
-
-    @Override
-    public void onMessage(Connection<QueryMessage> connection, QueryMessage message) {
-      RouterConnection opened = requireNonNull(router);
-      opened.getMemory().releaseArrivingRequest();
-      if (!(message instanceof QueryRequest request)) {
-        opened.close();
-      } else if (!opened.isClosed()) {
-        handleRequest(opened, request);
-        requireNonNull(watchdog).onRequest();
-      }
-    }
-
-    @Override
-    public void onDatagram(Connection<QueryMessage> connection, QueryMessage message) {
-      switch (message) {
-        case QueryRequest.Execute read -> execute(requireNonNull(router), read, true, 0);
-        case QueryRequest.Relay _, QueryRequest.Witnessed _ -> onMessage(connection, message);
-        default -> connection.close();
-      }
-    }
-
-    @Override
-    public void onWritable(Connection<QueryMessage> connection) {
-      connection.setReading(true);
-      if (router != null) {
-        router.onWritable();
-      }
-    }
-
-    @Override
-    public void onClose(Connection<QueryMessage> connection, @Nullable Throwable cause) {
-      if (router != null) {
-        router.close();
-        relay.removeSession(router);
-      }
-    }
   }
 }

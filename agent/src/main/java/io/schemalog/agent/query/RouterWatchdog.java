@@ -1,10 +1,8 @@
-package io.schemalog.server.query;
+package io.schemalog.agent.query;
 
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.transport.EventLoop;
-import io.schemalog.server.primary.ServerContext;
 import java.time.Duration;
-import java.util.List;
 
 /**
  * Rolls back the transactions of a router that is paused or cut off, which releases their locks. It
@@ -15,18 +13,17 @@ final class RouterWatchdog {
   private static final Duration MIN_TIMEOUT = QueryRequest.KeepAlive.INTERVAL.multipliedBy(5);
 
   private final EventLoop loop;
-  private final RouterConnection connection;
+  private final RouterChannel channel;
   private final long maxSilentTickCount;
   private long silentTickCount;
 
   private boolean isTicking;
 
-  RouterWatchdog(ServerContext context, RouterConnection connection) {
-    this.loop = context.loop();
-    this.connection = connection;
+  RouterWatchdog(EventLoop loop, Duration queryTimeout, RouterChannel channel) {
+    this.loop = loop;
+    this.channel = channel;
     // One large request or result can occupy the connection for query_timeout.
-    this.maxSilentTickCount =
-        Math.max(MIN_TIMEOUT.dividedBy(TICK), context.options().queryTimeout().dividedBy(TICK));
+    this.maxSilentTickCount = Math.max(MIN_TIMEOUT.dividedBy(TICK), queryTimeout.dividedBy(TICK));
   }
 
   void onRequest() {
@@ -35,7 +32,7 @@ final class RouterWatchdog {
   }
 
   private void scheduleTick() {
-    if (!isTicking && !connection.isClosed()) {
+    if (!isTicking && !channel.isClosed()) {
       isTicking = true;
       loop.schedule(TICK, this::onTick);
     }
@@ -45,8 +42,8 @@ final class RouterWatchdog {
     isTicking = false;
     if (++silentTickCount < maxSilentTickCount) {
       scheduleTick();
-    } else {
-      List.copyOf(connection.getTransactions().values()).forEach(OpenTransaction::close);
+    } else if (!channel.isClosed()) {
+      channel.getSession().rollBackAll();
     }
   }
 }

@@ -1,10 +1,9 @@
-package io.schemalog.server.query;
+package io.schemalog.agent.query;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.plan.PlanKind;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import java.util.HashMap;
@@ -21,14 +20,14 @@ final class ConnectionMemory {
 
   private final MemoryBudget budget;
   private final Reservation arrivingRequest;
-  private final Reservation withheldResults;
+
   private final Reservation queuedResults;
   private final Map<Long, Reservation> requestsByCorrelationId = new HashMap<>();
 
   ConnectionMemory(MemoryBudget budget) {
     this.budget = budget;
     this.arrivingRequest = budget.createReservation();
-    this.withheldResults = budget.createReservation();
+
     this.queuedResults = budget.createReservation();
   }
 
@@ -49,7 +48,7 @@ final class ConnectionMemory {
   }
 
   /** Charges a decoded request until {@link #releaseRequest}, and returns whether it had room. */
-  boolean tryHoldRequest(QueryRequest.Execute request, PlanKind kind) {
+  boolean tryHoldRequest(QueryRequest.Execute request, StatementExecutor.Session session) {
     long byteCount = (long) request.plan().length + request.parameters().length;
     if (byteCount < MIN_CHARGED_REQUEST_BYTES) {
       return true;
@@ -58,7 +57,7 @@ final class ConnectionMemory {
         requestsByCorrelationId.computeIfAbsent(
             request.correlationId(),
             _ ->
-                kind == PlanKind.DELETE
+                session.freesMemory(request)
                     ? budget.createDeleteReservation()
                     : budget.createReservation());
     return reservation.tryReserve(byteCount);
@@ -75,11 +74,6 @@ final class ConnectionMemory {
         reservation.close();
       }
     }
-  }
-
-  /** Returns the results that are computed but await the primary's confirmation. */
-  Reservation getWithheldResults() {
-    return withheldResults;
   }
 
   /** Returns the results in a full send queue. */

@@ -1,4 +1,4 @@
-package io.schemalog.server.query;
+package io.schemalog.agent.query;
 
 import io.schemalog.protocol.query.QueryResponse;
 import java.util.HashMap;
