@@ -284,7 +284,7 @@ final class WritePath {
   private void closeSupersededConnection(long sessionId, RouterConnection connection) {
     RouterConnection known = newestConnections.get(sessionId);
     if (known != null && known.isNewerThan(connection)) {
-      connection.close();
+      connection.getChannel().close();
     } else if (!connection.equals(known)) {
       newestConnections.putLast(sessionId, connection);
       if (newestConnections.size() > MAX_TRACKED_SESSIONS) {
