@@ -40,6 +40,7 @@ final class ConnectorSettings extends AbstractConfig {
   static final String ACCEPT_TYPE_CHANGES = "accept.type.changes";
   static final String ACCEPT_INVALID_DATES = "accept.invalid.dates";
   static final String ACCEPT_PARTIAL_COPIES = "accept.partial.copies";
+  static final String ACCEPT_UNFENCED_TASKS = "accept.unfenced.tasks";
   static final String KEY_INCLUDES_SHARD = "key.includes.shard";
   static final String TOMBSTONES = "tombstones.on.delete";
   static final String HEARTBEAT_INTERVAL = "heartbeat.interval.ms";
@@ -129,6 +130,12 @@ final class ConnectorSettings extends AbstractConfig {
               GLOB_VALIDATOR,
               Importance.LOW,
               "Globs of tables from whose sinks the rows that a cut-over omits are deleted by other means.")
+          .define(
+              ACCEPT_UNFENCED_TASKS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether to run on a distributed worker without transactions, which is safe only if the Connect cluster never has a second worker.")
           .define(
               KEY_INCLUDES_SHARD,
               ConfigDef.Type.BOOLEAN,

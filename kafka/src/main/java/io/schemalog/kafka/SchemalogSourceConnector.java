@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
@@ -25,6 +27,7 @@ public final class SchemalogSourceConnector extends SourceConnector {
 
   @Override
   public void start(Map<String, String> connectorProperties) {
+    PropertyCheck.requireNoErrors(connectorProperties);
     properties = connectorProperties;
     shardCount = new ConnectorSettings(properties).openDirectory().config().shardCount();
   }
@@ -43,6 +46,15 @@ public final class SchemalogSourceConnector extends SourceConnector {
       tasks.add(task);
     }
     return tasks;
+  }
+
+  @Override
+  public Config validate(Map<String, String> connectorProperties) {
+    List<ConfigValue> values = new ArrayList<>(super.validate(connectorProperties).configValues());
+    PropertyCheck.findErrors(connectorProperties)
+        .forEach(
+            (name, error) -> values.add(new ConfigValue(name, null, List.of(), List.of(error))));
+    return new Config(values);
   }
 
   /** Transactions fence a replaced task. A restart still repeats a partly written transaction. */

@@ -26,7 +26,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
@@ -51,7 +50,6 @@ public final class SchemalogSourceTask extends SourceTask {
   private @Nullable RecordFactory recordFactory;
   private @Nullable StoredOffsets storedOffsets;
   private Deadline nextCommitCheck = Deadline.after(Duration.ZERO);
-  private final PauseDetector pauses = new PauseDetector();
   private volatile @Nullable Throwable loopFailure;
 
   /** Thrown once the records that precede it have been returned. */
@@ -59,6 +57,7 @@ public final class SchemalogSourceTask extends SourceTask {
 
   @Override
   public void start(Map<String, String> properties) {
+    PropertyCheck.requireNoErrors(properties);
     ConnectorSettings settings = new ConnectorSettings(properties);
     ClusterDirectory directory = settings.openDirectory();
 
@@ -66,18 +65,16 @@ public final class SchemalogSourceTask extends SourceTask {
         Arrays.stream(requireNonNull(properties.get(ConnectorSettings.TASK_SHARDS)).split(","))
             .map(Integer::valueOf)
             .toList();
-    String taskId = UUID.randomUUID().toString();
-    storedOffsets = new StoredOffsets(context.offsetStorageReader(), taskId);
+    storedOffsets = new StoredOffsets(context.offsetStorageReader());
     List<Integer> allShards = IntStream.range(0, directory.config().shardCount()).boxed().toList();
     Map<Integer, ShardOffset> offsets = storedOffsets.readInitialOffsets(allShards);
     RecordOptions options = settings.createRecordOptions(directory.config(), offsets.values());
     RecordFactory records =
-        new RecordFactory(options, taskId, settings.getStart().equals(StartPoint.SNAPSHOT));
+        new RecordFactory(options, settings.getStart().equals(StartPoint.SNAPSHOT));
     recordFactory = records;
     NettyEventLoop started = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
     loop = started;
     loop.setFailureHandler(cause -> loopFailure = cause);
-    pauses.start(loop);
     OffsetMigration.Target target = settings.createMigrationTarget(options);
     TopicState initial =
         TopicState.createInitial(options.hasShardInKey())
@@ -112,7 +109,7 @@ public final class SchemalogSourceTask extends SourceTask {
                               shard, offset == null ? initial : offset.topics())),
                       Duration.ofMillis(settings.getInt(ConnectorSettings.HEARTBEAT_INTERVAL)))));
     }
-    storedOffsets.watchShards(shards, allShards);
+    storedOffsets.watchShards(allShards);
   }
 
   @Override
@@ -121,13 +118,13 @@ public final class SchemalogSourceTask extends SourceTask {
       throw new ConnectException("the stream reader's event loop has failed", loopFailure);
     }
     RecordFactory records = requireNonNull(recordFactory);
-    if (failure == null && !pauses.mayBeReplaced()) {
+    if (failure == null) {
       collectRecords(records);
     }
     if (records.getRecordCount() == 0 && failure != null) {
       throw failure;
     }
-    if (records.getRecordCount() == 0 || pauses.mayBeReplaced()) {
+    if (records.getRecordCount() == 0) {
       Thread.sleep(IDLE_DELAY);
       return List.of();
     }
@@ -142,12 +139,6 @@ public final class SchemalogSourceTask extends SourceTask {
           remaining--) {
         Map.Entry<Integer, ShardRun> next = runs.firstEntry();
         runs.putLast(next.getKey(), next.getValue());
-        ShardOffset foreign = requireNonNull(storedOffsets).pollForeignOffset(next.getKey());
-        if (foreign != null && next.getValue().rewindTo(foreign)) {
-          LOGGER.warn(
-              "A replaced task has written records of shard {}; repeating the later ones",
-              next.getKey());
-        }
         next.getValue().poll(records);
       }
     } catch (StreamRefusedException e) {

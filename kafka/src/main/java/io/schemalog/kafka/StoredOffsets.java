@@ -9,28 +9,19 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.connect.storage.OffsetStorageReader;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The offsets that Connect has committed. Without transactions, a replaced task can still write
- * records after its successor's. Its worker then commits their offset, for which this watches.
- */
+/** The offsets that Connect has committed. */
 final class StoredOffsets implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(StoredOffsets.class);
-
-  /** A foreign offset is visible only until this task's next commit. */
-  private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
 
   private static final Duration FILL_INTERVAL = Duration.ofSeconds(2);
 
@@ -38,38 +29,25 @@ final class StoredOffsets implements AutoCloseable {
   private volatile Set<SentTypes.Entry> sentTypes = Set.of();
   private volatile Set<String> countedTables = Set.of();
   private final OffsetStorageReader reader;
-  private final String taskId;
-  private final Map<Integer, String> knownWriters = new ConcurrentHashMap<>();
-  private final Map<Integer, ShardOffset> foreignOffsets = new ConcurrentHashMap<>();
   private final ScheduledExecutorService watcher =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().daemon().name("schemalog-offset-watcher").factory());
 
-  /** {@code taskId} begins the {@link RecordFactory#WRITER_FIELD} of this task's offsets. */
-  StoredOffsets(OffsetStorageReader reader, String taskId) {
+  StoredOffsets(OffsetStorageReader reader) {
     this.reader = reader;
-    this.taskId = taskId;
   }
 
   /** Like {@link #readOffsets}, for the offsets at which the task starts. */
   Map<Integer, ShardOffset> readInitialOffsets(Collection<Integer> shards) {
-    var offsets =
-        readOffsets(shards, (shard, stored) -> knownWriters.put(shard, getWriter(stored)));
+    var offsets = readOffsets(shards);
     collectColumns(offsets.values());
     return offsets;
   }
 
   /** Returns the committed offsets of those of {@code shards} that have one. */
   Map<Integer, ShardOffset> readOffsets(Collection<Integer> shards) {
-    return readOffsets(shards, (_, _) -> {});
-  }
-
-  private Map<Integer, ShardOffset> readOffsets(
-      Collection<Integer> shards, BiConsumer<Integer, Map<String, Object>> visitor) {
     Map<Integer, ShardOffset> offsets = new HashMap<>();
-    visitOffsets(
-        shards,
-        visitor.andThen((shard, stored) -> offsets.put(shard, ShardOffset.parse(shard, stored))));
+    visitOffsets(shards, (shard, stored) -> offsets.put(shard, ShardOffset.parse(shard, stored)));
     return offsets;
   }
 
@@ -85,8 +63,7 @@ final class StoredOffsets implements AutoCloseable {
     }
   }
 
-  void watchShards(List<Integer> taskShards, List<Integer> allShards) {
-    scheduleRead(WATCH_INTERVAL, () -> checkWriters(taskShards));
+  void watchShards(List<Integer> allShards) {
     scheduleRead(FILL_INTERVAL, () -> collectColumns(readOffsets(allShards).values()));
   }
 
@@ -132,28 +109,8 @@ final class StoredOffsets implements AutoCloseable {
             .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** Returns the offset of events that another task has written since the last call, or null. */
-  @Nullable ShardOffset pollForeignOffset(int shard) {
-    return foreignOffsets.remove(shard);
-  }
-
-  void checkWriters(List<Integer> shards) {
-    visitOffsets(
-        shards,
-        (shard, stored) -> {
-          String writer = getWriter(stored);
-          if (!writer.startsWith(taskId) && !writer.equals(knownWriters.put(shard, writer))) {
-            foreignOffsets.put(shard, ShardOffset.parse(shard, stored));
-          }
-        });
-  }
-
   @Override
   public void close() {
     watcher.shutdown();
-  }
-
-  private static String getWriter(Map<String, Object> stored) {
-    return Objects.toString(stored.get(RecordFactory.WRITER_FIELD), "");
   }
 }

@@ -1,8 +1,13 @@
 package io.schemalog.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.common.config.ConfigValue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -26,5 +31,59 @@ final class ConnectorSettingsTest {
         .singleElement()
         .asString()
         .contains(name, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "column.exclude.list, ReplaceField",
+    "column.mask.with.12.chars, MaskField",
+    "table.include.list, the property tables",
+    "skipped.operations, no property",
+    "decimal.handling.mode, no property",
+    "errors.max.retries, no property",
+    "transaction.metadata.factory, no property",
+    "accept.type.change, no property"
+  })
+  void propertyThatTheConnectorLacksIsRefused(String name, String expected) {
+    var properties = Map.of("exactly.once.support", "required", name, "x");
+
+    assertThat(new SchemalogSourceConnector().validate(properties).configValues())
+        .filteredOn(value -> value.name().equals(name))
+        .flatMap(ConfigValue::errorMessages)
+        .singleElement()
+        .asString()
+        .contains(name, expected);
+    assertThatThrownBy(() -> new SchemalogSourceTask().start(properties))
+        .hasMessageContaining(name);
+  }
+
+  @Test
+  void propertiesOfTheWorkerAreAccepted() {
+    Map<String, String> properties = new HashMap<>(Map.of("exactly.once.support", "REQUIRED"));
+    Stream.of(
+            "name",
+            "connector.class",
+            "task.class",
+            "tasks.max",
+            "key.converter",
+            "value.converter.schemas.enable",
+            "transforms",
+            "transforms.unwrap.type",
+            "producer.override.linger.ms",
+            "topic.creation.default.partitions",
+            "errors.retry.timeout",
+            "transaction.boundary")
+        .forEach(name -> properties.put(name, "x"));
+
+    assertThat(PropertyCheck.findErrors(properties)).isEmpty();
+  }
+
+  @Test
+  void distributedWorkerNeedsTransactionsOrTheOptOut() {
+    assertThatThrownBy(() -> new SchemalogSourceTask().start(Map.of()))
+        .hasMessageContaining("exactly.once.source.support=enabled");
+    assertThat(PropertyCheck.findErrors(Map.of("exactly.once.support", "requested")))
+        .containsOnlyKeys("exactly.once.support");
+    assertThat(PropertyCheck.findErrors(Map.of("accept.unfenced.tasks", "true"))).isEmpty();
   }
 }

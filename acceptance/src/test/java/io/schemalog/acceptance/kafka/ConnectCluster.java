@@ -38,11 +38,6 @@ public final class ConnectCluster implements AutoCloseable {
 
   /** Starts the processes with their files in the new {@code directory}, and does not wait. */
   public ConnectCluster(Path directory) throws IOException, InterruptedException {
-    this(directory, false);
-  }
-
-  ConnectCluster(Path directory, boolean usesTransactions)
-      throws IOException, InterruptedException {
     this.directory = Files.createDirectory(directory);
     int brokerPort = FreePorts.reservePorts(4);
     restPort = brokerPort + 2;
@@ -84,7 +79,6 @@ public final class ConnectCluster implements AutoCloseable {
         status.storage.partitions=1
         """
                 .formatted(brokerPort, restPort)
-            + (usesTransactions ? readDocumentedBlock("exactly.once.source.support") : "")
             + readDocumentedBlock("plugin.path=")
                 .replace("/opt/schemalog", HOME.resolve("kafka/target").toString()));
     Runtime.getRuntime().addShutdownHook(shutdownHook);

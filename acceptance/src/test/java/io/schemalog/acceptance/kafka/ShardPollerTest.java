@@ -4,10 +4,8 @@ import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.kafka.shard.OffsetMigration;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.ShardPoller;
-import io.schemalog.kafka.shard.ShardRun;
 import io.schemalog.kafka.shard.TableSelection;
 import io.schemalog.kafka.shard.TopicState;
 import io.schemalog.protocol.cluster.Credential;
@@ -25,7 +23,6 @@ import io.schemalog.stream.StreamRefusedException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -122,36 +119,6 @@ final class ShardPollerTest {
       run.pollUntil(() -> run.events.contains("INSERT 6"));
       assertThat(run.events)
           .containsExactly("INSERT 4", "DELETE 4", "DDL", "INSERT 5", "DDL", "INSERT 6");
-    }
-  }
-
-  @Test
-  void changesAfterAForeignOffsetAreRepeated() throws Exception {
-    List<String> globs = List.of("rewound");
-    ShardOffset stored = sendSnapshot("rewound").withSelection(TableSelection.of(globs));
-    var target =
-        new OffsetMigration.Target(
-            "test", StartPoint.SNAPSHOT, globs, List.of(), false, _ -> false, _ -> false);
-    cluster.execute("orders", "INSERT INTO rewound VALUES (4)", "DELETE FROM rewound WHERE id = 4");
-
-    try (Run output = new Run("absent", null);
-        var run =
-            new ShardRun(
-                stored,
-                offset -> new OffsetMigration(loop, offset, target),
-                _ -> CompletableFuture.allOf(),
-                offset -> openPoller(loop, "rewound", offset))) {
-      for (int count : List.of(2, 3)) {
-        waitUntil(
-            count + " events are polled",
-            () -> {
-              run.poll(output);
-              return output.events.size() == count;
-            });
-        assertThat(run.rewindTo(output.rowOffsets.getLast())).isFalse();
-        assertThat(run.rewindTo(output.rowOffsets.getFirst())).isTrue();
-      }
-      assertThat(output.events).containsExactly("INSERT 4", "DELETE 4", "DELETE 4");
     }
   }
 

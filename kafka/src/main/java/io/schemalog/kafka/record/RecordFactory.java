@@ -31,11 +31,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the events of a task's shards to records, and collects them. Not thread-safe. */
 public final class RecordFactory implements ShardPoller.Listener {
-  /**
-   * The field of an offset that names its task, and how many rows of the shard that has written.
-   */
-  public static final String WRITER_FIELD = "writer";
-
   static final Schema SOURCE =
       SchemaBuilder.struct()
           .name("io.schemalog.kafka.Source")
@@ -79,9 +74,7 @@ public final class RecordFactory implements ShardPoller.Listener {
   private final RecordOptions options;
   private final String topicPrefix;
   private final String database;
-  private final String taskId;
   private final SinkTypes sinkTypes;
-  private final Map<Integer, Long> rowCountsByShard = new HashMap<>();
   private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
   private List<SourceRecord> records = new ArrayList<>();
 
@@ -91,12 +84,11 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   private final Map<Integer, EncodedTopics> topicsByShard = new HashMap<>();
 
-  public RecordFactory(RecordOptions options, String taskId) {
-    this(options, taskId, /* startsWithSnapshot= */ true);
+  public RecordFactory(RecordOptions options) {
+    this(options, /* startsWithSnapshot= */ true);
   }
 
-  public RecordFactory(RecordOptions options, String taskId, boolean startsWithSnapshot) {
-    this.taskId = taskId;
+  public RecordFactory(RecordOptions options, boolean startsWithSnapshot) {
     this.options = options;
     sinkTypes = new SinkTypes(options, startsWithSnapshot);
     topicPrefix = options.topicPrefix();
@@ -215,7 +207,6 @@ public final class RecordFactory implements ShardPoller.Listener {
     Struct after = row.after() == null ? null : table.convertRow(row.after());
     Struct key =
         table.extractKey(after == null ? requireNonNull(before) : after, row.position().shard());
-    rowCountsByShard.merge(row.position().shard(), 1L, Long::sum);
     boolean hasTombstone = options.emitsTombstones() && after == null && key != null;
     addRecord(
         hasTombstone ? previous : next,
@@ -302,12 +293,10 @@ public final class RecordFactory implements ShardPoller.Listener {
       }
       lastOffsetMap = offset.toMap(topics.fields());
     }
-    Map<String, Object> offsetMap = new HashMap<>(lastOffsetMap);
-    offsetMap.put(WRITER_FIELD, taskId + ":" + rowCountsByShard.getOrDefault(shard, 0L));
     records.add(
         new SourceRecord(
             createPartition(shard),
-            offsetMap,
+            lastOffsetMap,
             topic,
             key == null ? null : key.schema(),
             key,

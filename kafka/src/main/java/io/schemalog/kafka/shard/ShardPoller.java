@@ -262,12 +262,6 @@ public final class ShardPoller implements AutoCloseable {
     return awaitingCommit;
   }
 
-  /** Returns whether a delivered record can be newer than those through {@code other}. */
-  boolean mayHavePassed(ShardOffset other) {
-    LogPosition position = other.checkpoint().findPosition(shard);
-    return position == null || offset.needsSnapshot() || deliveredIndex > position.index();
-  }
-
   /** Reports the offset that a restart would now resume from. */
   public void onCommitted(ShardOffset committed) {
     awaitingCommit &= !committed.equals(offset);

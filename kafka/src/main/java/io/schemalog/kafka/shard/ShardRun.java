@@ -17,7 +17,6 @@ public final class ShardRun implements AutoCloseable {
   private record PendingStart(@Nullable ShardOffset offset, CompletableFuture<Void> check) {}
 
   private final PollerFactory pollerFactory;
-  private final Function<ShardOffset, OffsetMigration> migrationFactory;
   private final Function<@Nullable ShardOffset, CompletableFuture<Void>> startCheck;
   private @Nullable PendingStart pendingStart;
   private @Nullable OffsetMigration migration;
@@ -31,7 +30,6 @@ public final class ShardRun implements AutoCloseable {
       Function<@Nullable ShardOffset, CompletableFuture<Void>> startCheck,
       PollerFactory pollerFactory) {
     this.pollerFactory = pollerFactory;
-    this.migrationFactory = migrationFactory;
     this.startCheck = startCheck;
     if (stored == null) {
       checkStart(null);
@@ -93,22 +91,6 @@ public final class ShardRun implements AutoCloseable {
       uncommittedOffset = null;
       checkStart(committed);
     }
-  }
-
-  /**
-   * Restarts at {@code foreign}, through which another task has just written, unless this one has
-   * delivered nothing later. Returns whether it has restarted.
-   */
-  public boolean rewindTo(ShardOffset foreign) {
-    if (poller != null && !poller.mayHavePassed(foreign)) {
-      return false;
-    }
-    close();
-    poller = null;
-    pendingStart = null;
-    uncommittedOffset = null;
-    migration = migrationFactory.apply(foreign);
-    return true;
   }
 
   @Override

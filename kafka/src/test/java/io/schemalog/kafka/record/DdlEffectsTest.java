@@ -50,7 +50,7 @@ final class DdlEffectsTest {
           _ -> false,
           _ -> false);
 
-  private final RecordFactory factory = new RecordFactory(OPTIONS, "task");
+  private final RecordFactory factory = new RecordFactory(OPTIONS);
   private TopicState state = TopicState.EMPTY;
   private long index;
 
@@ -305,8 +305,7 @@ final class DdlEffectsTest {
                 _ -> false,
                 _ -> false,
                 _ -> false,
-                _ -> false),
-            "task");
+                _ -> false));
     var table = new ChangeEvent.ChangedTable("t", TABLE, TABLE, "spare");
     var change =
         new ChangeEvent.SchemaChanged(

@@ -17,7 +17,6 @@ import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.Row;
 import io.schemalog.stream.StartPoint;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,8 +48,7 @@ final class RecordFactoryTest {
               _ -> false,
               _ -> false,
               _ -> false,
-              _ -> false),
-          "task");
+              _ -> false));
 
   @Test
   void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
@@ -71,9 +69,7 @@ final class RecordFactoryTest {
         .satisfies(record -> {
           assertThat(record.topic()).isEqualTo("market.orders.a_u002e_u6f22_u0024");
           assertThat(record.key()).isNull();
-          Map<String, Object> expectedOffset = new HashMap<>(NEXT.toMap());
-          expectedOffset.put("writer", "task:1");
-          assertThat(record.sourceOffset()).isEqualTo(expectedOffset);
+          assertThat(record.sourceOffset()).isEqualTo(NEXT.toMap());
         });
   }
 

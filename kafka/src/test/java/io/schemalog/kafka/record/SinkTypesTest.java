@@ -347,7 +347,7 @@ final class SinkTypesTest {
   }
 
   private RecordFactory startTask() {
-    var factory = new RecordFactory(createOptions(), "task");
+    var factory = new RecordFactory(createOptions());
     factory.addSentTypes(first.state.sentTypes().entries());
     factory.addSentTypes(second.state.sentTypes().entries());
     return factory;
