@@ -117,6 +117,15 @@ class WritePathTest {
   }
 
   @Test
+  void retryOnANewerConnectionClosesTheOlderOne() {
+    Execute write = router.plan("UPDATE account SET balance = 5 WHERE id = 1");
+    server.await(router.submit(write));
+    RouterFixture reconnected = new RouterFixture(server);
+    server.await(reconnected.submit(RouterFixture.createRetry(write, server.log.term())));
+    assertThat(router.isClosed()).isTrue();
+  }
+
+  @Test
   void retryOfForgottenSessionIsNotExecuted() {
     Execute increment = router.plan(INCREMENT);
     server.await(router.submit(increment));

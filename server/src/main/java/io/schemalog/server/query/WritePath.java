@@ -291,7 +291,7 @@ final class WritePath {
         newestConnections.pollFirstEntry();
       }
       if (known != null) {
-        known.close();
+        known.getChannel().close();
       }
     }
   }
