@@ -186,6 +186,15 @@ public final class LogLookahead {
         || statements.values().stream().anyMatch(statement -> statement.mayRemoveObject(name));
   }
 
+  /** Returns the later statements read so far that alter, rename or drop something. */
+  List<LoggedStatement> listStatements() {
+    return List.copyOf(statements.values());
+  }
+
+  boolean isWritten(TableTrace trace) {
+    return trace.names().stream().anyMatch(insertedBytes::containsKey);
+  }
+
   long countInsertedBytes(TableTrace trace) {
     return trace.names().stream().mapToLong(name -> insertedBytes.getOrDefault(name, 0L)).sum();
   }

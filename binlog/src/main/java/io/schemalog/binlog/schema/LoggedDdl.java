@@ -95,18 +95,6 @@ public final class LoggedDdl {
     return ForeignKeyReferences.markPossibleIndexes(definition.withColumns(columns));
   }
 
-  /** MySQL logs {@code CREATE TABLE IF NOT EXISTS} although a view has the name. */
-  boolean createsTableOverView(String sql, SchemaHistory history) {
-    TokenCursor cursor = createCursor(sql);
-    if (!cursor.accept("CREATE", "TABLE", "IF", "NOT", "EXISTS")) {
-      return false;
-    }
-    TableName table = cursor.readTableName();
-    String name = names.mapName(table).name();
-    return names.isTrackedDatabase(table.database())
-        && history.findCurrent(name) == null
-        && session.server().isView(name);
-  }
 
   /**
    * Returns the effect of {@code sql} on the current tables of {@code history}.

@@ -175,9 +175,9 @@ public final class LoggedStatement {
               : (event.sqlMode() & ANSI) == 0
                   ? UnloggedSettings.TextOrigin.SERVER
                   : UnloggedSettings.TextOrigin.SERVER_WITHOUT_OPTIONS;
+      boolean isAtomic = event.hasXid() || (isGenerated && sql.contains(" START TRANSACTION"));
       try {
-        changes =
-            !event.hasXid() && ddl.createsTableOverView(sql, history)
+        changes = !isAtomic && new ConditionalCreation(this, history, lookahead).isSkipped(session.server())
                 ? List.of()
                 : ddl.resolve(
                     StringLiterals.rewriteLiterals(
@@ -188,8 +188,7 @@ public final class LoggedStatement {
                     new UnloggedSettings(
                         session,
                         lookahead,
-                        origin,
-                        event.hasXid() || (isGenerated && sql.contains(" START TRANSACTION"))));
+                        origin, isAtomic));
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }
@@ -225,7 +224,7 @@ public final class LoggedStatement {
     return new ForeignWrites(database, names, server)
         .findTrackedWrite(
             event.accessedDatabases(),
-            () -> new TokenCursor(sql, session.dialect()),
+            this::createCursor,
             history,
             lookahead);
   }
@@ -273,7 +272,7 @@ public final class LoggedStatement {
   @Nullable DdlStatement findParsedDdl() {
     if (parsedDdl == null && subject == Subject.TABLE) {
       try {
-        parsedDdl = DdlParser.parseStatement(new TokenCursor(sql, session.dialect()));
+        parsedDdl = DdlParser.parseStatement(createCursor());
       } catch (SqlException _) {
         return null;
       }
@@ -343,6 +342,10 @@ public final class LoggedStatement {
           ForeignParents parents = ForeignParents.findEffect(findParsedDdl(), names);
           return parents != null && !parents.mapKey(key).equals(key);
         });
+  }
+
+  TokenCursor createCursor() {
+    return new TokenCursor(sql, session.dialect());
   }
 
   Stream<Token> streamTokens() {

@@ -177,14 +177,6 @@ record SessionServer(
         .equals("1");
   }
 
-  @Override
-  public boolean isView(String name) {
-    return !queryAfterStatement(
-            "SELECT 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND table_type = 'VIEW'",
-            database,
-            name)
-        .isEmpty();
-  }
 
   static String quoteTable(String database, String table) {
     return SqlText.quoteIdentifier(database) + "." + SqlText.quoteIdentifier(table);

@@ -86,7 +86,6 @@ public record LoggedSession(
     /** Returns the global {@code default_storage_engine}. */
     String getDefaultEngine();
 
-    /** Returns whether {@code name} is that of a view now. */
-    boolean isView(String name);
+    
   }
 }
