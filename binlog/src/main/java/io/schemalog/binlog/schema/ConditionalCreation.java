@@ -1,17 +1,16 @@
 package io.schemalog.binlog.schema;
 
-import io.schemalog.sql.ddl.LoggedSession;
-
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Constraint;
-import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.UnknownDefinitions;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
-import io.schemalog.catalog.UnknownDefinitions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -38,7 +37,7 @@ record ConditionalCreation(
       return true;
     }
     ShownTable shown = lookahead.readTable(table.name());
-    
+
     Boolean isView = findViewEvidence(table);
     if (isView != null || shown != null) {
       return isView != null ? isView : requireNonNull(shown).isView();
@@ -72,7 +71,8 @@ record ConditionalCreation(
   private @Nullable Boolean findViewEvidence(TableName table) {
     TableName current = table;
     for (LoggedStatement later : lookahead.listStatements()) {
-      TableNames names = later.getTableNames(); TableName name = current;
+      TableNames names = later.getTableNames();
+      TableName name = current;
       switch (later.findParsedDdl()) {
         case DdlStatement.RenameTables rename -> {
           for (DdlStatement.RenameTables.Step step : rename.steps()) {
@@ -84,7 +84,8 @@ record ConditionalCreation(
         case DdlStatement.AlterTable alter when names.normalizeName(alter.table()).equals(name) -> {
           return false;
         }
-        case DdlStatement.DropTables drop when normalizeNames(drop.tables(), names).contains(name) -> {
+        case DdlStatement.DropTables drop
+            when normalizeNames(drop.tables(), names).contains(name) -> {
           return drop.ifExists() ? null : false;
         }
         case null -> {
@@ -109,7 +110,6 @@ record ConditionalCreation(
     return new HashSet<>(tables.stream().map(names::normalizeName).toList());
   }
 
-  
   private static boolean isInnodb(TableDefinition table) {
     return table.constraints().stream().noneMatch(other -> other.kind() == Constraint.Kind.ENGINE);
   }

@@ -95,7 +95,6 @@ public final class LoggedDdl {
     return ForeignKeyReferences.markPossibleIndexes(definition.withColumns(columns));
   }
 
-
   /**
    * Returns the effect of {@code sql} on the current tables of {@code history}.
    *

@@ -177,7 +177,9 @@ public final class LoggedStatement {
                   : UnloggedSettings.TextOrigin.SERVER_WITHOUT_OPTIONS;
       boolean isAtomic = event.hasXid() || (isGenerated && sql.contains(" START TRANSACTION"));
       try {
-        changes = !isAtomic && new ConditionalCreation(this, history, lookahead).isSkipped(session.server())
+        changes =
+            !isAtomic
+                    && new ConditionalCreation(this, history, lookahead).isSkipped(session.server())
                 ? List.of()
                 : ddl.resolve(
                     StringLiterals.rewriteLiterals(
@@ -185,10 +187,7 @@ public final class LoggedStatement {
                     history,
                     attempt != null,
                     bounds.areSmallBefore(gtid),
-                    new UnloggedSettings(
-                        session,
-                        lookahead,
-                        origin, isAtomic));
+                    new UnloggedSettings(session, lookahead, origin, isAtomic));
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }
@@ -222,11 +221,7 @@ public final class LoggedStatement {
    */
   public @Nullable String findTrackedWrite(SchemaHistory history, LogLookahead lookahead) {
     return new ForeignWrites(database, names, server)
-        .findTrackedWrite(
-            event.accessedDatabases(),
-            this::createCursor,
-            history,
-            lookahead);
+        .findTrackedWrite(event.accessedDatabases(), this::createCursor, history, lookahead);
   }
 
   Gtid getGtid() {

@@ -177,7 +177,6 @@ record SessionServer(
         .equals("1");
   }
 
-
   static String quoteTable(String database, String table) {
     return SqlText.quoteIdentifier(database) + "." + SqlText.quoteIdentifier(table);
   }

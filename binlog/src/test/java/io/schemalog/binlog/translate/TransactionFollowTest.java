@@ -213,8 +213,9 @@ final class TransactionFollowTest {
     database.execute(
         "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:300000'",
         "INSERT a VALUES (1)",
- "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:9000000000000000000'", "INSERT a VALUES (2)",
- "SET gtid_next = AUTOMATIC");
+        "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:9000000000000000000'",
+        "INSERT a VALUES (2)",
+        "SET gtid_next = AUTOMATIC");
     database.check();
 
     GtidSet executed = database.state.executed();

@@ -85,7 +85,5 @@ public record LoggedSession(
 
     /** Returns the global {@code default_storage_engine}. */
     String getDefaultEngine();
-
-    
   }
 }
