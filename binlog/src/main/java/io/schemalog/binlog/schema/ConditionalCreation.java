@@ -61,7 +61,9 @@ record ConditionalCreation(
       case DdlStatement.CreateTableLike create -> {
         TableDefinition source =
             history.catalog().find(statement.getTableNames().mapName(create.source()).name());
-        yield source == null || UnknownDefinitions.isPlaceholder(source) ? null : isInnodb(source);
+        yield (source == null || UnknownDefinitions.isPlaceholder(source))
+            ? null
+            : isInnodb(source);
       }
       case null, default -> null;
     };
