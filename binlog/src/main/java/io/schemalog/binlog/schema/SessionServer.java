@@ -194,13 +194,6 @@ record SessionServer(
     }
   }
 
-  private List<List<String>> queryAfterStatement(String sql, String... parameters) {
-    return server.query(session -> {
-      waitForStatement(session);
-      return queryIfPresent(session, sql, parameters);
-    });
-  }
-
   private void waitForStatement(MysqlSession session) throws SQLException {
     if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {
       throw new SQLException("the server has not executed transaction " + gtid);
