@@ -3,6 +3,8 @@ package io.schemalog.agent;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.LeaderClock;
+import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.agent.stream.StreamSource;
@@ -17,9 +19,11 @@ import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
 import io.schemalog.tracker.TableLineage;
 import java.time.Instant;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state as the schema publisher and the stream service see it. */
@@ -27,7 +31,8 @@ record PublishedState(
     AgentContext context,
     ShardBackend backend,
     BooleanSupplier applyDelayed,
-    LongSupplier proposalLagMillis)
+    LongSupplier proposalLagMillis,
+    Supplier<LeaderClock> leaderClock)
     implements PublisherHost, StreamSource {
   static ServerRole toServerRole(Role role) {
     return switch (role) {
@@ -103,7 +108,17 @@ record PublishedState(
 
   @Override
   public Instant getTime() {
-    return Instant.now().plusMillis(context.log().getClockCorrectionMillis());
+    return Instant.ofEpochMilli(context.log().readClockMillis());
+  }
+
+  @Override
+  public ClockIntervals checkClock() {
+    return leaderClock.get().checkClock();
+  }
+
+  @Override
+  public OptionalLong findCommitIndex(long ageMillis) {
+    return leaderClock.get().findCommitIndex(ageMillis);
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.schemalog.cli.stream.StandardOutputSink;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.stream.AmbiguousTimeException;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
@@ -135,7 +136,7 @@ final class StreamCommand implements Callable<Integer> {
     try (ChangeStreamReader reader = ChangeStreamReader.open(cluster.getPath(), createOptions())) {
       copyEvents(reader, stop);
       return ExitStatus.SUCCESS;
-    } catch (PositionPrunedException e) {
+    } catch (PositionPrunedException | AmbiguousTimeException e) {
       return reportFailure(e.getMessage(), ExitStatus.POSITION_PRUNED);
     } catch (UnloggedChangeException e) {
       return reportFailure(e.getMessage(), ExitStatus.FAILURE);

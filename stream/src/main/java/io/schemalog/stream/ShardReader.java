@@ -167,6 +167,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Heartbeat _, LogEnd _ -> {}
         case Pruned pruned ->
             onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));
+        case StreamMessage.AmbiguousTime(String reason) ->
+            onRefusal(new AmbiguousTimeException(cursor.describe(), reason));
         case Foreign foreign ->
             onRefusal(new ForeignPositionException(cursor.describe(), foreign.reason()));
         case StreamMessage.SnapshotRefused(String reason) ->

@@ -18,7 +18,6 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
-import io.schemalog.replication.TimeLookup;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -52,7 +51,7 @@ final class ScriptedServer implements StreamSource, LogReader {
     this.name = name;
     this.shard = shard;
     this.role = name.member() == 0 ? Role.PRIMARY : Role.REPLICA;
-    // Streams use six of the log's methods; a call to any other fails the test.
+    // Streams use five of the log's methods; a call to any other fails the test.
     InvocationHandler log =
         (_, method, arguments) ->
             switch (method.getName()) {
@@ -60,14 +59,6 @@ final class ScriptedServer implements StreamSource, LogReader {
               case "leader" -> leader;
               case "lagMillis" -> lagMillis;
               case "reader" -> this;
-              case "createTimeLookup" ->
-                  new TimeLookup(
-                      this,
-                      (Long) arguments[0],
-                      0,
-                      /* isUnambiguous= */ false,
-                      /* wasSkipped= */ false,
-                      0);
               case "confirmLeadership" -> {
                 loop.execute(() -> {
                   applyAll();

@@ -1,9 +1,11 @@
 package io.schemalog.agent.control;
 
 import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.agent.state.TimeCoverage;
@@ -16,11 +18,10 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
-import io.schemalog.replication.TimeLookup;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
@@ -38,6 +39,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
 
     /** Returns the connected readers, and those whose exit is not logged yet. */
     Collection<ReaderRecord> listObservedReaders();
+
+    /** Returns the times that identify no position. Called on a confirmed primary. */
+    ClockIntervals checkClock();
 
     void setApplyDelay(Duration delay);
 
@@ -63,7 +67,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   public void setPrimaryTerm(@Nullable PrimaryTerm term) {
     primaryTerm = term;
     if (term != null) {
-      new RetentionPolicy(context, term, InstantSource.system()).scheduleCheck();
+      new RetentionPolicy(context, term).scheduleCheck();
     }
   }
 
@@ -341,10 +345,15 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
         responder,
         () -> {
           TimeCoverage coverage = backend.findTimeCoverage();
-          if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
-            TimeLookup logLookup = context.log().createTimeLookup(lookup.timeMillis() + 1);
+          LogReader reader = context.log().reader();
+          ClockInterval interval =
+              host.checkClock()
+                  .findOverlap(new ClockInterval(lookup.timeMillis(), lookup.timeMillis()));
+          if (interval != null) {
+            queryInBackground(queries -> queries.refuseTime(interval, reader), responder);
+          } else if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
             queryInBackground(
-                queries -> queries.getDefinitionAtTime(lookup, coverage, logLookup), responder);
+                queries -> queries.getDefinitionAtTime(lookup, coverage, reader), responder);
           } else if (lookup.timeMillis() > coverage.throughMillis()
               && waitCount < MAX_COVERAGE_WAITS) {
             context

@@ -90,7 +90,7 @@ final class PeerConnections {
   /** Notices a step of all clocks before an entry is stamped with the time before it. */
   private void checkClockPeriodically() {
     if (running) {
-      var _ = clock.getCorrectionMillis();
+      var _ = clock.readMillis();
       loop.schedule(CLOCK_CHECK_INTERVAL, this::checkClockPeriodically);
     }
   }

@@ -191,12 +191,7 @@ public final class ReplicaHost {
 
     @Override
     public long wallClockMillis() {
-      return System.currentTimeMillis() + getClockCorrectionMillis();
-    }
-
-    @Override
-    public long getClockCorrectionMillis() {
-      return clock.getCorrectionMillis();
+      return clock.readMillis();
     }
 
     @Override

@@ -1,5 +1,7 @@
 package io.schemalog.agent.stream;
 
+import io.schemalog.agent.log.ClockInterval;
+import io.schemalog.agent.state.AmbiguousTimes;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.Fingerprint;
@@ -26,7 +28,6 @@ import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.replication.LogReader;
-import io.schemalog.replication.TimeLookup;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -276,8 +278,25 @@ final class StreamSession {
     } else if (coverage != null && coverage.attachedIndex() == 0) {
       decline("the shard does not follow MySQL yet");
     } else {
-      boolean isPresentTime = !usesCommitTimes;
-      TimeLookup lookup = context.log().createTimeLookup(timeMillis);
+      // A reader's start is derived from the present clock, so any step since then falsifies it.
+      long lastMillis = usesCommitTimes ? timeMillis : context.getTimeMillis() + 1;
+      OptionalLong commitIndex =
+          usesCommitTimes || lastMillis < timeMillis
+              ? OptionalLong.empty()
+              : source.findCommitIndex(lastMillis - timeMillis);
+      ClockInterval interval =
+          source
+              .checkClock()
+              .findOverlap(new ClockInterval(timeMillis, Math.max(timeMillis, lastMillis)));
+      if (interval != null && commitIndex.isEmpty()) {
+        context
+            .reads()
+            .submit(
+                channel,
+                () -> AmbiguousTimes.describeInterval(interval, log, floor, end),
+                reason -> channel.finish(new StreamMessage.AmbiguousTime(reason)));
+        return;
+      }
       context
           .reads()
           .submit(
@@ -286,7 +305,7 @@ final class StreamSession {
                   new Result(
                       Math.min(
                           end.index(),
-                          isPresentTime ? lookup.findIndexByPresentClock() : lookup.findIndex()),
+                          commitIndex.orElseGet(() -> log.findLastIndexBefore(timeMillis))),
                       context.readMark(end, floor)),
               result -> {
                 if (coverage != null && usesCommitTimes && !isPruned(result.startIndex())) {

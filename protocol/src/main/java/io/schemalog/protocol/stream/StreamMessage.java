@@ -56,6 +56,11 @@ public sealed interface StreamMessage {
               LocateCommit.class,
               (message, writer) -> writer.writeLong(message.timeMillis()),
               reader -> new LocateCommit(reader.readLong()))
+          .add(
+              52,
+              AmbiguousTime.class,
+              (message, writer) -> writer.writeString(message.reason()),
+              reader -> new AmbiguousTime(reader.readString()))
           .add(90, DescribeReader.class, DescribeReader::encode, DescribeReader::decode)
           .add(91, ReaderDescription.class, ReaderDescription::encode, ReaderDescription::decode)
           .add(107, ListTables.class, ListTables::encode, ListTables::decode)
@@ -84,7 +89,10 @@ public sealed interface StreamMessage {
     }
   }
 
-  /** Asks the primary for the end of the log, and for the last position before a time if given. */
+  /**
+   * Asks the primary for the end of the log, and for its commit index at {@code timeMillis} if
+   * given. That is a moment which the reader has derived from a {@link Clock} on this connection.
+   */
   record Locate(@Nullable Long timeMillis) implements Request {
     private void encode(ByteWriter writer) {
       writer.writeNullable(timeMillis, (time, output) -> output.writeLong(time));
@@ -95,7 +103,7 @@ public sealed interface StreamMessage {
     }
   }
 
-  /** Like {@link Locate}, but by MySQL's commit times on a shard that follows it. */
+  /** Like {@link Locate}, for a time that a user named. On MySQL it means commit times. */
   record LocateCommit(long timeMillis) implements Request {}
 
   /**
@@ -432,6 +440,9 @@ public sealed interface StreamMessage {
       return new Pruned(LogPosition.decode(reader));
     }
   }
+
+  /** The shard's clock has skipped or repeated the time that the reader asked to locate. */
+  record AmbiguousTime(String reason) implements Response {}
 
   /** The position is provably not in this shard's log. */
   record Foreign(String reason) implements Response {

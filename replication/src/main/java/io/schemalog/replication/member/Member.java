@@ -7,7 +7,6 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
-import io.schemalog.replication.TimeLookup;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.BackfillReply;
@@ -55,8 +54,6 @@ public final class Member implements ReplicatedLog {
   private final Scrubber scrubber;
   private final PrimaryRequests requests;
   private final LogTailReader tailReader;
-  private final CommitTimes commitTimes;
-  private final long startIndex;
   private final ProgressTimer syncProgress = new ProgressTimer();
   private final ProgressTimer commitProgress = new ProgressTimer();
   private final ProgressTimer applyProgressInCheckpoint = new ProgressTimer();
@@ -93,8 +90,6 @@ public final class Member implements ReplicatedLog {
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
     requests = new PrimaryRequests(runtime);
     tailReader = new LogTailReader(log);
-    startIndex = log.lastIndex();
-    commitTimes = new CommitTimes(environment::wallClockMillis, environment::monotonicMillis);
   }
 
   public void start(StateMachine newStateMachine) {
@@ -310,19 +305,8 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
-  public long getClockCorrectionMillis() {
-    return runtime.environment.getClockCorrectionMillis();
-  }
-
-  @Override
-  public TimeLookup createTimeLookup(long timeMillis) {
-    return new TimeLookup(
-        reader(),
-        timeMillis,
-        commitTimes.findIndexBefore(timeMillis),
-        commitTimes.isUnambiguous(timeMillis),
-        commitTimes.hasSkipped(timeMillis),
-        startIndex);
+  public long readClockMillis() {
+    return runtime.environment.wallClockMillis();
   }
 
   @Override
@@ -391,7 +375,6 @@ public final class Member implements ReplicatedLog {
     RaftNode raft = consensus.raft();
     consensus.advance();
     startSync(raft.asLeader());
-    commitTimes.addSample(raft.commitIndex(), log.lastTimestampMillis());
     updateRole(stateMachine);
     long deadlineMillis = MemberRuntime.NO_DEADLINE;
     if (!checkpointer.isRestorePending()) {

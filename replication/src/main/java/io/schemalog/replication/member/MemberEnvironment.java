@@ -11,11 +11,6 @@ public interface MemberEnvironment {
 
   long wallClockMillis();
 
-  /** Returns what {@link #wallClockMillis} adds to the machine's clock. */
-  default long getClockCorrectionMillis() {
-    return 0;
-  }
-
   /**
    * Returns whether {@link #wallClockMillis} is in doubt for a moment, so that proposals should
    * wait.
@@ -24,7 +19,7 @@ public interface MemberEnvironment {
     return false;
   }
 
-  /** Reads the machine's own clocks, without {@link #getClockCorrectionMillis}. */
+  /** Reads the machine's own clocks. */
   default MachineTime readMachineTime() {
     return MachineTime.readClocks();
   }
