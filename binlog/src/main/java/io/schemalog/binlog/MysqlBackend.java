@@ -138,6 +138,11 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
+  public void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
+    requireNonNull(executor).queryServer(query, responder);
+  }
+
+  @Override
   public boolean isChangePending(String changeId) {
     return applied.attempts().open().stream()
         .anyMatch(attempt -> attempt.changeId().equals(changeId));

@@ -109,19 +109,15 @@ record MysqlAudit(
             .map(name -> "table " + name);
   }
 
-  /** Names a part of {@code effects}, by table, that DDL which is not yet saved has changed. */
-  Optional<String> findUnsavedUndo(Map<String, TableEffect> effects) {
-    Set<String> names = new TreeSet<>(effects.keySet());
-    names.addAll(ParsedScript.listTableNames(script.steps()));
-    for (Map.Entry<String, InspectedTable> table : inspection.inspectTables(names).entrySet()) {
-      String name = table.getKey();
-      TableEffect effect = effects.get(name);
+  /** Names a part of the script's tables that DDL which is not yet saved has changed. */
+  Optional<String> findUnsavedChange() {
+    for (Map.Entry<String, InspectedTable> table :
+        inspection.inspectTables(ParsedScript.listTableNames(script.steps())).entrySet()) {
       for (String part : table.getValue().differingParts().keySet()) {
-        if (part.equals(DefinitionParts.WHOLE_TABLE)) {
-          return Optional.of("table " + name);
-        } else if ((effect != null && effect.changesPart(part)) || hasClauseFor(name, part)) {
-          return Optional.of(part + " of table " + name);
-        }
+        return Optional.of(
+            (part.equals(DefinitionParts.WHOLE_TABLE) ? "" : part + " of ")
+                + "table "
+                + table.getKey());
       }
     }
     return findUnsavedSwap();
@@ -133,12 +129,5 @@ record MysqlAudit(
         && table.definition().constraints().stream()
             .allMatch(other ->
                 other.kind() != Constraint.Kind.ENGINE || other.sql().equals("ENGINE=MYISAM"));
-  }
-
-  private boolean hasClauseFor(String table, String part) {
-    return script.steps().stream()
-        .filter(step -> step.resolver().listTableNames().contains(table))
-        .flatMap(step -> step.listAlterClauses().stream())
-        .anyMatch(clause -> part.equalsIgnoreCase(ClauseAudit.findPartName(clause)));
   }
 }

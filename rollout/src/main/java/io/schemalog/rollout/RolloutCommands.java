@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -81,6 +82,7 @@ final class RolloutCommands {
         RolloutPlan.create(
             RolloutSpec.Origin.COMMAND,
             statements,
+            ddl.stream().map(statement -> statement.settings().mapMysqlAssignments()).toList(),
             request.shards(),
             new RolloutPace(request.duration(), request.maxReplicaLag()),
             request.pauseAfter(),
@@ -137,6 +139,7 @@ final class RolloutCommands {
         RolloutPlan.create(
             RolloutSpec.Origin.SESSION,
             List.of(new RolloutSpec.Statement(0, sql)),
+            List.of(Map.of()),
             List.of(),
             new RolloutPace(Duration.ZERO, null),
             0,

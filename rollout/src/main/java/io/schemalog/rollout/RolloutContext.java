@@ -48,16 +48,23 @@ record RolloutContext(
         : DdlRules.forCluster(shardCount, defaultCollation);
   }
 
-  /** Returns the collation of a new table that declares none. */
-  Collation fetchDefaultCollation() {
-    String name = followsMysql() ? fetchSourceStatus(0).databaseCollation() : "";
-    return name.isEmpty() ? Collation.SERVER_DEFAULT : new Collation(name);
-  }
-
   SourceStatus fetchSourceStatus(int shard) {
     return control
         .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
         .status();
+  }
+
+  /** Returns a context whose statements run on MySQL with the session {@code variables}. */
+  RolloutContext withSessionVariables(Map<String, String> variables) {
+    PrimaryCaller caller =
+        (shard, request) ->
+            control.callPrimary(
+                shard,
+                request instanceof ControlRequest.ApplySchemaChanges changes
+                    ? changes.withSessionVariables(variables)
+                    : request);
+    return new RolloutContext(
+        caller, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
   }
 
   /**

@@ -9,6 +9,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -254,6 +255,10 @@ final class RolloutDriver {
             retryWhileUnreachable(() ->
                 ShardAudit.findUndone(context, id, plan, getBaseline(id), saved.shard())
                     .ifPresent(error -> failure.set(recordFailure(saved, error)))));
+    // A revert restores each shard's own tables, which may have differed.
+    if (failure.get() == null && shards.size() > 1 && plan.spec().revertedId() == null) {
+      retryWhileUnreachable(() -> findDisagreement(shards).ifPresent(failure::set));
+    }
     if (failure.get() == null) {
       lease.setStatus(RolloutStatus.DONE, null);
     } else if (stoppedStatus == RolloutStatus.CANCELLED) {
@@ -261,6 +266,25 @@ final class RolloutDriver {
     } else {
       lease.setStatus(RolloutStatus.FAILED, failure.get());
     }
+  }
+
+  /**
+   * Marks the {@code shards} that differ from the others as failed, and returns the first error.
+   */
+  private Optional<SqlException> findDisagreement(List<ShardProgress> shards) {
+    Map<Integer, SqlException> errors =
+        store
+            .findAgreement(id)
+            .map(agreement -> agreement.findDifferingShards(context, plan, shards))
+            .orElse(Map.of());
+    List<SqlException> failures = new ArrayList<>();
+    for (ShardProgress progress : shards) {
+      SqlException error = errors.get(progress.shard());
+      if (error != null) {
+        failures.add(recordFailure(progress, error));
+      }
+    }
+    return failures.stream().findFirst();
   }
 
   private SqlException recordFailure(ShardProgress progress, SqlException error) {
@@ -364,7 +388,7 @@ final class RolloutDriver {
     String revertedId = plan.spec().revertedId();
     return revertedId != null
         ? new ShardRevert(
-            waiting,
+            waiting.withSessionVariables(plan.spec().settings().mapRevertVariables(shard)),
             shard,
             revertedId,
             getBaseline(revertedId),

@@ -19,6 +19,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.tracker.ClusterView;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -130,6 +131,16 @@ public final class RolloutService implements SchemaChangeService {
    */
   public List<RolloutReport> listReports(Set<String> aliasRolloutIds) {
     return RolloutReporter.listReports(store, aliasRolloutIds);
+  }
+
+  /** Reads what rollout {@code id} has saved on {@code shard}. Blocks. */
+  public ShardStep readStep(String id, int shard) {
+    return new ShardStep(
+        shard,
+        ShardRevert.fetchChanges(context, shard, id).changes().stream()
+            .filter(change -> id.equals(change.rolloutId()))
+            .toList(),
+        store.findAgreement(id).orElse(new ShardAgreement(Map.of())));
   }
 
   /** Throws a {@link RolloutException} if no rollout has this {@code id}. Blocks. */

@@ -195,7 +195,11 @@ final class RolloutStore {
           baseline.encode(writer);
         });
     return update(
-        expected, rollout, List.of(RecordKind.FLOORS.createUpdate(rollout.id(), results)));
+        expected,
+        rollout,
+        List.of(
+            RecordKind.FLOORS.createUpdate(rollout.id(), results),
+            RecordKind.AGREEMENT.createUpdate(rollout.id(), encode(check.agreement()::encode))));
   }
 
   /** Like {@link #update}, and replaces the pace. */
@@ -309,6 +313,11 @@ final class RolloutStore {
   /** Returns whether rollout {@code id} started when pruning still discarded its changes. */
   boolean predatesArchive(String id) {
     return findRecord(RecordKind.UNDO, id).isPresent();
+  }
+
+  Optional<ShardAgreement> findAgreement(String id) {
+    return findRecord(RecordKind.AGREEMENT, id)
+        .map(record -> decode(record, ShardAgreement::decode));
   }
 
   ColumnAlignment getColumnAlignment(String id) {

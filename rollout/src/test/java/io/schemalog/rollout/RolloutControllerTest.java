@@ -140,7 +140,7 @@ class RolloutControllerTest {
           .hasMessageStartingWith("shard 0: other DDL has changed " + part);
 
       canary.execute(sql);
-      canary.execute("ALTER TABLE blue ADD unrelated INT");
+      cluster.shards.forEach(shard -> shard.execute("ALTER TABLE blue ADD unrelated INT"));
       router.commands().resume(new RouterRequest.ResumeRollout("r1", null, null));
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });

@@ -188,7 +188,7 @@ final class Router {
         new DriftMonitor(
             tracker.view(),
             rollouts.getMetrics()::getUnfinished,
-            rollouts::getContent,
+            rollouts::readStep,
             InstantSource.system());
     driftMonitor.start(registry);
     MonitoringServer monitoring =

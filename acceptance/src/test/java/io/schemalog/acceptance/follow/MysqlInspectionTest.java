@@ -77,6 +77,9 @@ final class MysqlInspectionTest {
       assertThat(shard.run("rollout", "resume", id, "--wait").errors())
           .contains("other DDL has changed index by_code");
       shard.execute("ALTER TABLE payment ADD KEY by_code (code), ADD unrelated INT");
+      assertThat(shard.run("rollout", "resume", id, "--wait").errors())
+          .contains("other DDL has changed column unrelated", "no replica has executed");
+      shard.execute("ALTER TABLE payment DROP unrelated");
       shard.run("rollout", "resume", id, "--wait").requireSuccess();
     } finally {
       shard.executeOnReplicas("START REPLICA SQL_THREAD");

@@ -151,6 +151,7 @@ final class MysqlStopTest {
 
   @Test
   void readerOfAStoppedShardReachesTheEndOfTheLogAndSurvivesAPrune() throws Exception {
+    shard.execute("REVOKE TRIGGER ON *.* FROM schemalog");
     shard.execute(
         "CREATE DATABASE audit",
         "CREATE TABLE audit.counts (row_count INT)",

@@ -147,6 +147,13 @@ public interface ShardBackend {
             Map.of(), /* isHistoryCurrent= */ true, List.of(), Map.of()));
   }
 
+  /** Asks an external database. Called only during a term. */
+  default void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
+    responder.accept(
+        new ControlResponse.Failed(
+            new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL")));
+  }
+
   /** Returns why the log cannot follow an external database, or null if it can. */
   default @Nullable String findStopReason() {
     return null;

@@ -188,6 +188,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           writeRecords(new LogRecord.RecordWrites(writes), writes.guard().key(), responder);
       case ControlRequest.InspectTables inspection ->
           read(responder, _ -> backend.inspectTables(inspection, responder));
+      case ControlRequest.ServerQuery query ->
+          read(responder, _ -> backend.queryServer(query, responder));
       case ControlRequest.SourceRequest source ->
           read(responder, _ -> responder.accept(backend.handleSourceRequest(source)));
       case ControlRequest.Prune(LogPosition through) ->

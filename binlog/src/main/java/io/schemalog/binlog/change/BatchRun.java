@@ -7,8 +7,10 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.ddl.ZonedDefaults;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -169,6 +171,10 @@ final class BatchRun {
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
     RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
+    if (request.requiresExactValues() && Revert.isUndo(change.changeId())) {
+      new DependentObjects(primary.getSession(), shard.getDatabase())
+          .checkUndo(log.getHistory(), change, changes);
+    }
     ValueCheck check =
         request.requiresExactValues() && Revert.isUndo(change.changeId())
             ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)
@@ -184,7 +190,7 @@ final class BatchRun {
       if (check != null && locksTable) {
         check.lockAndCheck(primary.getSession());
       }
-      primary.getSession().execute(change.ddl());
+      primary.executeWithVariables(formatStatement(change), request.sessionVariables());
     } catch (SQLException failure) {
       switch (watchdog.getKillReason()) {
         case TIMEOUT -> throw ValueCheck.createTimeoutError();
@@ -192,6 +198,21 @@ final class BatchRun {
         case null -> throw failure;
       }
     }
+  }
+
+  /** The text of a revert has its TIMESTAMP defaults in UTC. */
+  private static String formatStatement(SchemaChange change) {
+    String sql = change.ddl();
+    for (TableChange table :
+        Revert.isUndo(change.changeId()) ? change.tables() : List.<TableChange>of()) {
+      sql =
+          switch (table) {
+            case TableChange.Create create -> ZonedDefaults.addOffsets(sql, create.definition());
+            case TableChange.Alter alter -> ZonedDefaults.addOffsets(sql, alter.definition());
+            case TableChange.Drop _ -> sql;
+          };
+    }
+    return sql;
   }
 
   private Duration handleFailure(SchemaChange change, SQLException failure) {

@@ -150,6 +150,13 @@ public final class ChangeExecutor implements AutoCloseable {
     });
   }
 
+  public void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
+    Thread.startVirtualThread(() -> {
+      ControlResponse response = new ServerQueries(shard, monitor).answerQuery(query);
+      context.loop().execute(() -> responder.accept(response));
+    });
+  }
+
   /** Returns why MySQL may still save a statement of the rollout, or null if it cannot. */
   public @Nullable String findPendingReason(String rolloutId) {
     Run run = runs.get(rolloutId);

@@ -105,8 +105,7 @@ public final class FailureCheck {
   /**
    * Prepares to check {@code changes}, which must apply to {@code history} in their order.
    *
-   * @param allowsBreaking whether views and triggers may break, and a scan that times out counts as
-   *     having found nothing
+   * @param allowsBreaking whether a scan that times out counts as having found nothing
    */
   public FailureCheck(
       MysqlSession session,
@@ -193,25 +192,6 @@ public final class FailureCheck {
         }
         case TableChange.Drop _ -> {}
       }
-    }
-    // Last, so that a problem which --allow-breaking does not remove is reported first.
-    for (TableChange table : allowsBreaking ? List.<TableChange>of() : change.tables()) {
-      checkDependents(table.name());
-    }
-  }
-
-  /** A view needs a table's name, and a trigger follows its renames. */
-  private void checkDependents(String table) throws SQLException {
-    TableVersion version = before.get(table);
-    if (version == null) {
-      return;
-    }
-    DependentObjects dependents = new DependentObjects(session, table, version.definition());
-    TableVersion namesake = after.getTables().get(table);
-    dependents.checkViews(namesake == null ? null : namesake.definition());
-    RestoredRows rows = alteredTables.get(namesAfter.get(table));
-    if (rows != null) {
-      dependents.checkTriggers(rows.target());
     }
   }
 

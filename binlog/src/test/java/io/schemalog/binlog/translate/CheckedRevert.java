@@ -3,6 +3,7 @@ package io.schemalog.binlog.translate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.binlog.change.DependentObjects;
 import io.schemalog.binlog.change.FailureCheck;
 import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
@@ -54,6 +55,10 @@ record CheckedRevert(FollowedDatabase database, List<SchemaChange> changes, bool
     try {
       for (SchemaChange change : changes) {
         failures.checkChange(change);
+        if (!allowBreaking) {
+          new DependentObjects(database.session, "orders")
+              .checkUndo(database.history, change, changes);
+        }
       }
     } catch (SqlException refusal) {
       assertThat(database.session.queryValue("SELECT @@gtid_executed")).isEqualTo(executedSet);

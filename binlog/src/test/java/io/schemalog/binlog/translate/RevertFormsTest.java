@@ -504,14 +504,14 @@ final class RevertFormsTest {
           true  | RENAME TO u            | VIEW x AS SELECT c FROM u
           true  | RENAME TO u            | VIEW x AS SELECT COUNT(*) FROM u
           true  | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT SUM(fee) FROM t)
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = (SELECT SUM(c) FROM t)
-          false | ADD fee INT            | VIEW x AS SELECT a.c FROM t a UNION SELECT a.fee FROM log a
+          true  | ADD fee INT            | TRIGGER x AFTER INSERT ON log FOR EACH ROW UPDATE t SET fee = 1
+          true  | ADD fee INT            | TRIGGER x AFTER INSERT ON log FOR EACH ROW INSERT t VALUES (1, 2, 3)
           true  | ADD fee INT            | VIEW x AS SELECT c FROM t WHERE c IN (SELECT 1 UNION SELECT 2) AND fee > 0
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT COUNT(*) FROM t WHERE 'fee' <> '')
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW BEGIN DECLARE n, fee INT; SELECT COUNT(*) INTO fee FROM t; END
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON log FOR EACH ROW INSERT t (c) VALUES (1)
+          false | ADD fee INT            | VIEW x AS SELECT c FROM t
           false | RENAME TO u            | TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET @n = NEW.c
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = NEW.fees
-          false | ADD fee INT            | VIEW x AS SELECT log.fee, fees FROM t, log
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = NEW.fees
+          false | ADD fee INT            | VIEW x AS SELECT fee FROM log
           """)
   void breakingALaterTriggerOrViewNeedsTheFlag(
       boolean isRefused, String clause, String object, FollowedDatabase database) throws Exception {
@@ -519,13 +519,14 @@ final class RevertFormsTest {
     Revert revert = planRevert("ALTER TABLE t " + clause, database, "CREATE " + object);
     if (isRefused) {
       // The last assertion verifies this refusal.
-      assertThat(runRevert(revert, false, database, (_, _) -> {})).contains(" x uses ");
+      assertThat(runRevert(revert, false, database, (_, _) -> {})).contains(" x uses");
     }
     assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
     Throwable failure =
         catchThrowable(() ->
             database.execute(
                 "INSERT t (c) VALUES (1)",
+                "INSERT log VALUES (1)",
                 object.startsWith("VIEW") ? "TABLE x" : "DELETE FROM t"));
     assertThat(failure != null).as("the trigger or view fails").isEqualTo(isRefused);
   }

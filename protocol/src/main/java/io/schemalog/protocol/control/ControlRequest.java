@@ -10,6 +10,7 @@ import io.schemalog.protocol.query.RequestId;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.Service;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,16 @@ public sealed interface ControlRequest {
               GetDefinitionAtTime::encode,
               GetDefinitionAtTime::decode)
           .add(75, InspectTables.class, InspectTables::encode, InspectTables::decode)
+          .add(
+              80,
+              GetSettings.class,
+              (request, writer) -> writer.writeStrings(request.localTimes()),
+              reader -> new GetSettings(reader.readStrings()))
+          .add(
+              81,
+              ListDependents.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new ListDependents(reader.readStrings()))
           .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
@@ -123,13 +134,15 @@ public sealed interface ControlRequest {
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
    * @param deadlineNanos the reading of {@link GetClock} from which a change that is not yet logged
    *     gets {@link ChangeOutcome.Absent}. A repetition of the request extends it.
+   * @param sessionVariables on MySQL, the values under which the statements run
    */
   record ApplySchemaChanges(
       long epoch,
       boolean validateOnly,
       boolean requiresExactValues,
       List<byte[]> encodedChanges,
-      long deadlineNanos)
+      long deadlineNanos,
+      Map<String, String> sessionVariables)
       implements ControlRequest {
     /** Creates a request without a deadline. */
     public ApplySchemaChanges(
@@ -137,7 +150,13 @@ public sealed interface ControlRequest {
         boolean validateOnly,
         boolean requiresExactValues,
         List<byte[]> encodedChanges) {
-      this(epoch, validateOnly, requiresExactValues, encodedChanges, RequestId.NO_DEADLINE);
+      this(
+          epoch,
+          validateOnly,
+          requiresExactValues,
+          encodedChanges,
+          RequestId.NO_DEADLINE,
+          Map.of());
     }
 
     /** Creates a request whose conversions may round stored values, as in MySQL. */
@@ -152,7 +171,12 @@ public sealed interface ControlRequest {
 
     public ApplySchemaChanges withDeadline(long nanos) {
       return new ApplySchemaChanges(
-          epoch, validateOnly, requiresExactValues, encodedChanges, nanos);
+          epoch, validateOnly, requiresExactValues, encodedChanges, nanos, sessionVariables);
+    }
+
+    public ApplySchemaChanges withSessionVariables(Map<String, String> variables) {
+      return new ApplySchemaChanges(
+          epoch, validateOnly, requiresExactValues, encodedChanges, deadlineNanos, variables);
     }
 
     public static byte[] encodeChange(SchemaChange change) {
@@ -166,9 +190,8 @@ public sealed interface ControlRequest {
       writer.writeBoolean(validateOnly);
       writer.writeBoolean(requiresExactValues);
       writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
-      if (deadlineNanos != RequestId.NO_DEADLINE) {
-        writer.writeLong(deadlineNanos);
-      }
+      writer.writeLong(deadlineNanos);
+      writer.writeMap(sessionVariables, (value, _) -> writer.writeString(value));
     }
 
     private static ApplySchemaChanges decode(ByteReader reader) {
@@ -177,7 +200,8 @@ public sealed interface ControlRequest {
           reader.readBoolean(),
           reader.readBoolean(),
           reader.readList(ByteReader::readBytes),
-          reader.remaining() == 0 ? RequestId.NO_DEADLINE : reader.readLong());
+          reader.readLong(),
+          reader.readMap(ByteReader::readString));
     }
   }
 
@@ -344,6 +368,15 @@ public sealed interface ControlRequest {
           reader.readNullableString());
     }
   }
+
+  /** Primary. Is answered by the MySQL primary. */
+  sealed interface ServerQuery extends ControlRequest {}
+
+  /** Gets {@link ControlResponse.Settings}, with the offsets at {@code localTimes}. */
+  record GetSettings(List<String> localTimes) implements ServerQuery {}
+
+  /** Gets the {@link ControlResponse.Dependents} of {@code tables}. */
+  record ListDependents(List<String> tables) implements ServerQuery {}
 
   /** A request about MySQL. Primary. Gets {@link ControlResponse.Source} at once. */
   sealed interface SourceRequest extends ControlRequest {}

@@ -4,6 +4,7 @@ import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.StoredObject;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
@@ -33,6 +34,8 @@ public sealed interface ControlResponse {
               (failed, writer) -> failed.error().encode(writer),
               reader -> new Failed(SqlException.decode(reader)))
           .add(75, Inspection.class, Inspection::encode, Inspection::decode)
+          .add(80, Settings.class, Settings::encode, Settings::decode)
+          .add(81, Dependents.class, Dependents::encode, Dependents::decode)
           .add(4, Tables.class, Tables::encode, Tables::decode)
           .add(
               5,
@@ -253,6 +256,42 @@ public sealed interface ControlResponse {
           reader.readBoolean(),
           reader.readStrings(),
           reader.readMap(ByteReader::readString));
+    }
+  }
+
+  /**
+   * What a new session of the MySQL primary has.
+   *
+   * @param databaseCollation empty if the database does not exist
+   * @param offsetSeconds the time zone's offset from UTC at each requested local time
+   */
+  record Settings(
+      String databaseCollation, Map<String, String> variables, Map<String, Integer> offsetSeconds)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeString(databaseCollation);
+      writer.writeMap(variables, (value, _) -> writer.writeString(value));
+      writer.writeMap(offsetSeconds, (offset, _) -> writer.writeInt(offset));
+    }
+
+    private static Settings decode(ByteReader reader) {
+      return new Settings(
+          reader.readString(),
+          reader.readMap(ByteReader::readString),
+          reader.readMap(ByteReader::readInt));
+    }
+  }
+
+  /** {@code missingGrants} are the statements without which {@code objects} may be incomplete. */
+  record Dependents(List<StoredObject> objects, List<String> missingGrants)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeList(objects, StoredObject::encode);
+      writer.writeStrings(missingGrants);
+    }
+
+    private static Dependents decode(ByteReader reader) {
+      return new Dependents(reader.readList(StoredObject::decode), reader.readStrings());
     }
   }
 

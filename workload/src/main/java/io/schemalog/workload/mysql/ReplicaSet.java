@@ -55,6 +55,8 @@ public final class ReplicaSet implements AutoCloseable {
                 + String.join(", ", ServerRequirements.GLOBAL_PRIVILEGES)
                 + " ON *.* TO "
                 + USER,
+            "GRANT %s ON *.* TO %s"
+                .formatted(String.join(", ", ServerRequirements.OBJECT_PRIVILEGES), USER),
             "GRANT %s ON `%s`.* TO %s"
                 .formatted(
                     String.join(", ", ServerRequirements.DATABASE_PRIVILEGES), database, USER));

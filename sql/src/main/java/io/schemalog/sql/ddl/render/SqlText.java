@@ -31,7 +31,7 @@ public final class SqlText {
     return type.kind().isLargeObject() || type.kind() == TypeKind.JSON;
   }
 
-  static String quoteString(String text) {
+  public static String quoteString(String text) {
     return "'"
         + text.replace("\\", "\\\\")
             .replace("'", "''")
