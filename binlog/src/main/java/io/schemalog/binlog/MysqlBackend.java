@@ -15,7 +15,7 @@ import io.schemalog.binlog.change.ChangeExecutor;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.follow.LeaderTakeover;
 import io.schemalog.binlog.follow.Tailer;
-import io.schemalog.binlog.snapshot.ReplicaSnapshot;
+import io.schemalog.binlog.snapshot.AppliedLog;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -55,6 +55,7 @@ final class MysqlBackend implements ShardBackend {
   private volatile AppliedSource applied = AppliedSource.EMPTY;
   private volatile SchemaHistory history;
   private volatile SystemRecords records;
+  private volatile AppliedLog.State snapshotState;
 
   MysqlBackend(AgentContext context, Environment environment) {
     this.context = context;
@@ -66,7 +67,10 @@ final class MysqlBackend implements ShardBackend {
     this.history = context.state().getHistory();
     this.records = context.state().getSystemRecords();
     this.takeover = new LeaderTakeover(context, shard, environment.name());
-    this.snapshots = new SnapshotOpener(shard, rowLimit, captureEntry());
+    this.snapshotState = captureSnapshotState();
+    this.snapshots =
+        new SnapshotOpener(
+            shard, rowLimit, new AppliedLog(context.log().reader(), () -> snapshotState));
   }
 
   @Override
@@ -79,7 +83,7 @@ final class MysqlBackend implements ShardBackend {
     history = context.state().getHistory();
     records = context.state().getSystemRecords();
     applied = applied.advance(entry, record);
-    snapshots.recordEntry(captureEntry());
+    snapshotState = captureSnapshotState();
   }
 
   @Override
@@ -174,7 +178,12 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void openRowSnapshot(
       TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed) {
-    ReplicaSnapshot.open(snapshots, filter, context.loop(), onOpened, onFailed);
+    if (tailer == null) {
+      onFailed.accept("only the shard's leader reads snapshots from MySQL");
+    } else {
+      snapshots.openSnapshot(
+          tailer::findVerifiedServer, filter, context.loop(), onOpened, onFailed);
+    }
   }
 
   @Override
@@ -223,7 +232,7 @@ final class MysqlBackend implements ShardBackend {
       history = context.state().getHistory();
       records = context.state().getSystemRecords();
       applied = restored.limitSavingTimes(context.state().getAppliedIndex());
-      snapshots.recordEntry(captureEntry());
+      snapshotState = captureSnapshotState();
     };
   }
 
@@ -251,8 +260,7 @@ final class MysqlBackend implements ShardBackend {
     snapshots.close();
   }
 
-  private SnapshotOpener.AppliedEntry captureEntry() {
-    return new SnapshotOpener.AppliedEntry(
-        context.state().getAppliedPosition(), applied, history, records);
+  private AppliedLog.State captureSnapshotState() {
+    return new AppliedLog.State(context.state().getAppliedPosition(), applied, history);
   }
 }

@@ -130,6 +130,11 @@ public final class TableDefinition {
     return constraints.stream().anyMatch(Constraint::cascades);
   }
 
+  /** Returns whether the engine is InnoDB, for which a definition has no clause. */
+  public boolean isInnodb() {
+    return constraints.stream().noneMatch(other -> other.kind() == Constraint.Kind.ENGINE);
+  }
+
   public boolean hasAliases() {
     return columns.stream().anyMatch(column -> column.alias() != null);
   }

@@ -31,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -138,6 +139,17 @@ final class FollowedShard implements AutoCloseable {
         .subtract(before)
         .toString()
         .replaceFirst(":\\d+-(\\d+)$", ":$1");
+  }
+
+  /**
+   * Returns a session that owns a GTID on the primary, as a committing transaction does. No
+   * snapshot gets its position until the session commits or ends.
+   */
+  MysqlSession startUnfinishedCommit() throws SQLException {
+    MysqlSession session = new MysqlSession(mysql.getPrimary());
+    session.execute("SET gtid_next = '" + UUID.randomUUID() + ":1'");
+    session.execute("BEGIN");
+    return session;
   }
 
   void executeOnReplicas(String... statements) throws SQLException {

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.kafka.ConnectCluster;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Files;
@@ -133,7 +134,7 @@ final class MysqlKafkaTest {
       String ids = "SELECT id FROM %s ORDER BY id";
       connect.waitUntilMirrored(source, ids.formatted("invoice"), target, ids.formatted("copy"));
 
-      setReplicaRetries(shard, 0); // A snapshot needs at least 10.
+      MysqlSession committing = shard.startUnfinishedCommit();
       shard.execute("ALTER TABLE invoice ADD severity INT DEFAULT 1");
       for (int id = 2; id <= 3; id++) {
         shard.execute("INSERT invoice VALUES (" + id + ", 5)");
@@ -142,15 +143,9 @@ final class MysqlKafkaTest {
                     source, ids.formatted("invoice"), target, ids.formatted("copy")))
             .hasSize(id);
       }
-      setReplicaRetries(shard, 10);
+      committing.close();
       assertThat(connect.waitUntilMirrored(source, QUERY, target, "SELECT * FROM copy ORDER BY id"))
           .contains("1|1");
-    }
-  }
-
-  private static void setReplicaRetries(FollowedShard shard, int count) throws SQLException {
-    for (var replica : shard.mysql.getReplicas()) {
-      replica.execute("SET GLOBAL replica_transaction_retries = " + count);
     }
   }
 

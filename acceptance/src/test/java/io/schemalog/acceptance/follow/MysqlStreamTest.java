@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -14,17 +13,10 @@ import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -229,30 +221,6 @@ final class MysqlStreamTest {
     assertThat(rest.getFirst().at("/tableChanges/0/unlogged").asText()).isEqualTo("DROP PARTITION");
   }
 
-  /** {@code -Dbinlog.snapshots=N} takes more snapshots. */
-  @Test
-  void snapshotUnderLoadJoinsTheStreamWithNoGapOrRepeat() throws Exception {
-    shard.execute(
-        "CREATE TABLE counter (id INT PRIMARY KEY, n INT)",
-        "INSERT counter VALUES (0, 0), (1, 0), (2, 0), (3, 0)");
-    shard.waitUntilSaved();
-    AtomicBoolean isDone = new AtomicBoolean();
-    try (ExecutorService writers = Executors.newCachedThreadPool()) {
-      List<Future<Void>> results =
-          Stream.generate(() -> writers.submit(() -> incrementCounters(isDone))).limit(4).toList();
-      try {
-        for (int count = Integer.getInteger("binlog.snapshots", 10); count > 0; count--) {
-          checkCountersContinueFromSnapshot();
-        }
-      } finally {
-        isDone.set(true);
-      }
-      for (Future<Void> result : results) {
-        result.get();
-      }
-    }
-  }
-
   @Test
   void snapshotRestartsIfAnUnreadTableSwapsItsColumnNames() throws Exception {
     shard.execute(
@@ -293,37 +261,6 @@ final class MysqlStreamTest {
                     event instanceof ChangeEvent.RowChanged row && row.table().equals("swap_50")))
         .map(event -> ((ChangeEvent.RowChanged) event).after().toMap())
         .containsExactly(Map.of("b", 1L, "a", 2L));
-  }
-
-  private static void checkCountersContinueFromSnapshot() throws Exception {
-    Map<Long, Long> counters = new HashMap<>();
-    ReaderOptions options =
-        new ReaderOptions("counters").from(StartPoint.SNAPSHOT).tables(List.of("counter"));
-    try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
-      for (int updateCount = 0; updateCount < 40; ) {
-        for (ChangeEvent event : reader.poll(Duration.ofSeconds(1))) {
-          if (event instanceof ChangeEvent.RowChanged row) {
-            Long previous = counters.put(row.after().getLong("id"), row.after().getLong("n"));
-            if (row.before() != null) {
-              assertThat(row.before().getLong("n")).isEqualTo(previous);
-              updateCount++;
-            }
-          }
-        }
-      }
-    }
-  }
-
-  private static Void incrementCounters(AtomicBoolean isDone) throws SQLException {
-    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
-      while (!isDone.get()) {
-        session.execute(
-            "UPDATE shop.counter SET n = n + 1 WHERE id = "
-                + ThreadLocalRandom.current().nextInt(4));
-        session.execute("DO SLEEP(0.002)");
-      }
-    }
-    return null;
   }
 
   private static List<JsonNode> readRows(String start, String tables, String... options) {

@@ -73,6 +73,7 @@ final class Subscription {
   private int maxSliceBytes = MIN_SLICE_BYTES;
 
   private boolean reading;
+  private boolean isOpeningSnapshot;
   private boolean live;
   private boolean accepted;
   private boolean waitsForMemory;
@@ -111,6 +112,7 @@ final class Subscription {
       return;
     }
     reading = true;
+    isOpeningSnapshot = true;
     source.openRowSnapshot(
         request.filter(), rows -> startSnapshot(rows, acceptanceListener), channel::decline);
   }
@@ -121,6 +123,7 @@ final class Subscription {
       context.reads().runCleanup(rows::close);
       return;
     }
+    isOpeningSnapshot = false;
     position = rows.getPosition(position);
     polledIndex = position.index();
     snapshot =
@@ -285,7 +288,7 @@ final class Subscription {
         channel.finish(
             new Unavailable("the server returns its readers to the stream replica", true));
       }
-    } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS) {
+    } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS && !waitsForDatabase()) {
       channel.decline("a background read has timed out");
     } else {
       refuseIfPruned();
@@ -314,6 +317,11 @@ final class Subscription {
         context.getTimeMillis(),
         Math.max(0, getStatus().lagMillis()),
         !channel.isClosed());
+  }
+
+  /** Such a wait has its own timeouts, and lasts at least as long as MySQL's replication lag. */
+  private boolean waitsForDatabase() {
+    return isOpeningSnapshot || (snapshot != null && snapshot.findExecutor() != null);
   }
 
   private long getFallbackServiceTicks() {

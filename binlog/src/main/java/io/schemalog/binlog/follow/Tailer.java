@@ -115,6 +115,12 @@ public final class Tailer implements AutoCloseable {
     context.progress().setHistoryFull(isFull);
   }
 
+  /** Returns the followed server once its history is verified, or {@link Topology#NO_SERVER}. */
+  public int findVerifiedServer() {
+    TailerProgress.VerifiedSource source = context.progress().getVerifiedSource();
+    return source == null ? Topology.NO_SERVER : source.server();
+  }
+
   /** See {@link Topology#findCoveredMillis}. */
   public @Nullable Long findCoveredMillis() {
     GtidSet saved = context.applied().get().getSavedSet();

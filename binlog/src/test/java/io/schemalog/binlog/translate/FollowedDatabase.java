@@ -11,8 +11,10 @@ import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.follow.DumpScanner;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.schema.FirstDefinitions;
-import io.schemalog.binlog.snapshot.MysqlSnapshot;
-import io.schemalog.binlog.snapshot.SnapshotMemory;
+import io.schemalog.binlog.snapshot.Chunk;
+import io.schemalog.binlog.snapshot.ReadView;
+import io.schemalog.binlog.snapshot.SnapshotLimits;
+import io.schemalog.binlog.snapshot.TableScan;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
@@ -227,12 +229,18 @@ final class FollowedDatabase implements AutoCloseable {
   Map<String, List<byte[]>> readSnapshot() throws SQLException {
     Map<String, List<byte[]>> tables = new HashMap<>();
     Map<String, TableDefinition> definitions = history.catalog().toSortedMap();
-    try (MysqlSnapshot snapshot =
-        MysqlSnapshot.open(
-            mysql, "orders", definitions, (_, _) -> {}, new SnapshotMemory(RowLimit.LARGEST))) {
+    try (ReadView view = new ReadView(mysql, "orders")) {
+      view.start(GtidSet.EMPTY);
       for (String table : definitions.keySet()) {
         tables.put(table, new ArrayList<>());
-        snapshot.scanRows(table).forEachRemaining(tables.get(table)::add);
+        try (var allocation = new SnapshotLimits(RowLimit.LARGEST).allocate()) {
+          TableScan scan = view.scanTable(table, definitions.get(table), allocation);
+          Chunk chunk;
+          do {
+            chunk = scan.readChunk();
+            tables.get(table).addAll(chunk.rows());
+          } while (!chunk.isLast());
+        }
       }
     }
     return tables;
