@@ -46,6 +46,10 @@
       <artifactId>schemalog-agent</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-mysql-query</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-api</artifactId>
     </dependency>

@@ -48,6 +48,7 @@ final class MysqlBackend implements ShardBackend {
   private final RowLimit rowLimit;
   private final SnapshotOpener snapshots;
   private final LeaderTakeover takeover;
+  private final RoutedQueries queries;
   private @Nullable Tailer tailer;
   private @Nullable ChangeExecutor executor;
 
@@ -66,6 +67,7 @@ final class MysqlBackend implements ShardBackend {
         RowLimit.forHeap(environment.directory().config().settings().get(Settings.SERVER_HEAP));
     this.history = context.state().getHistory();
     this.records = context.state().getSystemRecords();
+    this.queries = new RoutedQueries(context, environment, shard);
     this.takeover = new LeaderTakeover(context, shard, environment.name());
     this.snapshotState = captureSnapshotState();
     this.snapshots =
@@ -240,6 +242,7 @@ final class MysqlBackend implements ShardBackend {
   public void registerServices(
       ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
     takeover.start();
+    queries.register(services, datagrams, metrics);
     metrics.addGauge(
         "mysql_source_state",
         "On a shard's leader, 1 for how it follows MySQL.",
@@ -257,6 +260,7 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void close() {
     setLeaderTerm(null);
+    queries.close();
     snapshots.close();
   }
 

@@ -34,11 +34,12 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
     };
   }
 
-  private MysqlSources getSources() {
+  public MysqlSources getSources() {
     return requireNonNull(directory.config().findMysql(), "cluster.yaml has no mysql section");
   }
 
-  private MysqlLogin readLogin() throws SQLException {
+  /** Reads the credentials of the cluster's own account. */
+  public MysqlLogin readLogin() throws SQLException {
     Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory.path());
     Path modeFile = ClusterDirectory.getMysqlSslModeFile(directory.path());
     try {
