@@ -223,7 +223,7 @@ public final class ClientConnection {
 
   /** Sends the error of a commit, so that no driver replays the transaction that it has ended. */
   public void sendCommitError(SqlException error) {
-    sendError(error, handshake.isMariadbConnectorJ());
+    sendError(error, getDriver() == Driver.MARIADB_CONNECTOR_J);
   }
 
   /** Outside a transaction, this result makes MariaDB Connector/J clear its replay buffer. */
@@ -242,7 +242,7 @@ public final class ClientConnection {
     boolean isReplayWrong =
         hasRolledBackSinceSuccess
             || (wasLastSuccessOk && (getStatusFlags() & StatusFlag.AUTOCOMMIT) != 0);
-    if (!handshake.isMariadbConnectorJ() || !isReplayWrong) {
+    if (getDriver() != Driver.MARIADB_CONNECTOR_J || !isReplayWrong) {
       sendError(error);
     } else if (command == Command.QUERY || command == Command.STMT_EXECUTE) {
       PacketWriter writer = beginReply();
@@ -385,44 +385,35 @@ public final class ClientConnection {
    * connects, and its connection attributes name only its C library.
    */
   public void onServerCharacterSetAssigned() {
-    cachesColumnTypes = handshake.usesCLibrary();
+    cachesColumnTypes = getDriver().hasTrait(Driver.Trait.C_LIBRARY);
   }
 
   boolean cachesColumnNames() {
     return handshake.cachesColumnNames();
   }
 
-  /** Returns whether the driver may send statements that were issued before the previous reply. */
-  public boolean queuesStatements() {
-    return handshake.queuesStatements();
-  }
-
   /**
    * Returns whether the client may label the current text result with the names of an earlier one.
    */
   public boolean cachesTextColumnNames() {
-    return !binaryRows && handshake.cachesTextColumnNames();
+    return !binaryRows && getDriver().hasTrait(Driver.Trait.CACHES_TEXT_COLUMN_NAMES);
   }
 
   /** Sends {@code error} as the connection's last reply. */
   public void closeWithError(SqlException error) {
-    sendError(error, /* clearsReplayBuffer= */ handshake.isMariadbConnectorJ());
+    sendError(error, /* clearsReplayBuffer= */ getDriver() == Driver.MARIADB_CONNECTOR_J);
     commands.closeChannel();
   }
 
-  public boolean isMariadbConnectorJ() {
-    return handshake.isMariadbConnectorJ();
-  }
-
-  public boolean isConnectorJ() {
-    return handshake.isConnectorJ();
+  public Driver getDriver() {
+    return handshake.driver();
   }
 
   void sendPrepared(
       int statementId, SessionHandler.Statement statement, @Nullable ResultLayout columns) {
     int parameterCount = statement.getParameterCount();
     BitSet integerParameters = new BitSet();
-    if (handshake.needsIntegerParameters()) {
+    if (getDriver().hasTrait(Driver.Trait.NEEDS_INTEGER_PARAMETERS)) {
       integerParameters.set(0, parameterCount);
       integerParameters.andNot(statement.findFractionalParameters());
     }
@@ -456,7 +447,7 @@ public final class ClientConnection {
 
   /** The JDBC drivers discard the error of a prepare, and prepare the statement on the client. */
   public boolean mayDiscardError() {
-    return isPreparing && (isConnectorJ() || isMariadbConnectorJ());
+    return isPreparing && getDriver().hasTrait(Driver.Trait.DISCARDS_PREPARE_ERRORS);
   }
 
   /** Ends a command to which the protocol defines no reply. */

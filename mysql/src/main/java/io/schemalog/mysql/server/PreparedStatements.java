@@ -70,7 +70,7 @@ final class PreparedStatements {
           SqlError.TOO_MANY_PLACEHOLDERS,
           "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
-    if (connection.isConnectorJ()) {
+    if (connection.getDriver() == Driver.CONNECTOR_J) {
       DeclaredSigns.checkPrepare(statement);
     }
     SharedStatement shared = server.getSharedStatements().get(statement);
@@ -126,7 +126,7 @@ final class PreparedStatements {
             ParameterDecoder.readValue(state.getParameterType(index), packet, connection);
       }
     }
-    if (connection.isConnectorJ() && state.parameterTypes != null) {
+    if (connection.getDriver() == Driver.CONNECTOR_J && state.parameterTypes != null) {
       DeclaredSigns.checkArguments(shared.statement, state.parameterTypes, arguments);
     }
     executingId = id;
