@@ -289,7 +289,7 @@ final class Session implements SessionHandler {
   }
 
   private void sendOutcome(Query query, Outcome outcome) {
-    state.onQueryFinished();
+    state.onQueryFinished(outcome instanceof Outcome.Failed);
     switch (outcome) {
       case Outcome.Rows rows ->
           sendRows(SessionContext.getLayout(rows.plan()), query, rows.rowCount(), rows.rows());
@@ -370,6 +370,7 @@ final class Session implements SessionHandler {
     }
     state.commit(() -> {
       // After the commit, the session's access mode applies instead of the transaction's.
+      state.resetNextTransaction();
       if (state.isReadOnly()) {
         connection.sendError(createReadOnlyError());
       } else {

@@ -35,11 +35,12 @@ final class SessionStatementExecutor {
       case SessionStatement.Begin begin -> state.commit(() -> beginTransaction(begin.readOnly()));
       case SessionStatement.Commit _ ->
           state.commit(() -> {
-            state.onQueryFinished();
+            state.resetNextTransaction();
             sendOk();
           });
       case SessionStatement.Rollback _ -> {
         state.rollBack();
+        state.resetNextTransaction();
         sendOk();
       }
       case SessionStatement.KillQuery kill -> killQuery(kill.connectionId());
@@ -91,10 +92,7 @@ final class SessionStatementExecutor {
   }
 
   private void beginTransaction(@Nullable Boolean readOnly) {
-    if (readOnly != null) {
-      state.setReadOnly(readOnly);
-    }
-    state.beginTransaction();
+    state.beginTransaction(readOnly);
     sendOk();
   }
 
@@ -118,12 +116,19 @@ final class SessionStatementExecutor {
   }
 
   private void setNextTransaction(List<SessionStatement.Assignment> assignments) {
+    SessionVariables requested = state.getVariables().apply(assignments, scope);
     if (state.isInTransaction()) {
+      // MySQL accepts the statement if the transaction's queries have all failed early.
+      state.setNextTransaction(
+          assignments.stream()
+              .filter(assignment -> assignment.name().equals(SessionVariables.READ_ONLY))
+              .toList(),
+          requested);
       throw new SqlException(
           SqlError.TRANSACTION_IN_PROGRESS,
           "Transaction characteristics can't be changed while a transaction is in progress");
     }
-    state.setNextTransaction(assignments, state.getVariables().apply(assignments, scope));
+    state.setNextTransaction(assignments, requested);
     sendOk();
   }
 
