@@ -49,7 +49,6 @@ class ReleaseCompatibilityTest {
                   "stream",
                   "--until",
                   "now",
-                  "--ack-on-write",
                   "--checkpoint",
                   checkpoint.toString())
               .requireSuccess();

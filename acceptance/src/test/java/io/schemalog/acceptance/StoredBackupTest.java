@@ -61,7 +61,6 @@ final class StoredBackupTest {
                     "stream",
                     "--until",
                     "now",
-                    "--ack-on-write",
                     "--checkpoint",
                     checkpoint.toString())
                 .requireSuccess()

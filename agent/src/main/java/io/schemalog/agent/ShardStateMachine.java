@@ -2,6 +2,7 @@ package io.schemalog.agent;
 
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.control.ControlService;
+import io.schemalog.agent.control.ReaderClaims;
 import io.schemalog.agent.control.ReaderRecorder;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
@@ -88,6 +89,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
             member,
             log,
             published,
+            new ReaderClaims(context, control),
             context.options().streamBatchDelay());
     this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
     streams.setReaderListener(readers::onObserved);

@@ -223,6 +223,7 @@ final class ConnectorSettings extends AbstractConfig {
   /** Returns the options of the reader of one of a task's {@code shardCount} shards. */
   ReaderOptions createReaderOptions(int shardCount) {
     return new ReaderOptions(getReaderName())
+        .checkResume(false)
         .from(getStart())
         .tables(getList(TABLES))
         .newNames(getBoolean(NEW_NAMES))

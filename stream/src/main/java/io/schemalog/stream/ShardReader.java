@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+import static java.util.Objects.requireNonNull;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
@@ -54,6 +55,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private ServerRotation.Attempt attempt;
   private @Nullable Connection<StreamMessage> connection;
   private String lastProblem = "";
+  private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean subscribed;
   private boolean stopped;
   private int silentTicks;
@@ -68,7 +70,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     this.window =
         new ReceiveWindow(shard, group.options.windowBytes(), () -> loop.execute(this::sendCredit));
     this.cursor = new ShardCursor(start, group.options, window, group.decoder, deliveries::add);
-    this.rotation = new ServerRotation(shard, cursor.needsPrimary());
+    this.rotation = new ServerRotation(shard, needsClaim() || cursor.needsPrimary());
     this.attempt = rotation.nextAttempt();
   }
 
@@ -83,8 +85,19 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
+    if (needsClaim()) {
+      connection.send(new StreamMessage.Claim(requireNonNull(group.options.claim())));
+      return;
+    }
+    if (heldClaim != null) {
+      connection.send(heldClaim);
+    }
     connection.send(
         cursor.startConnection(attempt.acceptsFallback(), group.getCreditLimit(window)));
+  }
+
+  private boolean needsClaim() {
+    return group.options.claim() != null && heldClaim == null;
   }
 
   void stop() {
@@ -144,6 +157,13 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     try {
       switch (message) {
         case Clock clock -> onClock(clock, source);
+        case StreamMessage.Claimed(long index) when needsClaim() -> onClaimed(index);
+        case StreamMessage.Fenced _ ->
+            finish(
+                new Delivery.Failed(
+                    new IllegalStateException(
+                        "another reader named '%s' has started on shard %d; give each consumer its own name"
+                            .formatted(group.options.readerName(), shard))));
         case Located located -> onLocated(located);
         case Subscribed accepted when cursor.isForeign(accepted) ->
             onRefusal(new ForeignPositionException(cursor.describe(), LogMark.MISMATCH_REASON));
@@ -179,7 +199,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());
-        case Request _, StreamMessage.ReaderDescription _, StreamMessage.TableList _ ->
+        case Request _, StreamMessage.Claimed _, StreamMessage.ReaderDescription _, StreamMessage.TableList _ ->
             throw new MalformedDataException("a server sent " + message.getClass());
       }
     } catch (MalformedDataException e) {
@@ -223,6 +243,20 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void onLocated(Located located) {
     cursor.onLocated(located);
+    moveToReplica();
+  }
+
+  private void onClaimed(long index) {
+    heldClaim = new StreamMessage.HoldClaim(requireNonNull(group.options.claim()), index);
+    if (cursor.needsPrimary()) {
+      disconnect();
+      connect();
+    } else {
+      moveToReplica();
+    }
+  }
+
+  private void moveToReplica() {
     disconnect();
     rotation.restartWithPrimary(attempt.server());
     attempt = rotation.nextAttempt();
@@ -244,7 +278,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void sendCredit(long oldestUnpolledMillis, long polledIndex) {
     ticksSinceCredit = 0;
-    if (connection != null && !cursor.needsPrimary()) {
+    if (connection != null && !needsClaim() && !cursor.needsPrimary()) {
       connection.send(new Credit(group.getCreditLimit(window), oldestUnpolledMillis, polledIndex));
     }
   }

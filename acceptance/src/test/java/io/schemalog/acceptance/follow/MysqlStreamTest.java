@@ -200,8 +200,7 @@ final class MysqlStreamTest {
             "--tables",
             "parted",
             "--checkpoint",
-            checkpoint,
-            "--ack-on-write");
+            checkpoint);
     List<JsonNode> rest =
         shard.runForJson(
             "stream",
@@ -211,7 +210,6 @@ final class MysqlStreamTest {
             "parted",
             "--checkpoint",
             checkpoint,
-            "--ack-on-write",
             "--accept-unlogged",
             "*");
 

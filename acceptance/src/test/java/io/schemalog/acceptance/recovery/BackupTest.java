@@ -329,7 +329,6 @@ final class BackupTest {
                 restored.runCommand(
                     "stream",
                     "--until=now",
-                    "--ack-on-write",
                     "--checkpoint",
                     getCheckpoint("later")),
                 restored.runCommand("stream", "--until", "now", "--from", lostPosition)))
@@ -367,9 +366,6 @@ final class BackupTest {
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("stream", "--until", "now"));
     arguments.addAll(List.of(options));
-    if (arguments.contains("--checkpoint")) {
-      arguments.add("--ack-on-write");
-    }
     List<JsonNode> events = new ArrayList<>();
     ObjectMapper mapper = new ObjectMapper();
     for (String line :

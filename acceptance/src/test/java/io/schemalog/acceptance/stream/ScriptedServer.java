@@ -2,6 +2,7 @@ package io.schemalog.acceptance.stream;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.agent.stream.NameClaims;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
@@ -11,6 +12,8 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.ReaderClaim;
+import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
@@ -31,6 +34,24 @@ import java.util.stream.LongStream;
  * The real {@link StreamService} over a {@link ScriptedShard}, of which it has applied a prefix.
  */
 final class ScriptedServer implements StreamSource, LogReader {
+  private static final NameClaims NO_CLAIMS =
+      new NameClaims() {
+        @Override
+        public void storeClaim(ReaderClaim claim, Consumer<StreamMessage.Response> responder) {
+          responder.accept(new StreamMessage.Claimed(0));
+        }
+
+        @Override
+        public boolean isSuperseded(ReaderClaim claim, long claimIndex) {
+          return false;
+        }
+
+        @Override
+        public boolean mayHaveChangedAt(long index) {
+          return false;
+        }
+      };
+
   final NodeName name;
   final StreamService service;
   final MemoryBudget memory = new MemoryBudget(MemoryLimits.forHeap(8 << 20));
@@ -81,6 +102,7 @@ final class ScriptedServer implements StreamSource, LogReader {
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, log),
             this,
+            NO_CLAIMS,
             Duration.ofMillis(200));
     loop.listen(name, service);
   }

@@ -107,8 +107,11 @@ class StreamCommandTest {
     // The snapshot is incomplete while the pipe is full.
     insertRows("copied", 0, 100, ", '" + "x".repeat(300_000) + "'");
     String[] options = {"--from=snapshot", "--checkpoint=" + directory.resolve("copied.json")};
-    Process process = new ProcessBuilder(createCommand("copied*", options)).start();
-    try (BufferedReader output = process.inputReader()) {
+    Process process =
+        new ProcessBuilder(
+                createCommand("copied*", options[0], options[1], "--exec=tee /dev/stderr | wc -l"))
+            .start();
+    try (BufferedReader output = process.errorReader()) {
       assertThat(output.lines().filter(line -> line.contains("\"op\"")).findFirst()).isPresent();
       process.toHandle().destroy();
       Thread.sleep(500);
@@ -224,9 +227,6 @@ class StreamCommandTest {
     List<String> arguments =
         new ArrayList<>(List.of("stream", "--shards=0", "--until=now", "--tables=" + tables));
     arguments.addAll(List.of(options));
-    if (arguments.stream().anyMatch(argument -> argument.startsWith("--checkpoint"))) {
-      arguments.add("--ack-on-write");
-    }
     return cluster.createCommand(arguments.toArray(String[]::new));
   }
 

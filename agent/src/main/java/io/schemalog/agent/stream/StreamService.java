@@ -49,6 +49,7 @@ public final class StreamService {
       int member,
       ReplicatedLog log,
       StreamSource source,
+      NameClaims claims,
       Duration batchDelay) {
     EntryTranslator translator = new EntryTranslator();
     context =
@@ -57,6 +58,7 @@ public final class StreamService {
             member,
             log,
             source,
+            claims,
             translator,
             new LiveTail(loop, source, translator, batchDelay),
             new BackgroundReads(loop, background),
@@ -97,6 +99,9 @@ public final class StreamService {
   /** Must be called for every entry, in order, once the source reflects it. */
   public void onApplied(LogEntry entry) {
     if (!sessions.isEmpty()) {
+      if (context.claims().mayHaveChangedAt(entry.index())) {
+        List.copyOf(sessions).forEach(StreamSession::checkClaim);
+      }
       context.tail().append(entry);
     }
   }

@@ -72,6 +72,7 @@ final class StreamSession {
 
   private @Nullable Subscription subscription;
   private final Consumer<ReaderRecord> readerListener;
+  private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean requested;
   private int silentTicks;
 
@@ -109,6 +110,14 @@ final class StreamSession {
         requested = true;
         confirmLeadership(() -> listTables(request));
       }
+      case StreamMessage.Claim request when !requested -> {
+        requested = true;
+        confirmLeadership(() -> context.claims().storeClaim(request.claim(), channel::finish));
+      }
+      case StreamMessage.HoldClaim claim when !requested -> {
+        heldClaim = claim;
+        checkClaim();
+      }
       case Subscribe request when !requested -> {
         requested = true;
         channel.raiseCreditLimit(request.creditLimit());
@@ -122,6 +131,13 @@ final class StreamSession {
       }
       case FetchDefinitions fetch -> sendDefinitions(fetch.fingerprints());
       default -> decline("unexpected " + message.getClass().getSimpleName());
+    }
+  }
+
+  /** Must be called after an entry that may be a claim, before any later one is applied. */
+  void checkClaim() {
+    if (heldClaim != null && context.claims().isSuperseded(heldClaim.claim(), heldClaim.index())) {
+      channel.finish(new StreamMessage.Fenced());
     }
   }
 

@@ -40,6 +40,18 @@ public sealed interface StreamMessage {
           .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
           .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
           .add(16, Clock.class, Clock::encode, Clock::decode)
+          .add(
+              30,
+              Claim.class,
+              (message, writer) -> message.claim().encode(writer),
+              reader -> new Claim(ReaderClaim.decode(reader)))
+          .add(
+              31,
+              Claimed.class,
+              (message, writer) -> writer.writeVarLong(message.index()),
+              reader -> new Claimed(reader.readVarLong()))
+          .add(32, HoldClaim.class, HoldClaim::encode, HoldClaim::decode)
+          .add(33, Fenced.class, (_, _) -> {}, _ -> new Fenced())
           .add(17, LogEnd.class, LogEnd::encode, LogEnd::decode)
           .add(
               20,
@@ -77,6 +89,27 @@ public sealed interface StreamMessage {
 
   /** Asks the primary for the time by which it stamps entries. Answered by {@link Clock}. */
   record ReadClock() implements Request {}
+
+  /** Asks the leader to log that this run has the reader's name, and ends the connection. */
+  record Claim(ReaderClaim claim) implements Request {}
+
+  /** The claim is the committed entry at {@code index}. */
+  record Claimed(long index) implements Response {}
+
+  /** Precedes a {@link Subscribe}, which then ends with {@link Fenced} at a later claim. */
+  record HoldClaim(ReaderClaim claim, long index) implements Request {
+    private void encode(ByteWriter writer) {
+      claim.encode(writer);
+      writer.writeVarLong(index);
+    }
+
+    private static HoldClaim decode(ByteReader reader) {
+      return new HoldClaim(ReaderClaim.decode(reader), reader.readVarLong());
+    }
+  }
+
+  /** Another run has claimed the reader's name. No event after that claim has been sent. */
+  record Fenced() implements Response {}
 
   /** Answers {@link ReadClock}. */
   record Clock(long epochMicros) implements Response {
