@@ -45,12 +45,7 @@ class ReleaseCompatibilityTest {
           Files.copy(release.resolve("stream-checkpoint.json"), temporary.resolve("reader.json"));
       String events =
           cluster
-              .runCommand(
-                  "stream",
-                  "--until",
-                  "now",
-                  "--checkpoint",
-                  checkpoint.toString())
+              .runCommand("stream", "--until", "now", "--checkpoint", checkpoint.toString())
               .requireSuccess();
       assertSameObjects(events, release.resolve("expected-events.jsonl"));
 

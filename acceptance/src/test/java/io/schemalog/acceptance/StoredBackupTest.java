@@ -57,12 +57,7 @@ final class StoredBackupTest {
         Files.copy(release.resolve("stream-checkpoint.json"), temporary.resolve("reader.json"));
     assertThat(
             cluster
-                .runCommand(
-                    "stream",
-                    "--until",
-                    "now",
-                    "--checkpoint",
-                    checkpoint.toString())
+                .runCommand("stream", "--until", "now", "--checkpoint", checkpoint.toString())
                 .requireSuccess()
                 .lines())
         .singleElement()

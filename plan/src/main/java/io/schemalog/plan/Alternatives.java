@@ -32,7 +32,8 @@ final class Alternatives {
 
   static boolean hasColumn(Expression expression, Predicate<ColumnType> condition) {
     return isCoalesce(expression)
-        ? ((Expression.Call) expression).operands().stream().anyMatch(operand -> hasColumn(operand, condition))
+        ? ((Expression.Call) expression)
+            .operands().stream().anyMatch(operand -> hasColumn(operand, condition))
         : expression instanceof Expression.Field field && condition.test(field.type());
   }
 }

@@ -65,8 +65,12 @@ final class Comparisons {
     return convert(constant, null, category, type);
   }
 
-  /** Throws the error of a comparison of {@code constant} with any value of {@code kind}, and {@code type} if it is a field's. */
-  static void checkConstant(@Nullable Object constant, OperandKind kind, @Nullable ColumnType type) {
+  /**
+   * Throws the error of a comparison of {@code constant} with any value of {@code kind}, and {@code
+   * type} if it is a field's.
+   */
+  static void checkConstant(
+      @Nullable Object constant, OperandKind kind, @Nullable ColumnType type) {
     Category category =
         switch (kind) {
           case NUMBER -> Category.NUMBER;

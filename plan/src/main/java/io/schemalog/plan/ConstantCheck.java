@@ -79,7 +79,8 @@ record ConstantCheck(Evaluator evaluator) {
     if (evaluate(operand) instanceof String text
         && parse(text, OperandKind.TIME) instanceof Duration time
         && Alternatives.hasColumn(
-            typed, type -> time.getNano() % Math.powExact(10, NANOSECOND_DIGITS - type.scale()) != 0)) {
+            typed,
+            type -> time.getNano() % Math.powExact(10, NANOSECOND_DIGITS - type.scale()) != 0)) {
       throw Refusals.create("a TIME beside a string with more fractional digits");
     }
   }
@@ -87,7 +88,8 @@ record ConstantCheck(Evaluator evaluator) {
   /** Checks a string literal of COALESCE, which makes the result text. */
   void checkFallbackText(Expression operand, Expression typed, String name) {
     Object value = evaluate(operand);
-    if (value != null && (!(value instanceof String) || Alternatives.hasColumnOf(typed, TypeKind.BIT))) {
+    if (value != null
+        && (!(value instanceof String) || Alternatives.hasColumnOf(typed, TypeKind.BIT))) {
       throw createRefusal(name, typed);
     }
   }
@@ -121,7 +123,8 @@ record ConstantCheck(Evaluator evaluator) {
             : number < 0
                 && Alternatives.hasColumn(
                     typed, type -> type.unsigned() || type.kind() == TypeKind.BIT))) {
-      throw Refusals.create("an argument outside the range of the YEAR or unsigned column beside it");
+      throw Refusals.create(
+          "an argument outside the range of the YEAR or unsigned column beside it");
     }
   }
 
@@ -133,7 +136,9 @@ record ConstantCheck(Evaluator evaluator) {
         && text.length() > MAX_DOUBLE_DIGITS
         && OperandKind.inferKind(typed, evaluator) == OperandKind.NUMBER) {
       throw Refusals.create(
-          "a string of more than " + MAX_DOUBLE_DIGITS + " digits that is compared as a DOUBLE; send a number");
+          "a string of more than "
+              + MAX_DOUBLE_DIGITS
+              + " digits that is compared as a DOUBLE; send a number");
     }
   }
 

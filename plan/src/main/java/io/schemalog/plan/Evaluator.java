@@ -267,12 +267,10 @@ public final class Evaluator {
     }
     if (left instanceof Number && right instanceof String text) {
       right =
-          new NumericText(this)
-              .convertText(text, operands.get(rightIndex), operands.get(0), call);
+          new NumericText(this).convertText(text, operands.get(rightIndex), operands.get(0), call);
     } else if (left instanceof String text && right instanceof Number) {
       left =
-          new NumericText(this)
-              .convertText(text, operands.get(0), operands.get(rightIndex), call);
+          new NumericText(this).convertText(text, operands.get(0), operands.get(rightIndex), call);
     }
     int order =
         Comparisons.compare(

@@ -36,7 +36,9 @@ public final class OperandCheck {
       case IN, BETWEEN, COALESCE -> true;
       default ->
           (call.operator().isComparison() && !hasField(call.operands()))
-              || (call.operator().isComparison() && call.operands().stream().anyMatch(operand -> Alternatives.hasColumnOf(operand, TypeKind.TIME)))
+              || (call.operator().isComparison()
+                  && call.operands().stream()
+                      .anyMatch(operand -> Alternatives.hasColumnOf(operand, TypeKind.TIME)))
               || call.operands().stream().anyMatch(OperandCheck::appliesTo);
     };
   }
@@ -72,12 +74,14 @@ public final class OperandCheck {
     if (alternatives.stream().allMatch(constants::isArgument)) {
       // MySQL gives these placeholders the type of the column.
       checkCoalesce(Stream.concat(alternatives.stream(), Stream.of(assignment.column())).toList());
-    } else if (Alternatives.isCoalesce(value) && inferKind(assignment.column()) == OperandKind.STRING) {
+    } else if (Alternatives.isCoalesce(value)
+        && inferKind(assignment.column()) == OperandKind.STRING) {
       checkUseAsText(value);
       if (inferKind(value).isTyped()
           && alternatives.stream()
                   .filter(alternative -> inferKind(alternative).isTyped())
-                  .map(alternative -> List.of(inferKind(alternative), evaluator.inferScale(alternative)))
+                  .map(alternative ->
+                      List.of(inferKind(alternative), evaluator.inferScale(alternative)))
                   .distinct()
                   .count()
               > 1) {
@@ -93,7 +97,9 @@ public final class OperandCheck {
       return;
     }
     boolean hasTextColumn = alternatives.stream().anyMatch(this::isComputedText);
-    boolean hasLabels = alternatives.stream().anyMatch(each -> Alternatives.hasColumn(each, type -> !type.labels().isEmpty()));
+    boolean hasLabels =
+        alternatives.stream()
+            .anyMatch(each -> Alternatives.hasColumn(each, type -> !type.labels().isEmpty()));
     for (Expression alternative : alternatives) {
       OperandKind kind = inferKind(alternative);
       if (hasTextColumn) {
@@ -142,7 +148,9 @@ public final class OperandCheck {
       return;
     }
     boolean isList = call.operator() == Operator.IN || call.operator() == Operator.BETWEEN;
-    if (!isList && !Alternatives.isCoalesce(operands.get(0)) && !Alternatives.isCoalesce(operands.get(1))) {
+    if (!isList
+        && !Alternatives.isCoalesce(operands.get(0))
+        && !Alternatives.isCoalesce(operands.get(1))) {
       checkPlainComparison(operands, typed);
       return;
     }
@@ -180,14 +188,15 @@ public final class OperandCheck {
       }
       if (evaluator.isWrite() && !typed.isConstant() && FixedScaleEquality.isLiteral(operand)) {
         // MySQL fails a write for an invalid constant even if it compares no row with it.
-        Comparisons.checkConstant(evaluator.evaluate(operand, FieldValues.NONE), kind, Evaluator.findType(typed));
+        Comparisons.checkConstant(
+            evaluator.evaluate(operand, FieldValues.NONE), kind, Evaluator.findType(typed));
       }
     }
   }
 
   /**
-   * MySQL chooses one comparison for all operands of IN or BETWEEN, which is not always that of each
-   * pair. Returns whether it compares times as text.
+   * MySQL chooses one comparison for all operands of IN or BETWEEN, which is not always that of
+   * each pair. Returns whether it compares times as text.
    */
   private boolean checkList(Expression.Call call, Expression typed) {
     Expression first = call.operands().getFirst();
@@ -196,9 +205,13 @@ public final class OperandCheck {
     boolean hasStringValue = hasKind(values, OperandKind.STRING);
     boolean isColumnWithConstants =
         first instanceof Expression.Field && values.stream().allMatch(Expression::isConstant);
-    if (startsWithString && hasStringValue && (call.operator() == Operator.IN || constants.isBinary(first))) {
+    if (startsWithString
+        && hasStringValue
+        && (call.operator() == Operator.IN || constants.isBinary(first))) {
       throw Refusals.create(
-          call.operator() + " that compares a string with both strings and " + inferKind(typed).getLabel());
+          call.operator()
+              + " that compares a string with both strings and "
+              + inferKind(typed).getLabel());
     } else if (call.operator() == Operator.IN
         && values.size() > 1
         && (startsWithString || hasStringValue)
@@ -207,12 +220,16 @@ public final class OperandCheck {
     }
     if (inferKind(typed) != OperandKind.TIME || values.size() == 1) {
       return false;
-    } else if (hasStringValue && !startsWithString && (!isColumnWithConstants || values.stream().anyMatch(Expression.Call.class::isInstance))) {
+    } else if (hasStringValue
+        && !startsWithString
+        && (!isColumnWithConstants
+            || values.stream().anyMatch(Expression.Call.class::isInstance))) {
       throw Refusals.create(call.operator() + " with a string beside several TIME values");
     } else if (call.operator() == Operator.IN
         && (hasKind(values, OperandKind.NULL)
             || (!isColumnWithConstants && values.stream().anyMatch(constants::isArgument)))) {
-      throw Refusals.create("IN of TIME values with NULL, or with arguments and no column before it; use OR");
+      throw Refusals.create(
+          "IN of TIME values with NULL, or with arguments and no column before it; use OR");
     }
     return startsWithString && !constants.isArgument(first);
   }
@@ -245,7 +262,8 @@ public final class OperandCheck {
    *
    * @param isCast whether MySQL casts the text to the type of {@code typed}
    */
-  private void checkComputedText(Expression operand, Expression typed, String name, boolean isCast) {
+  private void checkComputedText(
+      Expression operand, Expression typed, String name, boolean isCast) {
     for (Expression alternative : Alternatives.list(operand)) {
       OperandKind kind = inferKind(alternative);
       if (kind != OperandKind.STRING) {
@@ -262,7 +280,9 @@ public final class OperandCheck {
     }
   }
 
-  /** Returns an operand that is neither a string nor NULL, and preferably no constant or argument. */
+  /**
+   * Returns an operand that is neither a string nor NULL, and preferably no constant or argument.
+   */
   private @Nullable Expression findTypedOperand(List<Expression> operands) {
     Expression found = null;
     for (Expression operand : operands) {

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     mode {@code NO_AUTO_VALUE_ON_ZERO}
  * @param allowsDivisionByZero whether it gives NULL in a write, as without the SQL mode {@code
  *     ERROR_FOR_DIVISION_BY_ZERO}
- * @param argumentIndexes the {@code values} that are arguments of a prepared statement,
- *     which {@link OperandCheck} may convert; it is not modified
+ * @param argumentIndexes the {@code values} that are arguments of a prepared statement, which
+ *     {@link OperandCheck} may convert; it is not modified
  */
 public record Parameters(
     @Nullable Object[] values,
@@ -151,7 +151,8 @@ public record Parameters(
         argumentIndexes);
   }
 
-  private static void encodeValues(@Nullable Object[] values, BitSet argumentIndexes, ByteWriter writer) {
+  private static void encodeValues(
+      @Nullable Object[] values, BitSet argumentIndexes, ByteWriter writer) {
     writer.writeVarInt(values.length);
     for (int index = 0; index < values.length; index++) {
       Object value = values[index];

@@ -44,7 +44,8 @@ final class CheckpointJson {
     StringWriter output = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.writeStartObject();
-      json.writeNumberField("version", checkpoint.tables() == null ? VERSION_WITHOUT_TABLES : FORMAT_VERSION);
+      json.writeNumberField(
+          "version", checkpoint.tables() == null ? VERSION_WITHOUT_TABLES : FORMAT_VERSION);
       json.writeStringField("cluster_id", checkpoint.clusterId());
       if (checkpoint.tables() != null) {
         json.writeArrayFieldStart("tables");

@@ -80,9 +80,9 @@ public final class ReaderOptions {
   }
 
   /**
-   * Resumes the shards of {@code checkpoint}, in place of any other start, unless it is null. Either
-   * way, a named reader then fences the readers that have its name on those shards and also keep a
-   * checkpoint, on any machine.
+   * Resumes the shards of {@code checkpoint}, in place of any other start, unless it is null.
+   * Either way, a named reader then fences the readers that have its name on those shards and also
+   * keep a checkpoint, on any machine.
    */
   public ReaderOptions resume(@Nullable Checkpoint checkpoint) {
     this.checkpoint = checkpoint;
@@ -224,7 +224,10 @@ public final class ReaderOptions {
     }
     checkTables(resolved);
     return new Checkpoint(
-        clusterId, resolved.shards(), resolved.pendingChanges(), checksResume ? filter.listGlobs() : null);
+        clusterId,
+        resolved.shards(),
+        resolved.pendingChanges(),
+        checksResume ? filter.listGlobs() : null);
   }
 
   /** A shard without a position has delivered nothing that the consumer may keep. */
@@ -256,7 +259,8 @@ public final class ReaderOptions {
           case StartPoint.Snapshot _ -> new StartPoint.Snapshot(true);
           default -> start;
         });
-    return new Checkpoint(checkpoint.clusterId(), starts, checkpoint.pendingChanges(), checkpoint.tables());
+    return new Checkpoint(
+        checkpoint.clusterId(), starts, checkpoint.pendingChanges(), checkpoint.tables());
   }
 
   private SortedMap<Integer, StartPoint> createStarts(int shardCount) {

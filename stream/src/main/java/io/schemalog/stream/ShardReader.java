@@ -1,6 +1,7 @@
 package io.schemalog.stream;
 
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
@@ -199,7 +200,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());
-        case Request _, StreamMessage.Claimed _, StreamMessage.ReaderDescription _, StreamMessage.TableList _ ->
+        case Request _,
+            StreamMessage.Claimed _,
+            StreamMessage.ReaderDescription _,
+            StreamMessage.TableList _ ->
             throw new MalformedDataException("a server sent " + message.getClass());
       }
     } catch (MalformedDataException e) {

@@ -169,10 +169,7 @@ class NumericDifferentialTest {
                   Stream.of("weight", "price", "ratio", "code", "amount", "digit")
                       .map(source -> target + " = " + source));
       Stream<String> functions =
-          Stream.of(
-                  "price, 'none'",
-                  "weight, ''",
-                  "COALESCE(weight, weight), ''")
+          Stream.of("price, 'none'", "weight, ''", "COALESCE(weight, weight), ''")
               .map(operands -> "label = COALESCE(" + operands + ")");
       for (String assignment : Stream.concat(copies, functions).toList()) {
         for (String sql :
@@ -403,12 +400,7 @@ class NumericDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "COALESCE(?, 0)",
-        "COALESCE(?, 0.5)",
-        "COALESCE(?, '0')"
-      })
+  @ValueSource(strings = {"COALESCE(?, 0)", "COALESCE(?, 0.5)", "COALESCE(?, '0')"})
   void stringArgumentIsANumberBesideANumericLiteral(String operand) {
     InMemoryCluster engine = new InMemoryCluster(1);
     engine.assertSameOutcomes(

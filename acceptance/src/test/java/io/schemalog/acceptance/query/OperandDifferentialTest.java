@@ -97,17 +97,58 @@ class OperandDifferentialTest {
           .toList();
 
   private static final List<String> ASSIGNMENTS =
-      List.of("a = COALESCE(#, a)", "a = IFNULL(b, #)", "a = COALESCE(#, b, #)", "label = IFNULL(a, #)", "a = COALESCE(#, #)");
+      List.of(
+          "a = COALESCE(#, a)",
+          "a = IFNULL(b, #)",
+          "a = COALESCE(#, b, #)",
+          "label = IFNULL(a, #)",
+          "a = COALESCE(#, #)");
 
   /** Each is tried with every type. */
   private static final List<Object> CONSTANTS =
       List.of(
-          0L, 7L, -1L, 2009L, 20200102L, new BigDecimal("2009.5"), new BigDecimal("1.10"), 3.0, 1.1,
-          "", "0", "7", "03", "-1", "1.10", "2009", "2009.5", "1e1", " 7", "7x", "b", "B ",
-          "9007199254740993", "2020-01-02", "2020-1-2", "9999-12-31", "0000-00-00", "2020-02-30",
-          "2020-01-02 00:00:00", "2020-01-02 10:30:00", "2020-01-02T10:30", "2020-01-02 10:29:59.999999",
-          "2020-01-02 10:30:00+00:00", "2020-01-02 12:30:00+02:00", "9:00", "09:00:00", "-01:00:00", "100:00:00",
-          "08:59:59.6", LocalDate.of(2020, 1, 2), LocalDateTime.of(2020, 1, 2, 10, 30), LocalTime.of(9, 0));
+          0L,
+          7L,
+          -1L,
+          2009L,
+          20200102L,
+          new BigDecimal("2009.5"),
+          new BigDecimal("1.10"),
+          3.0,
+          1.1,
+          "",
+          "0",
+          "7",
+          "03",
+          "-1",
+          "1.10",
+          "2009",
+          "2009.5",
+          "1e1",
+          " 7",
+          "7x",
+          "b",
+          "B ",
+          "9007199254740993",
+          "2020-01-02",
+          "2020-1-2",
+          "9999-12-31",
+          "0000-00-00",
+          "2020-02-30",
+          "2020-01-02 00:00:00",
+          "2020-01-02 10:30:00",
+          "2020-01-02T10:30",
+          "2020-01-02 10:29:59.999999",
+          "2020-01-02 10:30:00+00:00",
+          "2020-01-02 12:30:00+02:00",
+          "9:00",
+          "09:00:00",
+          "-01:00:00",
+          "100:00:00",
+          "08:59:59.6",
+          LocalDate.of(2020, 1, 2),
+          LocalDateTime.of(2020, 1, 2, 10, 30),
+          LocalTime.of(9, 0));
 
   private static ReferenceMySql mysql;
   private static Connection connection;
@@ -153,13 +194,15 @@ class OperandDifferentialTest {
           VARCHAR(30)             | '';'b';'7';'03';'2020-01-02';'9:00'
           VARBINARY(30)           | '';'b';'7';'03';'2020-01-02';'9:00'
           ENUM('b', '7', '0', 'a')| 'b';'7';'0';'a';'7';'b'
-          """, quoteCharacter = '"')
+          """,
+      quoteCharacter = '"')
   void acceptedStatementsHaveTheOutcomeOfMySql(String type, String values) throws Exception {
     String insert = createTable(type, List.of(values.split(";")));
     hasTimeColumns = type.matches("TIME\\b.*");
     Random random = new Random(1);
     for (String condition : CONDITIONS) {
-      for (List<Object> constants : chooseConstants("SELECT id FROM item WHERE " + condition, random)) {
+      for (List<Object> constants :
+          chooseConstants("SELECT id FROM item WHERE " + condition, random)) {
         compare("SELECT id FROM item WHERE " + condition, constants, insert);
         compare("UPDATE item SET id = id WHERE " + condition, constants, insert);
       }
@@ -213,8 +256,7 @@ class OperandDifferentialTest {
           """)
   void everydayConditionsAreAccepted(String condition, String strings) throws SQLException {
     createOffers();
-    List<Object> constants =
-        List.of((Object[]) strings.split(";"));
+    List<Object> constants = List.of((Object[]) strings.split(";"));
     compare("SELECT id FROM offer WHERE " + condition, constants, "");
     compare("UPDATE offer SET id = id WHERE " + condition, constants, "");
 
@@ -267,8 +309,10 @@ class OperandDifferentialTest {
     for (int index = 0; index < values.size(); index++) {
       String value = values.get(index);
       String next = values.get((index + 1) % values.size());
-      for (String pair : List.of(value + ", " + next, next + ", " + value, value + ", NULL", "NULL, " + value)) {
-        rows.add("(%d, %s, 7, '2020-01-02', '2020-01-02 10:30:00', '7')".formatted(rows.size(), pair));
+      for (String pair :
+          List.of(value + ", " + next, next + ", " + value, value + ", NULL", "NULL, " + value)) {
+        rows.add(
+            "(%d, %s, 7, '2020-01-02', '2020-01-02 10:30:00', '7')".formatted(rows.size(), pair));
       }
     }
     rows.add("(99, NULL, NULL, NULL, NULL, NULL, NULL)");
@@ -306,8 +350,15 @@ class OperandDifferentialTest {
     compareStatement(template.replace('#', '?'), constants, insert);
   }
 
-  private void compareStatement(String sql, List<Object> arguments, String insert) throws SQLException {
-    List<Object> engineArguments = arguments == null ? null : arguments.stream().map(value -> value instanceof LocalTime time ? Duration.ofNanos(time.toNanoOfDay()) : value).toList();
+  private void compareStatement(String sql, List<Object> arguments, String insert)
+      throws SQLException {
+    List<Object> engineArguments =
+        arguments == null
+            ? null
+            : arguments.stream()
+                .map(value ->
+                    value instanceof LocalTime time ? Duration.ofNanos(time.toNanoOfDay()) : value)
+                .toList();
     StatementOutcome actual = engine.execute(sql, engineArguments).sortRows();
     if (actual.equals(REFUSED)) {
       return;
@@ -333,8 +384,11 @@ class OperandDifferentialTest {
       engine.execute(insert);
     }
     // A write that fails has no effect, so any error is a refusal.
-    if (!actual.equals(expected) && !(actual.errorNumber() != 0 && (expected.errorNumber() != 0 || sql.startsWith("UPDATE")))) {
-      differences.add("%s with %s gave %s instead of %s".formatted(sql, arguments, actual, expected));
+    if (!actual.equals(expected)
+        && !(actual.errorNumber() != 0
+            && (expected.errorNumber() != 0 || sql.startsWith("UPDATE")))) {
+      differences.add(
+          "%s with %s gave %s instead of %s".formatted(sql, arguments, actual, expected));
     }
   }
 

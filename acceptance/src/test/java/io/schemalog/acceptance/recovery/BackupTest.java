@@ -327,10 +327,7 @@ final class BackupTest {
     assertThat(
             List.of(
                 restored.runCommand(
-                    "stream",
-                    "--until=now",
-                    "--checkpoint",
-                    getCheckpoint("later")),
+                    "stream", "--until=now", "--checkpoint", getCheckpoint("later")),
                 restored.runCommand("stream", "--until", "now", "--from", lostPosition)))
         .allMatch(result -> result.exitStatus() == 4 && result.output().isEmpty());
   }

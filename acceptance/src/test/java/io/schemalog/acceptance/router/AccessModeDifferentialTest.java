@@ -134,8 +134,7 @@ class AccessModeDifferentialTest {
 
   private static List<String> drawSequence(Random random, List<String> extraStatements) {
     List<String> choices = Stream.concat(STATEMENTS.stream(), extraStatements.stream()).toList();
-    return Stream.concat(
-            random.ints(7, 0, choices.size()).mapToObj(choices::get), Stream.of(WRITE))
+    return Stream.concat(random.ints(7, 0, choices.size()).mapToObj(choices::get), Stream.of(WRITE))
         .toList();
   }
 

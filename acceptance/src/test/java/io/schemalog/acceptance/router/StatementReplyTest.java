@@ -246,7 +246,8 @@ class StatementReplyTest {
   @ParameterizedTest
   @ValueSource(strings = {"connectAttributes: {_client_name: 'other'}", "flags: '-CONNECT_ATTRS'"})
   @RequiresTool(ExternalTool.NODE_MYSQL2)
-  void queuedWritesOfAnUnknownDriverDoNotRunOutsideTheirTransaction(String option) throws SQLException {
+  void queuedWritesOfAnUnknownDriverDoNotRunOutsideTheirTransaction(String option)
+      throws SQLException {
     cluster.execute("orders", "DROP TABLE IF EXISTS pipelined");
     createLines("pipelined");
     String source =

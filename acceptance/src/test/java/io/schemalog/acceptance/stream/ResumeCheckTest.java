@@ -58,7 +58,8 @@ class ResumeCheckTest {
     assertThat(runStream().exitStatus()).isEqualTo(2);
     assertThat(getCheckpointFile()).hasContent(saved);
 
-    assertThat(runStream("--tables=invoice,payout", "--accept-added-tables").requireSuccess().lines())
+    assertThat(
+            runStream("--tables=invoice,payout", "--accept-added-tables").requireSuccess().lines())
         .singleElement()
         .asString()
         .contains("\"after\":{\"id\":2}");
@@ -174,7 +175,9 @@ class ResumeCheckTest {
 
   private static void createTable(String name) throws Exception {
     cluster.execute(
-        "orders", "CREATE TABLE " + name + " (id INT PRIMARY KEY)", "INSERT INTO " + name + " VALUES (1)");
+        "orders",
+        "CREATE TABLE " + name + " (id INT PRIMARY KEY)",
+        "INSERT INTO " + name + " VALUES (1)");
   }
 
   private static ReaderOptions createOptions(String table) {
@@ -205,7 +208,8 @@ class ResumeCheckTest {
   private static void pollUntilRow(ChangeStreamReader reader, long id) throws Exception {
     while (reader.poll(POLL_TIMEOUT).stream()
         .noneMatch(event ->
-            event instanceof ChangeEvent.RowChanged row && row.latestImage().getLong("id") == id)) {}
+            event instanceof ChangeEvent.RowChanged row
+                && row.latestImage().getLong("id") == id)) {}
   }
 
   private Path getCheckpointFile() {
@@ -215,7 +219,8 @@ class ResumeCheckTest {
   private CommandResult runStream(String... options) {
     List<String> arguments =
         new ArrayList<>(
-            List.of("stream", "--from=snapshot", "--until=now", "--checkpoint=" + getCheckpointFile()));
+            List.of(
+                "stream", "--from=snapshot", "--until=now", "--checkpoint=" + getCheckpointFile()));
     arguments.addAll(List.of(options));
     return cluster.runCommand(arguments.toArray(String[]::new));
   }

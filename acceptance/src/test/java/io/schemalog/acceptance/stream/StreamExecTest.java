@@ -117,8 +117,7 @@ class StreamExecTest {
           assertThat(result.exitStatus()).isEqualTo(1);
           assertThat(result.errors()).contains(message);
         });
-    assertThat(CommandResult.run(createFeedCommand()).requireSuccess())
-        .hasLineCount(15);
+    assertThat(CommandResult.run(createFeedCommand()).requireSuccess()).hasLineCount(15);
   }
 
   @Test
@@ -248,10 +247,7 @@ class StreamExecTest {
     cluster.execute("orders", "CREATE TABLE covered (id INT PRIMARY KEY)");
     List<String> command =
         cluster.createCommand(
-            "stream",
-            "--from=earliest",
-            "--tables=covered",
-            "--checkpoint=" + getCheckpointFile());
+            "stream", "--from=earliest", "--tables=covered", "--checkpoint=" + getCheckpointFile());
     Process process =
         new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     try {

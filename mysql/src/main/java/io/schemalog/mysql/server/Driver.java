@@ -7,8 +7,13 @@ import java.util.Set;
  * _client_name}. Any other client, also one without that attribute, gets the safest treatment.
  */
 public enum Driver {
-  CONNECTOR_J("MySQL Connector/J", Trait.SYNCHRONOUS, Trait.READS_COLUMN_NAMES, Trait.DISCARDS_PREPARE_ERRORS),
-  MARIADB_CONNECTOR_J("MariaDB Connector/J", Trait.READS_COLUMN_NAMES, Trait.DISCARDS_PREPARE_ERRORS),
+  CONNECTOR_J(
+      "MySQL Connector/J",
+      Trait.SYNCHRONOUS,
+      Trait.READS_COLUMN_NAMES,
+      Trait.DISCARDS_PREPARE_ERRORS),
+  MARIADB_CONNECTOR_J(
+      "MariaDB Connector/J", Trait.READS_COLUMN_NAMES, Trait.DISCARDS_PREPARE_ERRORS),
   MYSQL2("Node-MySQL-2", Trait.READS_COLUMN_NAMES, Trait.NEEDS_INTEGER_PARAMETERS),
   LIBMYSQL("libmysql", Trait.SYNCHRONOUS, Trait.C_LIBRARY),
   LIBMARIADB("libmariadb", Trait.SYNCHRONOUS, Trait.C_LIBRARY),

@@ -44,7 +44,9 @@ record CompiledPlan(
         keys,
         selection,
         ColumnCondition.findAll(selection.conditions()),
-        plan.kind().isWrite() ? selection.conditions() : selection.conditions().stream().filter(OperandCheck::appliesTo).toList(),
+        plan.kind().isWrite()
+            ? selection.conditions()
+            : selection.conditions().stream().filter(OperandCheck::appliesTo).toList(),
         plan instanceof Plan.Select select && isEveryColumn(select, definition),
         plan instanceof Plan.Update update && assignsKey(update, keys));
   }

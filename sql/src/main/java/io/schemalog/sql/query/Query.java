@@ -346,7 +346,12 @@ public final class Query {
     int position = 0;
     for (int templateIndex : rowTemplates) {
       Statement.RowTemplate template = insert.rows().get(templateIndex);
-      copyValues(lifted, position, evaluator.getParameters(), template.firstParameter(), template.parameterCount());
+      copyValues(
+          lifted,
+          position,
+          evaluator.getParameters(),
+          template.firstParameter(),
+          template.parameterCount());
       position += template.parameterCount();
       @Nullable Object[] row = new Object[template.values().size()];
       for (int index = 0; index < row.length; index++) {
@@ -358,7 +363,12 @@ public final class Query {
     int remainingCount = lifted.values().length - position;
     Arrays.fill(slots, null);
     argumentSlots.clear();
-    copyValues(lifted, position, evaluator.getParameters(), parameterCount - remainingCount, remainingCount);
+    copyValues(
+        lifted,
+        position,
+        evaluator.getParameters(),
+        parameterCount - remainingCount,
+        remainingCount);
     return slotParameters.withValues(remainingCount == 0 ? NO_VALUES : slots, rows);
   }
 
@@ -366,7 +376,9 @@ public final class Query {
       Parameters source, int sourceIndex, Parameters target, int targetIndex, int count) {
     for (int offset = 0; offset < count; offset++) {
       target.values()[targetIndex + offset] = source.values()[sourceIndex + offset];
-      target.argumentIndexes().set(targetIndex + offset, source.argumentIndexes().get(sourceIndex + offset));
+      target
+          .argumentIndexes()
+          .set(targetIndex + offset, source.argumentIndexes().get(sourceIndex + offset));
     }
   }
 }
