@@ -80,7 +80,7 @@ record ConstantCheck(Evaluator evaluator) {
         && parse(text, OperandKind.TIME) instanceof Duration time
         && Alternatives.hasColumn(
             typed,
-            type -> time.getNano() % Math.powExact(10, NANOSECOND_DIGITS - type.scale()) != 0)) {
+            type -> time.toNanos() % Math.powExact(10, NANOSECOND_DIGITS - type.scale()) != 0)) {
       throw Refusals.create("a TIME beside a string with more fractional digits");
     }
   }
