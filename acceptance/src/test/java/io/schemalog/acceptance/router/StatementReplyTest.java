@@ -265,8 +265,9 @@ class StatementReplyTest {
           await increment();
           await Promise.all([writer.end(), admin.end()]);
         })();
-        """;
-    runNodeScript(source.formatted(option));
+        """
+            .formatted(option);
+    runNodeScript(source);
     assertThat(cluster.queryRows("orders", "SELECT amount FROM pipelined ORDER BY line"))
         .containsExactly("6", "7");
   }
