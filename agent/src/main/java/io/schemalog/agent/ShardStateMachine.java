@@ -275,6 +275,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     if (term != null) {
       leaderClock = new LeaderClock(context, term);
       leaderClock.checkPeriodically();
+      term.initializeLineages();
     }
     backend.setLeaderTerm(term);
     control.setPrimaryTerm(term);

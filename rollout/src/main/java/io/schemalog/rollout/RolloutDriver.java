@@ -140,6 +140,7 @@ final class RolloutDriver {
       RolloutCheck check = RolloutCheck.run(context, plan);
       retryWhileUnreachable(() -> baselines.put(id, MysqlBaseline.fetch(context, plan)));
       requireClient();
+      retryWhileUnreachable(() -> TableAlignment.alignTables(context, id, plan));
       String revertedId = plan.spec().revertedId();
       if (revertedId != null) {
         store.cancelForRevert(revertedId, plan.spec().revertedEpoch());

@@ -2,8 +2,9 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.protocol.query.TableIdentity;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -144,6 +145,36 @@ final class TableIdentityTest {
   }
 
   @Test
+  void swapOfTablesWhoseCreationsAreEvictedConflicts() throws IOException {
+    evictHistory(first);
+    evictHistory(second);
+    applyDdl(first, SWAP, "swap");
+    assertThat(hasConflict("live")).isTrue();
+
+    evictHistory(first);
+    ServerFixture restarted =
+        ServerFixture.restoreReplica(first.writeCheckpoint(), first.state.getAppliedPosition());
+    for (String table : List.of("live", "shadow")) {
+      assertThat(restarted.state.getLineages().getIdentity(table))
+          .isEqualTo(first.state.getLineages().getIdentity(table));
+      assertThat(hasConflict(table)).isTrue();
+    }
+  }
+
+  @Test
+  void firstSwapConflictsAfterOnlineCopiesOnOneShard() {
+    for (String table : List.of("live", "shadow")) {
+      applyDdl(second, "CREATE TABLE _%s_gho LIKE %1$s".formatted(table), null);
+      applyDdl(second, "RENAME TABLE %s TO _%1$s_del, _%1$s_gho TO %1$s".formatted(table), null);
+      assertThat(hasConflict(table)).isFalse();
+    }
+    applyDdl(first, SWAP, null);
+    assertThat(hasConflict("live")).isTrue();
+    applyDdl(second, SWAP, null);
+    assertThat(hasConflict("live")).isFalse();
+  }
+
+  @Test
   void swapThatOneShardHasEvictedIsNoConflict() {
     applyDdlToBoth(SWAP, "swap");
 
@@ -213,8 +244,8 @@ final class TableIdentityTest {
   }
 
   private boolean hasConflict(String table) {
-    TableIdentity identity = first.state.getTableIdentities().findIdentity(table);
-    return identity.conflictsWith(second.state.getTableIdentities().findIdentity(table));
+    TableIdentity identity = first.state.getLineages().getIdentity(table);
+    return identity.conflictsWith(second.state.getLineages().getIdentity(table));
   }
 
   private static void applyDdl(ServerFixture server, String ddl, String rolloutId) {

@@ -12,6 +12,8 @@ import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -175,6 +177,21 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           read(
               responder,
               _ -> queryInBackground(queries -> queries.getRolloutChanges(rolloutId), responder));
+      case ControlRequest.GetLineages(List<String> tables) ->
+          read(
+              responder,
+              _ -> {
+                SchemaHistory history = state.getHistory();
+                TableLineages lineages = state.getLineages();
+                queryInBackground(
+                    _ -> ControlResponse.Lineages.of(history, lineages, tables), responder);
+              });
+      case ControlRequest.AlignLineages alignment ->
+          write(
+              responder,
+              primary ->
+                  primary.propose(
+                      new LogRecord.LineagesAligned(alignment), respondWhenDone(responder)));
       case ControlRequest.ListArchivedRollouts _ ->
           read(responder, _ -> queryInBackground(HistoryQueries::listArchivedRollouts, responder));
       case ControlRequest.ReleaseRollouts(List<String> ids) ->

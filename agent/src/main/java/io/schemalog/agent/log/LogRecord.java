@@ -8,6 +8,7 @@ import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.SourceRecord;
+import io.schemalog.protocol.control.ControlRequest.AlignLineages;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
 import io.schemalog.protocol.control.ControlRequest.WriteRecords;
 import java.util.List;
@@ -58,6 +59,12 @@ public sealed interface LogRecord {
               Followed.class,
               (record, writer) -> record.source().encode(writer),
               reader -> new Followed(SourceRecord.decode(reader)))
+          .add(11, LineagesInitialized.class, (_, _) -> {}, _ -> new LineagesInitialized())
+          .add(
+              12,
+              LineagesAligned.class,
+              (record, writer) -> record.request().encode(writer),
+              reader -> new LineagesAligned(AlignLineages.decode(reader)))
           .add(21, Attached.class, Attached::encode, Attached::decode)
           .add(
               22,
@@ -213,6 +220,12 @@ public sealed interface LogRecord {
 
   /** A {@link RecordWrite} with further updates that depend on its success. */
   record RecordWrites(WriteRecords writes) implements LogRecord {}
+
+  /** Ends the migration of a checkpoint without table lineages. */
+  record LineagesInitialized() implements LogRecord {}
+
+  /** A rollout has found tables to be the same on all shards. */
+  record LineagesAligned(AlignLineages request) implements LogRecord {}
 
   /** The rollouts no longer exist, so the shard discards their pruned changes. */
   record RolloutsReleased(List<String> rolloutIds) implements LogRecord {}

@@ -79,6 +79,17 @@ public final class PrimaryTerm {
     waiters.add(new Waiter(context.log().propose(payload), context.loop().nanoTime(), onApplied));
   }
 
+  /**
+   * Logs the entry that a checkpoint without table lineages needs, if this server has loaded one.
+   */
+  public void initializeLineages() {
+    if (isActive()
+        && context.state().needsLineageInitialization()
+        && !waitUnlessProposable(this::initializeLineages)) {
+      propose(new LogRecord.LineagesInitialized(), _ -> {});
+    }
+  }
+
   /** Logs a fence. Changes that were logged before it are applied when it completes. */
   public void fenceRollout(String rolloutId, long epoch, Completion completion) {
     loggedFences.raise(rolloutId, epoch);

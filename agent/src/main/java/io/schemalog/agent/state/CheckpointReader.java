@@ -24,6 +24,8 @@ public final class CheckpointReader {
   /** Adds the term history, the clock intervals and the latest time. */
   private static final int CLOCK_FORMAT_VERSION = 3;
 
+  private static final int LINEAGE_FORMAT_VERSION = 4;
+
   /** Everything but the backend's blocks. */
   public record Metadata(
       LogPosition pruneFloor,
@@ -35,7 +37,8 @@ public final class CheckpointReader {
       Timeline timeline,
       TermHistory terms,
       ClockIntervals clockIntervals,
-      long latestTimeMillis) {
+      long latestTimeMillis,
+      ShardLineages lineages) {
     /** Returns what {@link ShardState#getHistoryBytes} will be. */
     public long estimateHistoryBytes() {
       return HistorySize.estimateBytes(history, rolloutArchive)
@@ -68,7 +71,10 @@ public final class CheckpointReader {
           timeline,
           terms,
           clockIntervals,
-          latestTimeMillis);
+          latestTimeMillis,
+          version >= LINEAGE_FORMAT_VERSION
+              ? ShardLineages.decode(reader)
+              : ShardLineages.migrate(timeline, history));
     }
   }
 

@@ -7,7 +7,9 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.RolloutArchive;
+import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.transport.EventLoop;
 import java.util.Collections;
@@ -37,7 +39,7 @@ public final class ShardState {
   private final EventLoop loop;
   private final Executor background;
   private final MemoryLimits limits;
-  private final TableIdentities tableIdentities = new TableIdentities(this);
+
   private Runnable sizeListener = () -> {};
 
   private long appliedTerm;
@@ -54,6 +56,7 @@ public final class ShardState {
   private RolloutFences fences = new RolloutFences();
   private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
   private Timeline timeline = Timeline.EMPTY;
+  private ShardLineages lineages = ShardLineages.EMPTY;
   private TermHistory terms = TermHistory.EMPTY;
   private ClockIntervals clockIntervals = ClockIntervals.EMPTY;
   private long latestTimeMillis;
@@ -120,8 +123,17 @@ public final class ShardState {
     return rolloutArchive;
   }
 
-  public TableIdentities getTableIdentities() {
-    return tableIdentities;
+  public TableLineages getLineages() {
+    return lineages.tables();
+  }
+
+  ShardLineages getShardLineages() {
+    return lineages;
+  }
+
+  /** Returns whether the leader is to log a {@link LogRecord.LineagesInitialized}. */
+  public boolean needsLineageInitialization() {
+    return lineages.migration() == ShardLineages.Migration.PENDING;
   }
 
   public Timeline getTimeline() {
@@ -189,6 +201,8 @@ public final class ShardState {
       case LogRecord.RecordWrites(var writes) ->
           setSystemRecords(systemRecords.apply(writes.guard(), writes.updates(), index));
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
+      case LogRecord.LineagesInitialized _ -> lineages = lineages.initialize(timeline, timeMillis);
+      case LogRecord.LineagesAligned(var request) -> lineages = lineages.align(request, history);
       case LogRecord.RolloutsReleased(List<String> ids) -> {
         rolloutArchive = rolloutArchive.release(ids);
         pruneAndMeasureHistory();
@@ -217,6 +231,7 @@ public final class ShardState {
       fences = metadata.fences();
       rolloutArchive = metadata.rolloutArchive();
       timeline = metadata.timeline();
+      lineages = metadata.lineages();
       terms = metadata.terms();
       clockIntervals = metadata.clockIntervals();
       latestTimeMillis = metadata.latestTimeMillis();
@@ -240,12 +255,14 @@ public final class ShardState {
       history = history.pruneThrough(pruneFloor.index());
     }
     history = history.apply(change, position);
-    if (history.findChange(position.index()) == null) {
+    SavedChange saved = history.findChange(position.index());
+    if (saved == null) {
       throw new IllegalStateException(
           "schema change %s at %s does not apply: %s"
               .formatted(change.changeId(), position, history.check(change)));
     }
     timeline = timeline.addChange(position.index(), timeMillis);
+    lineages = lineages.withTables(lineages.tables().apply(saved, timeMillis));
     lastEventIndex = position.index();
   }
 

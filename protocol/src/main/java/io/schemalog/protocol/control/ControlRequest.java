@@ -85,6 +85,12 @@ public sealed interface ControlRequest {
               ListDependents.class,
               (request, writer) -> writer.writeStrings(request.tables()),
               reader -> new ListDependents(reader.readStrings()))
+          .add(
+              82,
+              GetLineages.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new GetLineages(reader.readStrings()))
+          .add(83, AlignLineages.class, AlignLineages::encode, AlignLineages::decode)
           .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
@@ -366,6 +372,46 @@ public sealed interface ControlRequest {
           reader.readStrings(),
           reader.readStrings(),
           reader.readNullableString());
+    }
+  }
+
+  /**
+   * Primary. Gets the {@link ControlResponse.Lineages} of {@code tables}, or if that is empty, of
+   * all tables that have been renamed or have a renamed table's former name.
+   */
+  record GetLineages(List<String> tables) implements ControlRequest {}
+
+  /**
+   * Primary. Records that {@code tables} are the same on all shards. Gets {@link
+   * ControlResponse.Done}.
+   */
+  record AlignLineages(String rolloutId, List<Table> tables) implements ControlRequest {
+    /**
+     * One table, which is skipped unless its version has {@code expectedIndex}.
+     *
+     * @param nameKeys the first name key of its origin on each shard, which routers may have cached
+     */
+    public record Table(String name, long expectedIndex, List<Long> nameKeys) {}
+
+    public void encode(ByteWriter writer) {
+      writer.writeString(rolloutId);
+      writer.writeList(
+          tables,
+          (table, _) -> {
+            writer.writeString(table.name);
+            writer.writeVarLong(table.expectedIndex);
+            writer.writeList(table.nameKeys, (key, _) -> writer.writeLong(key));
+          });
+    }
+
+    public static AlignLineages decode(ByteReader reader) {
+      return new AlignLineages(
+          reader.readString(),
+          reader.readList(_ ->
+              new Table(
+                  reader.readString(),
+                  reader.readVarLong(),
+                  reader.readList(ByteReader::readLong))));
     }
   }
 

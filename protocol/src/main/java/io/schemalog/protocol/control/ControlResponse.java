@@ -11,6 +11,8 @@ import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SavedChangeFormat;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.catalog.identity.TableIdentity;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The response to a {@link ControlRequest}, whose variants say which responses they get. */
@@ -36,6 +39,7 @@ public sealed interface ControlResponse {
           .add(75, Inspection.class, Inspection::encode, Inspection::decode)
           .add(80, Settings.class, Settings::encode, Settings::decode)
           .add(81, Dependents.class, Dependents::encode, Dependents::decode)
+          .add(82, Lineages.class, Lineages::encode, Lineages::decode)
           .add(4, Tables.class, Tables::encode, Tables::decode)
           .add(
               5,
@@ -292,6 +296,43 @@ public sealed interface ControlResponse {
 
     private static Dependents decode(ByteReader reader) {
       return new Dependents(reader.readList(StoredObject::decode), reader.readStrings());
+    }
+  }
+
+  /** The lineages of those requested tables that exist. */
+  record Lineages(Map<String, Table> tables) implements ControlResponse {
+    /** {@code formerNames} has the first name, and then the latest others. */
+    public record Table(long versionIndex, TableIdentity identity, List<String> formerNames) {}
+
+    /** Answers a {@link ControlRequest.GetLineages} for {@code names}. */
+    public static Lineages of(SchemaHistory history, TableLineages lineages, List<String> names) {
+      Map<String, Table> tables = new TreeMap<>();
+      for (String name : names.isEmpty() ? lineages.listRenamedNames() : names) {
+        TableVersion version = history.findCurrent(name);
+        if (version != null) {
+          tables.put(
+              name,
+              new Table(
+                  version.index(), lineages.getIdentity(name), lineages.listFormerNames(name)));
+        }
+      }
+      return new Lineages(tables);
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeMap(
+          tables,
+          (table, _) -> {
+            writer.writeVarLong(table.versionIndex);
+            table.identity.encode(writer);
+            writer.writeStrings(table.formerNames);
+          });
+    }
+
+    private static Lineages decode(ByteReader reader) {
+      return new Lineages(
+          reader.readMap(_ ->
+              new Table(reader.readVarLong(), TableIdentity.decode(reader), reader.readStrings())));
     }
   }
 

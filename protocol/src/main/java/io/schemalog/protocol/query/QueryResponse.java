@@ -3,6 +3,7 @@ package io.schemalog.protocol.query;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.codec.ByteChunks;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;

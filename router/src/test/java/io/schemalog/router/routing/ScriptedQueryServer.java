@@ -3,13 +3,13 @@ package io.schemalog.router.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
-import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.tracker.Heartbeat;

@@ -193,7 +193,7 @@ public final class StandInExecutor implements StatementExecutor {
                 confirmed
                     ? new QueryResponse.TableState(
                         request.correlationId(),
-                        context.state().getTableIdentities().findIdentity(request.table()),
+                        context.state().getLineages().getIdentity(request.table()),
                         table == null ? 0 : table.getSharedAutoIncrement())
                     : createNotPrimary(context.log(), request.correlationId(), false));
           });

@@ -7,13 +7,13 @@ import io.schemalog.agent.memory.Reservation;
 import io.schemalog.agent.query.QueryGuard;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
@@ -115,7 +115,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   final boolean execute(TableReader table) {
     this.table = table;
     if (!kind.isWrite()) {
-      identity = service.getContext().state().getTableIdentities().findIdentity(request.table());
+      identity = service.getContext().state().getLineages().getIdentity(request.table());
     }
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
     boolean startsNow = !usesWorker && !mustYield();
