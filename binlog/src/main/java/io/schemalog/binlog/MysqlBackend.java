@@ -138,6 +138,11 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
+  public void queryTexts(ControlRequest.TextRequest request, Consumer<ControlResponse> responder) {
+    requireNonNull(executor).queryTexts(request, responder);
+  }
+
+  @Override
   public void inspectTables(
       ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
     requireNonNull(executor).inspectTables(request, responder);

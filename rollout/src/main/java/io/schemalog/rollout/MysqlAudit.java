@@ -113,7 +113,7 @@ record MysqlAudit(
   Optional<String> findUnsavedChange() {
     for (Map.Entry<String, InspectedTable> table :
         inspection.inspectTables(ParsedScript.listTableNames(script.steps())).entrySet()) {
-      for (String part : table.getValue().differingParts().keySet()) {
+      for (String part : table.getValue().differingParts()) {
         return Optional.of(
             (part.equals(DefinitionParts.WHOLE_TABLE) ? "" : part + " of ")
                 + "table "

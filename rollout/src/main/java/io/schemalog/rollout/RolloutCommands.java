@@ -392,13 +392,7 @@ final class RolloutCommands {
               .forEach(progress -> revertedShards.add(progress.shard()));
         });
     return RevertCheck.run(
-        context,
-        rollout,
-        plan,
-        store.predatesArchive(rollout.id()),
-        context.followsMysql() ? store.getMysqlBaseline(rollout.id()) : MysqlBaseline.UNKNOWN,
-        allowBreaking,
-        revertedShards);
+        context, rollout, plan, store.predatesArchive(rollout.id()), allowBreaking, revertedShards);
   }
 
   private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {

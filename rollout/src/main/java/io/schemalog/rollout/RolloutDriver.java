@@ -392,7 +392,6 @@ final class RolloutDriver {
             waiting.withSessionVariables(plan.spec().settings().mapRevertVariables(shard)),
             shard,
             revertedId,
-            getBaseline(revertedId),
             id,
             epoch,
             plan.spec().allowBreaking())

@@ -326,17 +326,14 @@ final class RolloutStore {
         .orElse(ColumnAlignment.NONE);
   }
 
-  /** The baseline follows the alignment, where a release before 0.4.1 ignores it. */
   MysqlBaseline getMysqlBaseline(String id) {
     return findRecord(RecordKind.FLOORS, id)
         .map(record ->
-            decode(
+            decodeVersioned(
                 record,
-                reader -> {
+                (reader, formatVersion) -> {
                   var _ = ColumnAlignment.decode(reader);
-                  return reader.remaining() == 0
-                      ? MysqlBaseline.UNKNOWN
-                      : MysqlBaseline.decode(reader);
+                  return MysqlBaseline.decode(reader, formatVersion);
                 }))
         .orElse(MysqlBaseline.UNKNOWN);
   }

@@ -97,7 +97,10 @@ final class FollowedShard implements AutoCloseable {
   static void grantRollouts(ReplicaSet mysql) throws SQLException {
     mysql
         .getPrimary()
-        .execute("GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog");
+        .execute(
+            "GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog",
+            "GRANT SESSION_VARIABLES_ADMIN ON *.* TO schemalog",
+            "GRANT ALL ON schemalog_scratch.* TO schemalog");
   }
 
   /**

@@ -139,6 +139,11 @@ public interface ShardBackend {
         new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL"));
   }
 
+  /** Asks an external database for its own definitions. Called only during a term. */
+  default void queryTexts(ControlRequest.TextRequest request, Consumer<ControlResponse> responder) {
+    responder.accept(new ControlResponse.TableTexts(Map.of()));
+  }
+
   /** Compares tables with an external database. Called only during a term. */
   default void inspectTables(
       ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {

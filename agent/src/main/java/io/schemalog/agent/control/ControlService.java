@@ -28,6 +28,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the control requests of one server. Owned by the event loop. */
@@ -193,7 +194,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
                   primary.propose(
                       new LogRecord.LineagesAligned(alignment), respondWhenDone(responder)));
       case ControlRequest.ListArchivedRollouts _ ->
-          read(responder, _ -> queryInBackground(HistoryQueries::listArchivedRollouts, responder));
+          read(responder, _ -> listArchivedRollouts(responder));
       case ControlRequest.ReleaseRollouts(List<String> ids) ->
           write(
               responder,
@@ -203,6 +204,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           writeRecords(new LogRecord.RecordWrite(write), write.key(), responder);
       case ControlRequest.WriteRecords writes ->
           writeRecords(new LogRecord.RecordWrites(writes), writes.guard().key(), responder);
+      case ControlRequest.TextRequest texts ->
+          read(responder, _ -> backend.queryTexts(texts, responder));
       case ControlRequest.InspectTables inspection ->
           read(responder, _ -> backend.inspectTables(inspection, responder));
       case ControlRequest.ServerQuery query ->
@@ -214,6 +217,18 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       case ControlRequest.TransferLeadership(int member) ->
           write(responder, _ -> transferLeadership(member, responder));
     }
+  }
+
+  private void listArchivedRollouts(Consumer<ControlResponse> responder) {
+    SystemRecords records = context.state().getSystemRecords();
+    queryInBackground(
+        queries ->
+            new ControlResponse.RolloutIds(
+                Stream.of(queries.archive().listRolloutIds(), records.listRolloutsWithTexts())
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList()),
+        responder);
   }
 
   private void describeVersions(List<String> tables, Consumer<ControlResponse> responder) {

@@ -64,10 +64,6 @@ record HistoryQueries(
     return ControlResponse.RolloutChanges.of(rolloutId, history, archive, appliedPosition);
   }
 
-  ControlResponse listArchivedRollouts() {
-    return new ControlResponse.RolloutIds(archive.listRolloutIds());
-  }
-
   ControlResponse getHistoryPage(ControlRequest.GetHistory request, LogReader reader) {
     List<HistoryItem> items = new ArrayList<>();
     long characterCount = 0;

@@ -205,6 +205,7 @@ public final class ShardState {
       case LogRecord.LineagesAligned(var request) -> lineages = lineages.align(request, history);
       case LogRecord.RolloutsReleased(List<String> ids) -> {
         rolloutArchive = rolloutArchive.release(ids);
+        setSystemRecords(systemRecords.removeTexts(ids, index));
         pruneAndMeasureHistory();
       }
     }

@@ -1,6 +1,7 @@
 package io.schemalog.binlog.change;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.schema.ShownTexts;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.binlog.topology.TopologyMonitor;
@@ -8,9 +9,11 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.sql.ddl.ZonedDefaults;
+import io.schemalog.sql.revert.ImplicitIndexes;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -49,7 +52,7 @@ final class BatchRun {
   private static final Set<Integer> CONNECTION_ERRORS =
       Set.of(1053, 1203, 1226, 1290, 1836, 3169, 4031);
 
-  private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
+  static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
 
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
@@ -159,12 +162,26 @@ final class BatchRun {
       return outcome;
     }
     waitReason = "%s is executing %s".formatted(primary.getAddress(), abbreviate(change));
+    TextRecorder recorder =
+        new TextRecorder(new ShownTexts(primary.getSession(), shard.getDatabase()), change);
+    StatementTexts texts = recorder.readBefore();
+    if (texts != null) {
+      log.storeTexts(change, texts);
+    }
     try (FailoverKill _ = primary.prepareFailoverKill(attempt)) {
       executeAttempt(primary, attempt, change);
     } catch (SqlException refusal) {
       return Optional.of(new ChangeOutcome.Rejected(refusal));
     }
     executingServers.put(change.changeId(), primary.getUuid());
+    if (texts != null) {
+      try {
+        primary.extendTimeout(Duration.ZERO);
+        log.storeTexts(change, recorder.readAfter(texts));
+      } catch (SQLException _) {
+        // The statement has run. A revert refuses what it cannot tell without this text.
+      }
+    }
     return Optional.empty();
   }
 
@@ -189,6 +206,10 @@ final class BatchRun {
     try (watchdog) {
       if (check != null && locksTable) {
         check.lockAndCheck(primary.getSession());
+      }
+
+      if (Revert.isUndo(change.changeId()) && ImplicitIndexes.skipsForeignKeyChecks(change.ddl())) {
+        primary.getSession().execute("SET foreign_key_checks = OFF");
       }
       primary.executeWithVariables(formatStatement(change), request.sessionVariables());
     } catch (SQLException failure) {
@@ -296,6 +317,15 @@ final class BatchRun {
   private void waitUntilSaved(PrimarySession primary) throws SQLException, InterruptedException {
     waitReason = "no MySQL replica has executed the last transactions of " + primary.getAddress();
     primary.waitUntilSaved(log.applied());
+  }
+
+  /** Returns whether a statement that has had {@code failure} may succeed later. */
+  static boolean isTransient(SQLException failure) {
+    int number = failure.getErrorCode();
+    return number == LOCK_WAIT_TIMEOUT_ERROR
+        || number == DEADLOCK_ERROR
+        || isConnectionFailure(failure)
+        || CONNECTION_ERRORS.contains(number);
   }
 
   private static boolean isConnectionFailure(SQLException failure) {

@@ -3,8 +3,6 @@ package io.schemalog.binlog.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
-import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.SchemaChange;
@@ -17,13 +15,12 @@ import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.Collations;
-import io.schemalog.sql.ddl.ColumnResolver;
 import io.schemalog.sql.ddl.DdlErrors;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.DefinitionBuilder;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.ParentRenames;
+import io.schemalog.sql.ddl.render.TableText;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
@@ -79,20 +76,7 @@ public final class LoggedDdl {
 
   /** Returns the definition in a result of {@code SHOW CREATE TABLE}. */
   public TableDefinition resolveShownTable(String sql) {
-    CreateTable create = (CreateTable) DdlParser.parseStatement(new TokenCursor(sql));
-    TableDefinition definition =
-        new DefinitionBuilder(create.table().name(), create.clauses(), rules)
-            .buildDefinition(DefinitionBuilder.createEmptyDefinition(rules), 1);
-    List<Column> columns = new ArrayList<>();
-    for (TableClause clause : create.clauses()) {
-      if (clause instanceof TableClause.AddColumn add) {
-        Column column = definition.columns().get(columns.size());
-        boolean hasDroppedDefault =
-            add.column().defaultValue() == null && ColumnResolver.showsNullDefault(column);
-        columns.add(hasDroppedDefault ? column.withDefault(ColumnDefault.NONE) : column);
-      }
-    }
-    return ForeignKeyReferences.markPossibleIndexes(definition.withColumns(columns));
+    return ForeignKeyReferences.markPossibleIndexes(TableText.resolveDefinition(sql, rules));
   }
 
   /**
@@ -143,9 +127,12 @@ public final class LoggedDdl {
       if (statement instanceof AlterTable alter) {
         tables.computeIfPresent(
             alter.table().name(),
-            (name, version) ->
+            (_, version) ->
                 ForeignKeyIndexes.inferOrigins(
-                    name, version, new TableTrace.Alteration(alter.clauses(), rules), lookahead));
+                    alter.newName().name(),
+                    version,
+                    new TableTrace.Alteration(alter.clauses(), rules),
+                    lookahead));
       }
       for (TableChange change :
           new DdlResolver(statement, rules).resolve(tables, session.startTime())) {

@@ -36,10 +36,7 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
         && statuses.keySet().stream().allMatch(shard -> NameFolding.foldsNames(control, shard));
   }
 
-  /**
-   * Returns why each of {@code tables} whose history may be behind a MySQL primary must be left
-   * alone.
-   */
+  /** Returns why each of {@code tables} that unsaved DDL has renamed must be left alone. */
   Map<String, String> findUnsavedTables(ControlClient control, List<String> tables) {
     Map<String, String> reasons = new ConcurrentHashMap<>();
     Futures.forEachConcurrently(
@@ -47,10 +44,11 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
         MAX_CONCURRENT_INSPECTIONS,
         shard -> {
           try {
-            for (String table : MysqlInspection.create(control, shard).findUnsavedTables(tables)) {
+            for (String table :
+                MysqlInspection.create(control, shard).fetchUnsavedNames(tables).keySet()) {
               reasons.put(
                   table,
-                  "the MySQL primary of shard %d may have DDL for it that is not saved; repeat this command once a replica has caught up, and all servers run this release"
+                  "the MySQL primary of shard %d has renamed it, and that is not saved; repeat this command once a replica has caught up"
                       .formatted(shard));
             }
           } catch (UncheckedIOException failure) {

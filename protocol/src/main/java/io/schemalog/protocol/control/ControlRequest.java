@@ -91,6 +91,17 @@ public sealed interface ControlRequest {
               (request, writer) -> writer.writeStrings(request.tables()),
               reader -> new GetLineages(reader.readStrings()))
           .add(83, AlignLineages.class, AlignLineages::encode, AlignLineages::decode)
+          .add(
+              85,
+              ReadTableTexts.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new ReadTableTexts(reader.readStrings()))
+          .add(
+              86,
+              HashTableTexts.class,
+              (request, writer) -> writer.writeString(request.afterName()),
+              reader -> new HashTableTexts(reader.readString()))
+          .add(87, TryStatements.class, TryStatements::encode, TryStatements::decode)
           .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
@@ -347,31 +358,23 @@ public sealed interface ControlRequest {
    * Primary. Gets the {@link ControlResponse.Inspection} of {@code tables} on the MySQL primary.
    *
    * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
-   * @param rolloutId if not null, the result instead has the tables that this rollout changed, with
-   *     those of their former omitted clauses that are still known
    */
   record InspectTables(
       List<String> tables,
       boolean waitsForHistory,
       List<String> conditions,
-      List<String> tracedTables,
-      @Nullable String rolloutId)
+      List<String> tracedTables)
       implements ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeStrings(tables);
       writer.writeBoolean(waitsForHistory);
       writer.writeStrings(conditions);
       writer.writeStrings(tracedTables);
-      writer.writeNullableString(rolloutId);
     }
 
     private static InspectTables decode(ByteReader reader) {
       return new InspectTables(
-          reader.readStrings(),
-          reader.readBoolean(),
-          reader.readStrings(),
-          reader.readStrings(),
-          reader.readNullableString());
+          reader.readStrings(), reader.readBoolean(), reader.readStrings(), reader.readStrings());
     }
   }
 
@@ -423,6 +426,47 @@ public sealed interface ControlRequest {
 
   /** Gets the {@link ControlResponse.Dependents} of {@code tables}. */
   record ListDependents(List<String> tables) implements ServerQuery {}
+
+  /** Primary. Gets {@link ControlResponse.TableTexts} from the MySQL primary. */
+  sealed interface TextRequest extends ControlRequest {}
+
+  /** Asks for MySQL's {@code SHOW CREATE TABLE} of those {@code tables} that exist. */
+  record ReadTableTexts(List<String> tables) implements TextRequest {}
+
+  /** Asks for a hash of that text, for some of the first tables that follow {@code afterName}. */
+  record HashTableTexts(String afterName) implements TextRequest {}
+
+  /**
+   * Runs {@code statements} in a scratch database, and asks for the resulting {@code tables}.
+   *
+   * @param copiesTables whether they start from empty copies of the tables that they involve. If
+   *     not, they start from nothing, with {@code foreign_key_checks=0}.
+   * @param collation that of a new table that declares none
+   */
+  record TryStatements(
+      List<String> statements,
+      List<String> tables,
+      boolean copiesTables,
+      boolean allowsZeroDates,
+      @Nullable String collation)
+      implements TextRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeStrings(statements);
+      writer.writeStrings(tables);
+      writer.writeBoolean(copiesTables);
+      writer.writeBoolean(allowsZeroDates);
+      writer.writeNullableString(collation);
+    }
+
+    private static TryStatements decode(ByteReader reader) {
+      return new TryStatements(
+          reader.readStrings(),
+          reader.readStrings(),
+          reader.readBoolean(),
+          reader.readBoolean(),
+          reader.readNullableString());
+    }
+  }
 
   /** A request about MySQL. Primary. Gets {@link ControlResponse.Source} at once. */
   sealed interface SourceRequest extends ControlRequest {}

@@ -36,6 +36,12 @@ public sealed interface ControlResponse {
               Failed.class,
               (failed, writer) -> failed.error().encode(writer),
               reader -> new Failed(SqlException.decode(reader)))
+          .add(
+              85,
+              TableTexts.class,
+              (response, writer) ->
+                  writer.writeMap(response.texts(), (text, _) -> writer.writeString(text)),
+              reader -> new TableTexts(reader.readMap(ByteReader::readString)))
           .add(75, Inspection.class, Inspection::encode, Inspection::decode)
           .add(80, Settings.class, Settings::encode, Settings::decode)
           .add(81, Dependents.class, Dependents::encode, Dependents::decode)
@@ -335,6 +341,9 @@ public sealed interface ControlResponse {
               new Table(reader.readVarLong(), TableIdentity.decode(reader), reader.readStrings())));
     }
   }
+
+  /** The answer to a {@link ControlRequest.TextRequest}, by table name. */
+  record TableTexts(Map<String, String> texts) implements ControlResponse {}
 
   record RolloutIds(List<String> ids) implements ControlResponse {}
 

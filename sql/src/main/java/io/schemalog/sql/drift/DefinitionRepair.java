@@ -9,8 +9,7 @@ import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import io.schemalog.sql.ddl.render.HistoryErrors;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
+import io.schemalog.sql.ddl.render.TableText;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
 import java.util.ArrayList;
@@ -21,7 +20,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
@@ -47,7 +45,7 @@ final class DefinitionRepair {
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
   private final RepairScript script;
-  private final RepairPlanner.ClauseReader clauseReader;
+  private final @Nullable MysqlTables mysql;
   private final Map<TableDefinition, Integer> shardCounts = new HashMap<>();
   private final List<TableDefinition> definitions;
 
@@ -57,13 +55,8 @@ final class DefinitionRepair {
   private final Set<TableDefinition> results = new HashSet<>();
   private final Map<Source, TableRepair> repairs = new HashMap<>();
 
-  /** The {@link UnrecordedClauses} of the intended table; null if they cannot be read. */
-  private @Nullable Map<String, String> intendedClauses;
-
-  /** Without a file, the shard whose table is copied, and where its history differs from MySQL. */
+  /** Without a file, the shard whose table is copied. */
   private int referenceShard;
-
-  private HistoryErrors referenceErrors = HistoryErrors.NONE;
 
   DefinitionRepair(
       String table,
@@ -72,8 +65,8 @@ final class DefinitionRepair {
       @Nullable IntendedSchema schema,
       DdlRules rules,
       RepairScript script,
-      RepairPlanner.ClauseReader clauseReader) {
-    this.clauseReader = clauseReader;
+      @Nullable MysqlTables mysql) {
+    this.mysql = mysql;
     this.table = table;
     this.shards = shards;
     this.wholeShards = wholeShards;
@@ -87,7 +80,7 @@ final class DefinitionRepair {
   /** Throws an {@link UnrepairableException} if the intended definition is in doubt. */
   void repairShards() {
     if (schema != null) {
-      intendedClauses = schema.getClauses(table);
+
       shards.forEach(
           (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
       return;
@@ -100,12 +93,6 @@ final class DefinitionRepair {
     List<Integer> majorityNumbers = requireNonNull(drift.findMajority()).shards();
     List<Shard> majority = majorityNumbers.stream().map(shards::get).toList();
     referenceShard = majorityNumbers.getFirst();
-    String referenceName = getCurrentName(majority.getFirst());
-    intendedClauses = clauseReader.readClauses(referenceShard, referenceName);
-    referenceErrors =
-        intendedClauses == null
-            ? HistoryErrors.UNKNOWN
-            : clauseReader.readErrors(referenceShard, referenceName);
     majority.forEach(shard -> majorityDefinitions.add(shard.tables().get(table)));
     results.addAll(majorityDefinitions);
     // The majority may agree in names only, which another shard's definition can reveal.
@@ -140,27 +127,12 @@ final class DefinitionRepair {
                   isSameTable,
                   Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
-      List<String> comments = new ArrayList<>(repair.losses());
-      List<String> statements = repair.statements();
-      if (rules.isOffline() && !statements.isEmpty()) {
-        if (schema == null) {
-          requireExactReference(actual, repair.result());
-        }
-        if (actual != null) {
-          MysqlRepair.checkAlteration(
-              requireNonNull(wholeShards.get(number)).tables(),
-              getCurrentName(shard),
-              repair.result());
-        }
-        if (intendedClauses == null) {
-          comments.add(
-              "omits clauses such as USING BTREE, since the other shard's MySQL primary could not be asked");
-        }
-        statements =
-            MysqlRepair.completeStatements(
-                actual, repair, Objects.requireNonNullElse(intendedClauses, Map.of()));
-      }
-      script.addStatements(number, comments, statements);
+      List<String> statements =
+          mysql == null || repair.statements().isEmpty()
+              ? repair.statements()
+              : new MysqlRepair(mysql, number, table, getCurrentName(shard), actual, repair)
+                  .createStatements(() -> readIntendedText(mysql));
+      script.addStatements(number, repair.losses(), statements);
       countShards(actual, -1);
       countShards(repair.result(), 1);
     } catch (UnrepairableException e) {
@@ -168,15 +140,11 @@ final class DefinitionRepair {
     }
   }
 
-  /** Throws if DDL from {@code actual} to {@code target} would copy an error of the history. */
-  private void requireExactReference(@Nullable TableDefinition actual, TableDefinition target) {
-    String name = getCurrentName(requireNonNull(shards.get(referenceShard)));
-    String problem = referenceErrors.findProblem(name, actual, target);
-    if (problem != null) {
-      throw new UnrepairableException(
-          "on shard %d, %s; pass a dump of that shard as --file"
-              .formatted(referenceShard, problem));
-    }
+  private TableText readIntendedText(MysqlTables source) {
+    return schema != null
+        ? source.replayTable(table)
+        : source.getText(
+            referenceShard, getCurrentName(requireNonNull(shards.get(referenceShard))));
   }
 
   /** Returns the table's name before the renames of the repair. */
