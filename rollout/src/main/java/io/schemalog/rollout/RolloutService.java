@@ -27,7 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -86,7 +85,8 @@ public final class RolloutService implements SchemaChangeService {
   public void register(
       ServiceRegistry services,
       Supplier<Optional<String>> healthProblem,
-      LongFunction<CompletableFuture<RouterResponse.Interruption>> queryInterrupter) {
+      Function<RouterRequest.InterruptQuery, CompletableFuture<RouterResponse.Interruption>>
+          queryInterrupter) {
     RouterRequest.PROTOCOL.register(
         services,
         new RpcProtocol.Handler<>() {
@@ -96,8 +96,8 @@ public final class RolloutService implements SchemaChangeService {
               responder.accept(
                   new RouterResponse.Status(
                       ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
-            } else if (request instanceof RouterRequest.InterruptQuery(long connectionId)) {
-              queryInterrupter.apply(connectionId).thenAcceptAsync(responder, loop);
+            } else if (request instanceof RouterRequest.InterruptQuery interrupt) {
+              queryInterrupter.apply(interrupt).thenAcceptAsync(responder, loop);
             } else {
               CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
                   .thenAcceptAsync(responder, loop);

@@ -11,6 +11,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
@@ -97,7 +98,7 @@ final class Router {
             usage::collectUsage,
             table -> routers.getFirst().fetchReservedKey(table));
 
-    boolean followsMysql = config.findMysql() != null;
+    MysqlSources sources = config.findMysql();
     PlanCache plans = new PlanCache();
     RoutingSettings settings =
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
@@ -142,13 +143,15 @@ final class Router {
                   metadata,
                   usage.createRecorder(loop),
                   sessionRegistry,
-                  followsMysql)));
+                  sources)));
     }
     CompletableFuture<Void> warmUp = new CompletableFuture<>();
-    if (followsMysql) {
+    if (sources == null || !sources.accounts().isEmpty()) {
+      routers.forEach(QueryRouter::start);
+    }
+    if (sources != null) {
       warmUp.complete(null);
     } else {
-      routers.forEach(QueryRouter::start);
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
     PlannerWarmUp.run();
@@ -240,11 +243,11 @@ final class Router {
   private static SessionRegistry createSessionRegistry(
       NettyEventLoop controlLoop, ClusterConfig config, NodeName name) {
     RolloutClient client = new RolloutClient(controlLoop, config);
-    return new SessionRegistry(connectionId ->
+    return new SessionRegistry(request ->
         config.routers().stream()
             .map(NodeConfig::name)
             .filter(router -> !router.equals(name))
-            .map(router -> client.interruptQuery(router, connectionId))
+            .map(router -> client.interruptQuery(router, request))
             .toList());
   }
 
@@ -256,9 +259,11 @@ final class Router {
   private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
     Map<String, String> passwords =
         Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
+    MysqlSources sources = directory.config().findMysql();
+    List<String> accounts = sources == null ? List.of() : sources.accounts();
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return new MysqlServer(
-        passwords::get,
+        user -> accounts.contains(user) ? directory.findAccountPassword(user) : passwords.get(user),
         ssl == null ? null : () -> new TlsHandler(ssl),
         ServerLimits.DEFAULT,
         resultWorker);

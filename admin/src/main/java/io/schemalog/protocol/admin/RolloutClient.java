@@ -63,9 +63,9 @@ public final class RolloutClient {
 
   /** Forwards a KILL QUERY without blocking. A silent router counts as lacking the connection. */
   public CompletableFuture<RouterResponse.Interruption> interruptQuery(
-      NodeName router, long connectionId) {
+      NodeName router, RouterRequest.InterruptQuery request) {
     RouterResponse.Interruption absent = new RouterResponse.Interruption(false, false);
-    return rpc.call(router, new RouterRequest.InterruptQuery(connectionId), STATUS_TIMEOUT)
+    return rpc.call(router, request, STATUS_TIMEOUT)
         .thenApply(RouterResponse.Interruption.class::cast)
         .exceptionally(_ -> absent);
   }

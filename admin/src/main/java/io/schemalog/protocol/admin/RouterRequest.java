@@ -46,8 +46,11 @@ public sealed interface RouterRequest {
           .add(
               100,
               InterruptQuery.class,
-              (request, writer) -> writer.writeLong(request.connectionId()),
-              reader -> new InterruptQuery(reader.readLong()))
+              (request, writer) -> {
+                writer.writeLong(request.connectionId());
+                writer.writeString(request.user());
+              },
+              reader -> new InterruptQuery(reader.readLong(), reader.readString()))
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -168,7 +171,7 @@ public sealed interface RouterRequest {
   record GetRollout(String id) implements RouterRequest {}
 
   /** A KILL QUERY that another router got; see {@link RouterResponse.Interruption}. */
-  record InterruptQuery(long connectionId) implements RouterRequest {}
+  record InterruptQuery(long connectionId, String user) implements RouterRequest {}
 
   /** Answered once no further shard can save the change. */
   record PauseRollout(String id) implements RouterRequest {}

@@ -1,5 +1,8 @@
 package io.schemalog.mysql.server;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelProgressiveFuture;
@@ -68,6 +71,8 @@ public final class ClientConnection {
   private boolean statementTranscoded;
   private boolean isPreparing;
   private @Nullable Runnable errorListener;
+  private byte @Nullable [] encodedArguments;
+  private @Nullable PreparedDescription description;
 
   /** Whether the client decodes every result of a statement with the types of the first. */
   private boolean cachesColumnTypes;
@@ -262,7 +267,7 @@ public final class ClientConnection {
   public void sendRows(ResultLayout layout, ResultTable table, int rowCount, byte[] rows) {
     SqlException mismatch =
         binaryRows && cachesColumnNames()
-            ? commands.getStatements().checkColumnNames(layout)
+            ? commands.getStatements().checkColumnNames(layout.getNamesDigest(), layout::getNames)
             : null;
     if (mismatch == null && binaryRows && cachesColumnTypes) {
       mismatch = commands.getStatements().checkColumnTypes(layout, rows);
@@ -376,6 +381,94 @@ public final class ClientConnection {
     sendError(budget.createOverloadError("a result of " + resultBytes + " bytes"));
   }
 
+  /** Returns what follows the iteration count of the current execution, with the types. */
+  public byte @Nullable [] getEncodedArguments() {
+    return encodedArguments;
+  }
+
+  void setEncodedArguments(byte @Nullable [] encoded) {
+    encodedArguments = encoded;
+  }
+
+  /** Makes the reply to the current prepare declare the parameters and columns that MySQL has. */
+  public void setDescription(PreparedDescription fromMysql) {
+    description = fromMysql;
+  }
+
+  @Nullable PreparedDescription findDescription() {
+    return description;
+  }
+
+  void sendDescription(int statementId, boolean declaresColumns) {
+    PacketWriter writer = beginReply();
+    requireNonNull(description)
+        .writeReply(writer, statementId, declaresColumns, deprecateEof, getStatusFlags());
+    description = null;
+    finishReply(writer);
+  }
+
+  /** Returns the means to answer the current command with a reply of MySQL. */
+  public ForwardedReply beginForwarding() {
+    encodedArguments = null;
+    return new ForwardedReply(this, firstSequence);
+  }
+
+  boolean deprecatesEof() {
+    return deprecateEof;
+  }
+
+  void setReplySequence(int sequence) {
+    firstSequence = sequence;
+  }
+
+  /** Returns an error if the client would mislabel or truncate the values of {@code columns}. */
+  @Nullable SqlException checkColumns(ColumnPackets columns) {
+    PreparedStatements statements = commands.getStatements();
+    SqlException mismatch =
+        binaryRows && cachesColumnNames()
+            ? statements.checkColumnNames(columns.digestNames(), columns::listNames)
+            : null;
+    return mismatch == null && binaryRows && cachesColumnTypes
+        ? statements.checkColumnTypes(columns)
+        : mismatch;
+  }
+
+  /** Charges a chunk until {@link #writeChunk} has written it, or returns error 9004. */
+  @Nullable SqlException tryReserveChunk(int length) {
+    return budget.tryReserve(length) ? null : budget.createOverloadError("a result");
+  }
+
+  void releaseChunk(int length) {
+    budget.release(length);
+  }
+
+  /** Writes the content of {@code writer}, and then {@code chunk} from {@code offset} on. */
+  void writeChunk(PacketWriter writer, byte[] chunk, int offset, Runnable onWritten) {
+    ByteBuf buffer = writer.drain(channel.alloc()).writeBytes(chunk, offset, chunk.length - offset);
+    channel.writeAndFlush(
+        buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
+  }
+
+  /** Ends a forwarded reply, whose last packet begins with {@code marker}. */
+  void finishForwarding(PacketWriter writer, int marker, long affectedRows) {
+    lastAffectedRows = marker == Marker.OK ? affectedRows : -1;
+    if (marker == Marker.ERROR) {
+      commands.getSession().onStatementFailed();
+    } else {
+      wasLastSuccessOk = marker == Marker.OK;
+      hasRolledBackSinceSuccess = false;
+    }
+    int length = writer.size();
+    boolean isCharged = length > ConnectionBudget.EXEMPT_LENGTH && budget.tryReserve(length);
+    finishReply(writer, isCharged ? createReplyPromise(length) : channel.voidPromise());
+  }
+
+  /** Closes the connection, since the protocol has no way to end the reply. */
+  void abortReply() {
+    commands.closeChannel();
+    skipReply();
+  }
+
   void reserveLongData(int length) {
     commands.reserveLongData(length);
   }
@@ -437,6 +530,8 @@ public final class ClientConnection {
     binaryRows = binary;
     replyPending = true;
     errorListener = null;
+    encodedArguments = null;
+    description = null;
     statementTranscoded = false;
     isPreparing = false;
   }
@@ -469,11 +564,11 @@ public final class ClientConnection {
     resultCharacterSet = statementCharacterSet;
   }
 
-  private int getStatusFlags() {
+  int getStatusFlags() {
     return commands.getSession().getStatusFlags();
   }
 
-  private PacketWriter beginReply() {
+  PacketWriter beginReply() {
     if (!replyPending) {
       throw new IllegalStateException("connection " + id + " has no command awaiting a reply");
     }

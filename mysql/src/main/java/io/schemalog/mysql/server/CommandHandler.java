@@ -340,7 +340,8 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private PacketReader convertToUtf8(PacketReader text) {
     CharacterSet characterSet = connection.getStatementCharacterSet();
     int offset = text.skip(0);
-    if (characterSet.isSameInUtf8(text.array(), offset, text.remaining())) {
+    if (session.forwardsStatements()
+        || characterSet.isSameInUtf8(text.array(), offset, text.remaining())) {
       return text;
     }
     connection.markStatementTranscoded();

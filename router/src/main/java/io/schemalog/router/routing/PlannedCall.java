@@ -250,11 +250,7 @@ abstract class PlannedCall extends ShardCall {
 
   private void catchUp(long schemaIndex) {
     if (++replanCount > MAX_REPLAN_COUNT) {
-      fail(
-          new SqlException(
-              SqlError.SCHEMA_MISMATCH,
-              "Table '%s' changed %d times on shard %d during the statement"
-                  .formatted(part.query().getTableName(), MAX_REPLAN_COUNT, shard.getNumber())));
+      fail(RoutingErrors.createTooManyChanges(part.query().getTableName(), shard.getNumber()));
       return;
     }
     suspendUntil(

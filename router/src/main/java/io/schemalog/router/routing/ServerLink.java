@@ -40,6 +40,11 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
       return null;
     }
 
+    /** Receives a part that precedes the response. {@code onConsumed} returns its credit. */
+    default void onChunk(byte[] content, Runnable onConsumed) {
+      onConsumed.run();
+    }
+
     void onResponse(ServerLink link, QueryResponse response);
 
     /** Called instead if the connection closes; the server may have executed the request. */
@@ -109,6 +114,11 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   boolean isResponsive() {
     return state == State.OPEN && !isPingExpired();
+  }
+
+  /** Returns for how long requests have awaited any response. */
+  long getSilentNanos() {
+    return silentTicks * TICK_NANOS;
   }
 
   boolean isWritable() {
@@ -267,7 +277,27 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (refusal != null) {
       onMessage(requireNonNull(connection), new QueryResponse.Failed(correlationId, refusal));
     }
+    if (receiver == null) {
+      // It may be a chunk of an abandoned reply, which must not stall.
+      returnCredit(correlationId, length);
+    }
     return receiver != null && refusal == null;
+  }
+
+  private void returnCredit(long correlationId, int byteCount) {
+    if (state == State.OPEN) {
+      send(new QueryRequest.Credit(correlationId, byteCount));
+    }
+  }
+
+  private void deliverChunk(QueryResponse.Chunk chunk, @Nullable Receiver receiver) {
+    long correlationId = chunk.correlationId();
+    int length = chunk.content().length;
+    if (receiver == null) {
+      returnCredit(correlationId, length);
+    } else {
+      receiver.onChunk(chunk.content(), () -> returnCredit(correlationId, length));
+    }
   }
 
   @Override
@@ -278,7 +308,10 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (response instanceof QueryResponse.Clock reading) {
       requireNonNull(clock).recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
     }
-    Receiver receiver = removeReceiver(response.correlationId());
+    Receiver receiver =
+        response instanceof QueryResponse.Chunk
+            ? receivers.find(this, response.correlationId())
+            : removeReceiver(response.correlationId());
     if (pingTick == 0) {
       pingDelay.recordTimelyResponse();
     } else if (receiver != null) {
@@ -288,7 +321,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     boolean recovered = isPingExpired();
     silentTicks = 0;
     pingTick = 0;
-    if (receiver != null) {
+    if (response instanceof QueryResponse.Chunk chunk) {
+      deliverChunk(chunk, receiver);
+    } else if (receiver != null) {
       receiver.onResponse(this, response);
     }
     if (recovered) {

@@ -4,7 +4,9 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +35,7 @@ final class ShardClient {
   private final HedgeScheduler hedges;
   private final long sessionId;
   private final CallList calls = new CallList();
+  private final Map<String, TablePlanner.FoundDefinition> foundDefinitions = new HashMap<>();
 
   /** Never lowered: {@link RequestId} relies on it. */
   private long term;
@@ -110,6 +113,25 @@ final class ShardClient {
     return hasLateCall
         && shardCount > 1
         && context.resultBudget().exceedsShare(waitingBytes, shardCount);
+  }
+
+  Map<String, TablePlanner.FoundDefinition> getFoundDefinitions() {
+    return foundDefinitions;
+  }
+
+  /**
+   * Returns an answering server outside {@code excludedMembers}, whatever its role. All routers
+   * prefer the same one, so that one pool of MySQL connections serves the shard.
+   */
+  @Nullable ServerLink chooseExecutor(int excludedMembers) {
+    for (int distance = 0; distance < links.size(); distance++) {
+      ServerLink link = links.get((number + distance) % links.size());
+      link.connectIfIdle();
+      if (link.isResponsive() && (excludedMembers & link.getMemberBit()) == 0) {
+        return link;
+      }
+    }
+    return null;
   }
 
   /** Returns the link to the primary if it is open and answering. */
@@ -211,7 +233,9 @@ final class ShardClient {
       call.onTick(nowNanos);
       if (call.getTickCount() >= CHECK_DELAY_TICKS && !call.isFinished()) {
         hasLateCall = true;
-        requestPrimaryCheck(nowNanos);
+        if (call.needsLeader()) {
+          requestPrimaryCheck(nowNanos);
+        }
       }
     }
   }

@@ -41,25 +41,26 @@ final class AccessMode {
   }
 
   /** Called for COMMIT, ROLLBACK and the commit by a schema change. */
-  void onEnd(SessionVariables session) {
-    isReadOnly = session.isReadOnly();
+  void onEnd(boolean isSessionReadOnly) {
+    isReadOnly = isSessionReadOnly;
     progress = Progress.NO;
   }
 
   /** Called for a statement that has read or written a table. */
-  void onTableUsed(SessionVariables session, boolean isInTransaction) {
+  void onTableUsed(boolean isSessionReadOnly, boolean isInTransaction) {
     if (isInTransaction) {
       progress = Progress.YES;
     } else {
-      onEnd(session);
+      onEnd(isSessionReadOnly);
     }
   }
 
   /** Called for a failed query or one of metadata, which in MySQL may or may not use a table. */
-  void onTablePossiblyUsed(SessionVariables session, boolean isInTransaction) {
+  void onTablePossiblyUsed(
+      boolean isSessionReadOnly, boolean isAutocommit, boolean isInTransaction) {
     if (!isInTransaction) {
-      isReadOnly |= session.isReadOnly();
-      progress = session.isAutocommit() ? Progress.NO : Progress.POSSIBLY;
+      isReadOnly |= isSessionReadOnly;
+      progress = isAutocommit ? Progress.NO : Progress.POSSIBLY;
     } else if (progress == Progress.NO) {
       progress = Progress.POSSIBLY;
     }

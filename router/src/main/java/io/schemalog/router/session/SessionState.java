@@ -127,18 +127,19 @@ final class SessionState {
     if (hasFailed) {
       onTablePossiblyUsed();
     } else {
-      accessMode.onTableUsed(variables, isInTransaction());
+      accessMode.onTableUsed(variables.isReadOnly(), isInTransaction());
     }
   }
 
   void onTablePossiblyUsed() {
-    accessMode.onTablePossiblyUsed(variables, isInTransaction());
+    accessMode.onTablePossiblyUsed(
+        variables.isReadOnly(), variables.isAutocommit(), isInTransaction());
   }
 
   /** Makes the next transaction follow the session's variables, as after COMMIT or ROLLBACK. */
   void resetNextTransaction() {
     nextReadCommitted = null;
-    accessMode.onEnd(variables);
+    accessMode.onEnd(variables.isReadOnly());
   }
 
   /** Commits the open transaction, if any, and then continues; a failure is the reply instead. */

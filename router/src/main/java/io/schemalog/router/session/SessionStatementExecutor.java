@@ -43,7 +43,13 @@ final class SessionStatementExecutor {
         state.resetNextTransaction();
         sendOk();
       }
-      case SessionStatement.KillQuery kill -> killQuery(kill.connectionId());
+      case SessionStatement.KillQuery kill ->
+          context
+              .getSessions()
+              .killQuery(
+                  kill.connectionId(),
+                  state.getConnection(),
+                  context.getRouter().getContext().loop());
       case SessionStatement.SetVariables set -> setVariables(set.assignments());
       case SessionStatement.SetNextTransaction set -> setNextTransaction(set.assignments());
       case SessionStatement.SelectValues select -> send(selectValues(select));
@@ -66,29 +72,6 @@ final class SessionStatementExecutor {
               show.table().database(),
               snapshot -> Introspection.showCreateTable(snapshot, database, show));
     }
-  }
-
-  /** Connector/J reports a timeout without effect after an OK, and otherwise throws this error. */
-  private void killQuery(long connectionId) {
-    var _ =
-        context
-            .getSessions()
-            .interruptQuery(connectionId)
-            .thenAcceptAsync(
-                mayHaveEffect -> {
-                  if (mayHaveEffect) {
-                    state
-                        .getConnection()
-                        .sendError(
-                            new SqlException(
-                                SqlError.OUTCOME_UNKNOWN,
-                                "The statement of connection %d was not cancelled, and may take effect"
-                                    .formatted(connectionId)));
-                  } else {
-                    sendOk();
-                  }
-                },
-                context.getRouter().getContext().loop());
   }
 
   private void beginTransaction(@Nullable Boolean readOnly) {
