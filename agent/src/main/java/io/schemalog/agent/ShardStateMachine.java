@@ -4,6 +4,7 @@ import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.control.ControlService;
 import io.schemalog.agent.control.ReaderClaims;
 import io.schemalog.agent.control.ReaderRecorder;
+import io.schemalog.agent.control.RegistryService;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
@@ -93,6 +94,9 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
             context.options().streamBatchDelay());
     this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
     streams.setReaderListener(readers::onObserved);
+    long registryBytes = context.memory().getLimits().storageBytes() / 4;
+    streams.setRegistries(
+        new RegistryService(() -> context.state().getSystemRecords(), control, registryBytes));
   }
 
   public ControlService getControl() {

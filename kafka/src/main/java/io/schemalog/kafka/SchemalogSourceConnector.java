@@ -73,6 +73,16 @@ public final class SchemalogSourceConnector extends SourceConnector {
       throw new ConnectException(
           "Set key.includes.shard first: true if the offsets have shard_in_key=true, and otherwise false");
     }
+    List<Integer> resetShards =
+        offsets.entrySet().stream()
+            .filter(entry -> entry.getValue() == null && entry.getKey() != null)
+            .map(entry -> String.valueOf(entry.getKey().get("shard")))
+            .filter(shard -> shard.matches("\\d{1,9}"))
+            .map(Integer::valueOf)
+            .toList();
+    if (resetShards.size() == offsets.size()) {
+      RegistryCleanup.deleteRegistries(settings, resetShards);
+    }
     return true;
   }
 

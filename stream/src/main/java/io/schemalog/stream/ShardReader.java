@@ -200,10 +200,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());
-        case Request _,
-            StreamMessage.Claimed _,
-            StreamMessage.ReaderDescription _,
-            StreamMessage.TableList _ ->
+        case Request _, StreamMessage.Claimed _, StreamMessage.ConnectorReply _ ->
             throw new MalformedDataException("a server sent " + message.getClass());
       }
     } catch (MalformedDataException e) {

@@ -35,6 +35,7 @@ public final class StreamService {
   private final Set<StreamSession> sessions = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer tickTimer;
   private Consumer<ReaderRecord> readerListener = _ -> {};
+  private Registries registries = (_, responder) -> responder.accept(null);
 
   /**
    * Creates the service.
@@ -73,7 +74,7 @@ public final class StreamService {
 
       @Override
       public void onOpen(Connection<StreamMessage> connection) {
-        session = new StreamSession(context, connection, readerListener);
+        session = new StreamSession(context, connection, readerListener, registries);
         addSession(session);
       }
 
@@ -128,6 +129,10 @@ public final class StreamService {
   /** Sets the listener that is called when a reader is accepted, and when it disconnects. */
   public void setReaderListener(Consumer<ReaderRecord> listener) {
     readerListener = listener;
+  }
+
+  public void setRegistries(Registries service) {
+    registries = service;
   }
 
   /** {@code exitedLagSeconds} gives the lag of the readers that are no longer connected. */

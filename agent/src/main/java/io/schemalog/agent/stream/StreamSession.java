@@ -3,11 +3,9 @@ package io.schemalog.agent.stream;
 import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.state.AmbiguousTimes;
 import io.schemalog.agent.state.TimeCoverage;
-import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.control.ReaderRecord;
@@ -25,21 +23,17 @@ import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.ReadClock;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
-import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.replication.LogReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,6 +63,7 @@ final class StreamSession {
   private final StreamContext context;
   private final StreamSource source;
   private final ReaderChannel channel;
+  private final ConnectorSession connector;
 
   private @Nullable Subscription subscription;
   private final Consumer<ReaderRecord> readerListener;
@@ -79,12 +74,14 @@ final class StreamSession {
   StreamSession(
       StreamContext context,
       Connection<StreamMessage> connection,
-      Consumer<ReaderRecord> readerListener) {
+      Consumer<ReaderRecord> readerListener,
+      Registries registries) {
     this.context = context;
     this.readerListener = readerListener;
     this.source = context.source();
 
     this.channel = new ReaderChannel(connection, context.sendBuffers());
+    this.connector = new ConnectorSession(context, channel, registries, () -> silentTicks = 0);
   }
 
   void onMessage(StreamMessage message) {
@@ -102,14 +99,8 @@ final class StreamSession {
         requested = true;
         confirmLeadership(() -> locate(timeMillis, /* usesCommitTimes= */ true));
       }
-      case StreamMessage.DescribeReader request when !requested -> {
-        requested = true;
-        confirmLeadership(() -> locateReaderStart(request));
-      }
-      case StreamMessage.ListTables request when !requested -> {
-        requested = true;
-        confirmLeadership(() -> listTables(request));
-      }
+      case StreamMessage.ConnectorCall call when !requested && connector.tryBeginRequest() ->
+          confirmLeadership(() -> connector.handleRequest(call.request()));
       case StreamMessage.Claim request when !requested -> {
         requested = true;
         confirmLeadership(() -> context.claims().storeClaim(request.claim(), channel::finish));
@@ -197,83 +188,6 @@ final class StreamSession {
     } else {
       decline("the server is not the primary");
     }
-  }
-
-  /** A reader at an index that is not retained is refused when it subscribes. */
-  private long clampIndex(long index) {
-    return Math.clamp(index, source.getPruneFloor().index(), source.getAppliedPosition().index());
-  }
-
-  private Map<String, TableVersion> getVersionsAt(long index) {
-    return source.getHistory().advanceTo(index).getVersionsAt(index);
-  }
-
-  private void listTables(StreamMessage.ListTables request) {
-    Map<String, Fingerprint> fingerprints = new HashMap<>();
-    getVersionsAt(clampIndex(request.index()))
-        .forEach((name, version) -> {
-          if (request.filter().matches(name)) {
-            fingerprints.put(name, version.fingerprint());
-          }
-        });
-    channel.finish(new StreamMessage.TableList(fingerprints));
-  }
-
-  private void locateReaderStart(StreamMessage.DescribeReader request) {
-    Long startMillis = request.startMillis();
-    if (startMillis != null) {
-      describeReader(request, change -> change.timeMillis() >= startMillis);
-    } else {
-      scanForReaderStart(
-          request,
-          new ReaderStartScan(
-              context.log().reader(), source.getAppliedPosition().index(), request.name()));
-    }
-  }
-
-  private void scanForReaderStart(StreamMessage.DescribeReader request, ReaderStartScan scan) {
-    silentTicks = 0;
-    context
-        .reads()
-        .submit(
-            channel,
-            scan::scanSlice,
-            isComplete -> {
-              if (isComplete) {
-                describeReader(request, change -> change.position().index() > scan.getStartIndex());
-              } else {
-                scanForReaderStart(request, scan);
-              }
-            });
-  }
-
-  private void describeReader(
-      StreamMessage.DescribeReader request, Predicate<TimedChange> mayBeConsumed) {
-    long index = clampIndex(request.index());
-    Map<String, TableVersion> versions = getVersionsAt(index);
-    List<String> tables = new ArrayList<>();
-    List<String> keyTables = new ArrayList<>();
-    versions.forEach((name, version) -> {
-      TableDefinition table = version.definition();
-      if (table.hasAliases()) {
-        tables.add(name);
-        if (table.primaryKeyOrdinals().stream()
-            .anyMatch(ordinal -> table.columns().get(ordinal).alias() != null)) {
-          keyTables.add(name);
-        }
-      }
-    });
-    TableFilter recorded = source.findRecordedFilter(request.name());
-    Iterable<TimedChange> changes = source.getTimedChanges();
-    context
-        .reads()
-        .submit(
-            channel,
-            () ->
-                FormerNames.listNames(changes, mayBeConsumed, index, versions, request.newFilter()),
-            names ->
-                channel.finish(
-                    new StreamMessage.ReaderDescription(recorded, tables, keyTables, names)));
   }
 
   private void locate(@Nullable Long timeMillis, boolean usesCommitTimes) {

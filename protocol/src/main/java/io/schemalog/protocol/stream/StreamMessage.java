@@ -11,9 +11,7 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,10 +71,16 @@ public sealed interface StreamMessage {
               AmbiguousTime.class,
               (message, writer) -> writer.writeString(message.reason()),
               reader -> new AmbiguousTime(reader.readString()))
-          .add(90, DescribeReader.class, DescribeReader::encode, DescribeReader::decode)
-          .add(91, ReaderDescription.class, ReaderDescription::encode, ReaderDescription::decode)
-          .add(107, ListTables.class, ListTables::encode, ListTables::decode)
-          .add(108, TableList.class, TableList::encode, TableList::decode)
+          .add(
+              90,
+              ConnectorCall.class,
+              (message, writer) -> ConnectorRequest.CODEC.encode(message.request(), writer),
+              reader -> new ConnectorCall(ConnectorRequest.CODEC.decode(reader)))
+          .add(
+              91,
+              ConnectorReply.class,
+              (message, writer) -> ConnectorResponse.CODEC.encode(message.response(), writer),
+              reader -> new ConnectorReply(ConnectorResponse.CODEC.decode(reader)))
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -139,95 +143,11 @@ public sealed interface StreamMessage {
   /** Like {@link Locate}, for a time that a user named. On MySQL it means commit times. */
   record LocateCommit(long timeMillis) implements Request {}
 
-  /**
-   * Asks the primary what a change of options means for the reader {@code name}, which has consumed
-   * the log through {@code index}.
-   *
-   * @param startMillis the time from which it has read the log, or null if it began with a snapshot
-   */
-  record DescribeReader(String name, long index, TableFilter newFilter, @Nullable Long startMillis)
-      implements Request {
-    private void encode(ByteWriter writer) {
-      writer.writeString(name);
-      writer.writeVarLong(index);
-      newFilter.encode(writer);
-      writer.writeNullable(startMillis, (millis, output) -> output.writeLong(millis));
-    }
+  /** Asks the leader for a {@link ConnectorReply}. Another call may follow that. */
+  record ConnectorCall(ConnectorRequest request) implements Request {}
 
-    private static DescribeReader decode(ByteReader reader) {
-      return new DescribeReader(
-          reader.readString(),
-          reader.readVarLong(),
-          TableFilter.decode(reader),
-          reader.readNullable(ByteReader::readLong));
-    }
-  }
-
-  /**
-   * Answers {@link DescribeReader}.
-   *
-   * @param filter that of the reader's stored record, or null without one
-   * @param aliasedTables the tables in which a column has two names at the index
-   * @param aliasedKeyTables those in which it is a column of the primary key
-   * @param formerNames the latest that the new filter's tables have lost between the reader's start
-   *     and the index, oldest first
-   */
-  record ReaderDescription(
-      @Nullable TableFilter filter,
-      List<String> aliasedTables,
-      List<String> aliasedKeyTables,
-      List<FormerName> formerNames)
-      implements Response {
-    private void encode(ByteWriter writer) {
-      writer.writeNullable(filter, TableFilter::encode);
-      writer.writeStrings(aliasedTables);
-      writer.writeStrings(aliasedKeyTables);
-      writer.writeList(formerNames, FormerName::encode);
-    }
-
-    private static ReaderDescription decode(ByteReader reader) {
-      return new ReaderDescription(
-          reader.readNullable(TableFilter::decode),
-          reader.readStrings(),
-          reader.readStrings(),
-          reader.readList(FormerName::decode));
-    }
-  }
-
-  /**
-   * Asks the primary for the tables of {@code filter} at the retained index nearest to {@code
-   * index}.
-   */
-  record ListTables(TableFilter filter, long index) implements Request {
-    private void encode(ByteWriter writer) {
-      filter.encode(writer);
-      writer.writeVarLong(index);
-    }
-
-    private static ListTables decode(ByteReader reader) {
-      return new ListTables(TableFilter.decode(reader), reader.readVarLong());
-    }
-  }
-
-  /** Answers {@link ListTables}. */
-  record TableList(Map<String, Fingerprint> fingerprints) implements Response {
-    private void encode(ByteWriter writer) {
-      writer.writeList(
-          fingerprints.entrySet(),
-          (entry, output) -> {
-            output.writeString(entry.getKey());
-            entry.getValue().encode(output);
-          });
-    }
-
-    private static TableList decode(ByteReader reader) {
-      Map<String, Fingerprint> fingerprints = new HashMap<>();
-      for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-        fingerprints.put(reader.readString(), Fingerprint.decode(reader));
-      }
-      return new TableList(fingerprints);
-    }
-  }
+  /** Answers {@link ConnectorCall}. */
+  record ConnectorReply(ConnectorResponse response) implements Response {}
 
   /** Where a subscription starts. */
   enum Origin {
