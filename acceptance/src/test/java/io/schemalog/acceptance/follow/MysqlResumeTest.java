@@ -213,7 +213,8 @@ final class MysqlResumeTest extends FollowedShardFixture {
     String reused =
         promoteRestoredPrimary("INSERT shop.item VALUES (101, 'reused')", /* purgesLog= */ true);
 
-    assertThat(writeAndAwaitOutcome().problem()).contains(reused, "a fork cannot be excluded");
+    assertThat(writeAndAwaitOutcome().problem())
+        .contains(reused.replace(":", ":1-"), "a fork cannot be excluded");
   }
 
   @Test

@@ -250,7 +250,7 @@ public final class LoggedStatement {
   }
 
   /** Returns whether a statement of {@link #changesExistingTables} may concern a tracked table. */
-  boolean mayChangeTrackedTables() {
+  public boolean mayChangeTrackedTables() {
     return subject == Subject.TABLE
         ? mayNameTrackedTable()
         : subject == Subject.DATABASE && names.isTrackedDatabase(null);

@@ -55,22 +55,6 @@ public record SourceState(
         .orElse(this);
   }
 
-  /**
-   * Returns a record that repeats the complete {@link #lastGtid} only to set {@link
-   * Anchors#isLastRetained}.
-   */
-  public SourceRecord createRetentionRecord(boolean isLastRetained) {
-    return new SourceRecord(
-        requireNonNull(lastGtid),
-        lastCommitMicros,
-        true,
-        0,
-        List.of(),
-        List.of(),
-        null,
-        encodeContext(new Anchors(anchors.transactions(), isLastRetained)));
-  }
-
   /** Returns the anchor of {@link #lastGtid}, which must not be null. */
   public Anchors.Anchor getLastAnchor() {
     return new Anchors.Anchor(

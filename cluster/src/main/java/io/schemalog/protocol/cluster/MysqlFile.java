@@ -179,6 +179,10 @@ public final class MysqlFile {
     Node placement = sections.get("placement");
     Node confirmations = sections.get("confirmations");
     int minReplicaCount = shards.stream().mapToInt(List::size).min().orElseThrow() - 1;
+    if (minReplicaCount == 1 && confirmations == null) {
+      throw new IllegalArgumentException(
+          "a shard of two servers cannot both confirm queries and survive the loss of one; set confirmations to 1 or 0");
+    }
     return new MysqlSources(
         getValue("database"),
         getValue("user"),
@@ -228,9 +232,9 @@ public final class MysqlFile {
           }
           servers.add(address);
         });
-    if (servers.size() != MysqlSources.SERVER_COUNT) {
+    if (servers.size() < 2) {
       throw new IllegalArgumentException(
-          "shard %d lists %d server(s); expected its primary and exactly two replicas"
+          "shard %d lists %d server(s); expected its primary and at least one replica"
               .formatted(shards.size(), servers.size()));
     }
     shards.add(List.copyOf(servers));

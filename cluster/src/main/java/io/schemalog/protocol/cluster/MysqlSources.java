@@ -6,9 +6,10 @@ import java.util.List;
 /**
  * The MySQL servers that a cluster follows.
  *
- * @param shards the three servers of each shard, any of which may be its primary
+ * @param shards the two or more servers of each shard, any of which may be its primary
  * @param accounts the MySQL accounts that routers accept
- * @param confirmationCount how many replicas confirm a write or a primary read through a router
+ * @param confirmationCount how many replicas confirm a saved change, which needs at least one, and
+ *     a write or a primary read through a router
  */
 public record MysqlSources(
     String database,
@@ -17,7 +18,7 @@ public record MysqlSources(
     Placement placement,
     List<String> accounts,
     int confirmationCount) {
-  public static final int SERVER_COUNT = 3;
+
   public static final int DEFAULT_CONFIRMATION_COUNT = 1;
 
   /** Creates the sources of a cluster whose routers accept no MySQL account. */

@@ -53,7 +53,8 @@ final class MysqlFileTest {
 
   @Test
   void mistakeIsNamed() {
-    assertRefused(", 127.0.0.1:3312", "", "line 5: shard 0 lists 2 server(s)");
+    assertRefused(", 127.0.0.1:3311, 127.0.0.1:3312", "", "line 5: shard 0 lists 1 server(s)");
+    assertRefused(", 127.0.0.1:3312", "", "expected an integer from 0 to 1");
     assertRefused("3312", "3311", "line 5: 127.0.0.1:3311 appears twice");
     assertRefused(":3312", "", "line 5: '127.0.0.1' is not of the form HOST:PORT");
     assertRefused("\npassword_file", "\npassword", "line 3: unknown key 'password'");
