@@ -2,7 +2,6 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
-import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
@@ -111,7 +110,7 @@ final class EventDecoder {
           return UnloggedChangeException.forStatement(table.name(), cause, ddl.position());
         } else if (after == null) {
           unknown.add(table.after());
-        } else if (after.hasCascadingKey() || MergeTables.hasExternalRows(after)) {
+        } else if (after.mayChangeWithoutEvents()) {
           return UnloggedChangeException.forCascade(table.name());
         }
       }

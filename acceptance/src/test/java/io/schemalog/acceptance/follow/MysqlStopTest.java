@@ -203,7 +203,7 @@ final class MysqlStopTest {
   }
 
   @Test
-  void purgedLogAndUnloggedChangeStopTheShard() throws Exception {
+  void purgedLogStopsTheShardUntilAResync() throws Exception {
     shard.run("cluster", "down").requireSuccess();
     String purged = shard.execute("INSERT INTO item VALUES (2, 'purged')");
     shard.mysql.waitForReplicas();
@@ -214,16 +214,8 @@ final class MysqlStopTest {
     shard.run("cluster", "resync", "--shard", "0").requireSuccess();
 
     shard.execute("INSERT INTO item VALUES (3, 'three')");
-    shard.mysql.waitForReplicas();
-    shard.execute("SET sql_log_bin = 0", "ALTER TABLE item RENAME COLUMN name TO title");
-    String contradicting = shard.execute("INSERT INTO item VALUES (4, 'four')");
-    assertThat(shard.waitUntilStopped()).contains(contradicting, "title");
-    assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
-
-    shard.run("cluster", "resync", "--shard", "0").requireSuccess();
-    shard.execute("INSERT INTO item VALUES (5, 'five')");
     shard.waitUntilSaved();
-    assertThat(shard.readRows()).containsExactly("{\"id\":5,\"title\":\"five\"}");
+    assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
   }
 
   private boolean purgeBinaryLog() {

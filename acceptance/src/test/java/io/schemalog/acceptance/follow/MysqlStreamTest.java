@@ -163,21 +163,48 @@ final class MysqlStreamTest {
   }
 
   @Test
-  void mergeTableAndItsMemberAreRefused() throws Exception {
+  void tableOutsideInnodbIsRefusedByNameUnlessAccepted() throws Exception {
     shard.execute(
-        "CREATE TABLE part (n INT, a INT, b INT, c INT, d INT) ENGINE MyISAM",
-        "CREATE TABLE merged (n INT, a INT, b INT, c INT, d INT) ENGINE MERGE UNION (part) INSERT_METHOD LAST",
-        "INSERT merged (n) VALUES (1)");
+        "CREATE TABLE engine_myisam (n INT) ENGINE MyISAM",
+        "CREATE TABLE engine_memory (n INT PRIMARY KEY) ENGINE MEMORY",
+        "CREATE TABLE engine_changed (n INT)",
+        "INSERT engine_myisam VALUES (1)",
+        "INSERT engine_memory VALUES (1)",
+        "INSERT engine_changed VALUES (1)",
+        "ALTER TABLE engine_changed ENGINE MyISAM");
     shard.waitUntilSaved();
 
-    for (String start : List.of("earliest", "now")) {
-      for (String table : List.of("part", "merged")) {
-        assertThat(
-                shard.run("stream", "--from", start, "--until", "now", "--tables", table).errors())
-            .contains("table `" + table + "` is refused", "MERGE");
+    for (String start : List.of("earliest", "now", "snapshot")) {
+      for (String table : List.of("engine_myisam", "engine_memory", "engine_changed")) {
+        CommandResult result =
+            shard.run("stream", "--from", start, "--until", "now", "--tables", table);
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errors())
+            .contains("table `" + table + "` is refused", "another engine than InnoDB");
       }
     }
-    assertThat(readRows("earliest", "merged", "--accept-unlogged", "merged")).hasSize(1);
+    for (String start : List.of("earliest", "snapshot")) {
+      assertThat(readRows(start, "engine_*", "--accept-unlogged", "engine_*")).hasSize(3);
+    }
+  }
+
+  @Test
+  void invalidatedTableRefusesOnlyItsOwnReaders() throws Exception {
+    shard.execute(
+        "CREATE TABLE drifted (id INT PRIMARY KEY, a INT)", "CREATE TABLE steady LIKE drifted");
+    shard.waitUntilSaved();
+    shard.execute("SET sql_log_bin = 0", "ALTER TABLE drifted RENAME COLUMN a TO b");
+    shard.execute("BEGIN", "INSERT drifted VALUES (1, 1)", "INSERT steady VALUES (1, 1)", "COMMIT");
+    shard.waitUntilSaved();
+
+    assertThat(readRows("earliest", "steady")).hasSize(1);
+    assertThat(
+            shard
+                .run("stream", "--from", "earliest", "--until", "now", "--tables", "drifted")
+                .errors())
+        .contains("table `drifted` is refused: DDL that MySQL has not logged");
+    assertThat(readRows("snapshot", "drifted").getFirst().get("after"))
+        .hasToString("{\"id\":1,\"b\":1}");
   }
 
   @Test

@@ -3,8 +3,6 @@ package io.schemalog.agent.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.MergeTables;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -29,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -158,11 +155,9 @@ final class Subscription {
   private List<String> listCascadingTables(SchemaHistory history, LogPosition start) {
     Map<String, TableVersion> tables =
         history.advanceTo(start.index()).getVersionsAt(start.index());
-    Predicate<TableDefinition> changesWithoutEvents =
-        MergeTables.createSharingTest(tables.values()).or(TableDefinition::hasCascadingKey);
     return tables.entrySet().stream()
         .filter(table ->
-            changesWithoutEvents.test(table.getValue().definition())
+            table.getValue().definition().mayChangeWithoutEvents()
                 && getFilter().matches(table.getKey()))
         .map(Map.Entry::getKey)
         .toList();

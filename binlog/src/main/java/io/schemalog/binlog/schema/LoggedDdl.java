@@ -3,8 +3,6 @@ package io.schemalog.binlog.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
-import io.schemalog.catalog.Constraint;
-import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -57,8 +55,6 @@ public final class LoggedDdl {
   /** The tables that the statement copies or moves from another database. */
   private final Set<String> importedNames = new TreeSet<>();
 
-  private final Set<Long> scannedTableIds = new HashSet<>();
-
   /** {@code foldsNames} is whether {@code lower_case_table_names} is set. */
   public LoggedDdl(
       String database, boolean foldsNames, Collation databaseCollation, LoggedSession session) {
@@ -82,19 +78,18 @@ public final class LoggedDdl {
   /**
    * Returns the effect of {@code sql} on the current tables of {@code history}.
    *
-   * @param isRollout whether a rollout has sent it, which turns {@code old_alter_table} off
    * @param hasSmallBounds see {@link RangeBounds}
    */
   List<TableChange> resolve(
       String sql,
       SchemaHistory history,
-      boolean isRollout,
+      TableCopies copies,
       boolean hasSmallBounds,
       UnloggedSettings settings) {
     LogLookahead lookahead = settings.getLookahead();
     TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
-    TableCopies copies = new TableCopies(session, lookahead, isRollout, scannedTableIds);
+
     boolean isRepair = cursor.isAt("REPAIR");
     if (cursor.acceptAny("OPTIMIZE", "REPAIR")) {
       cursor.expectAny("TABLE", "TABLES");
@@ -111,7 +106,7 @@ public final class LoggedDdl {
       return changes;
     }
     DdlStatement parsed = DdlParser.parseStatement(cursor);
-    checkUnknownTable(parsed, history, settings);
+    checkUnknownTable(parsed, history);
     if (parsed instanceof AlterTable alter && isUnknownTable(alter.table(), history)) {
       addUnloggedChanges(alter.table(), alter.clauses(), history, changes);
       changes.removeIf(change -> change.name().equals(names.mapName(alter.table()).name()));
@@ -186,11 +181,6 @@ public final class LoggedDdl {
     importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
     changes.removeIf(change -> TableNames.isForeignName(change.name()));
     return changes;
-  }
-
-  /** Returns the tables that {@link #resolve} has scanned without finding a zero date. */
-  Set<Long> getScannedTableIds() {
-    return scannedTableIds;
   }
 
   /** Returns, if {@code sql} alters a table, a change that gives it an equal, new version. */
@@ -299,10 +289,7 @@ public final class LoggedDdl {
 
   /** InnoDB ignores {@code REPAIR TABLE}; other engines discard damaged rows. */
   private static TableChange.Alter markRepair(TableChange.Alter change) {
-    return change.definition().constraints().stream()
-            .anyMatch(other -> other.kind() == Constraint.Kind.ENGINE)
-        ? change.markUnlogged("REPAIR TABLE")
-        : change;
+    return change.definition().isInnodb() ? change : change.markUnlogged("REPAIR TABLE");
   }
 
   private boolean isUnknownTable(TableName table, SchemaHistory history) {
@@ -310,14 +297,8 @@ public final class LoggedDdl {
   }
 
   /** Throws if the effect of {@code statement} on other tables depends on an unknown definition. */
-  private void checkUnknownTable(
-      DdlStatement statement, SchemaHistory history, UnloggedSettings settings) {
-    if (statement instanceof TruncateTable(TableName table)
-        && isUnknownTable(table, history)
-        && !settings.isAtomic()
-        && history.catalog().toSortedMap().values().stream().anyMatch(MergeTables::isMyIsamTable)) {
-      throw createImportError(table.name());
-    } else if (statement instanceof AlterTable alter
+  private void checkUnknownTable(DdlStatement statement, SchemaHistory history) {
+    if (statement instanceof AlterTable alter
         && isUnknownTable(alter.table(), history)
         && ForeignKeyReferences.renamesParentColumn(
             names.mapName(alter.table()),

@@ -20,13 +20,12 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
-import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
-import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -149,9 +148,11 @@ public final class LoggedStatement {
       Collation databaseCollation,
       Attempts attempts,
       LogLookahead lookahead,
-      RangeBounds bounds)
+      RangeBounds bounds,
+      CopyEvidence evidence)
       throws UnfollowableException {
     List<TableChange> changes = List.of();
+    Set<Long> scannedTableIds = new HashSet<>();
     LoggedDdl ddl = createResolver(databaseCollation);
     StatementAttempt attempt = attempts.findOrigin(gtid, event);
     if (subject == Subject.DATABASE && verb.equals("DROP") && names.isTrackedDatabase(null)) {
@@ -185,7 +186,8 @@ public final class LoggedStatement {
                     StringLiterals.rewriteLiterals(
                         sql, server.getCollation(event.clientCollation()).charset(), session),
                     history,
-                    attempt != null,
+                    new TableCopies(
+                        gtid, session, lookahead, evidence, attempt != null, scannedTableIds),
                     bounds.areSmallBefore(gtid),
                     new UnloggedSettings(session, lookahead, origin, isAtomic));
       } catch (SqlException failure) {
@@ -193,17 +195,9 @@ public final class LoggedStatement {
       }
     }
 
-    if (verb.equals("TRUNCATE")
-        && !event.hasXid()
-        && findParsedDdl() instanceof TruncateTable(TableName table)
-        && !names.isTrackedDatabase(table.database())) {
-      changes =
-          new ForeignWrites(database, names, server)
-              .markTruncatedMembers(table, event, history, lookahead);
-    }
-    if (!ddl.getScannedTableIds().isEmpty()) {
+    if (!scannedTableIds.isEmpty()) {
       scannedTables =
-          new ScannedTables(ddl.getScannedTableIds(), server.query(MysqlSession::queryExecutedSet));
+          new ScannedTables(scannedTableIds, server.query(MysqlSession::queryExecutedSet));
     }
     String rolloutId = attempt == null ? null : attempt.rolloutId();
     String changeId = (attempt == null ? "" : attempt.changeId() + " ") + gtid.toChangeId();

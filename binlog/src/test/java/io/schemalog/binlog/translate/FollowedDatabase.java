@@ -60,7 +60,7 @@ final class FollowedDatabase implements AutoCloseable {
   private static final String FILE_NAME = "binlog.000001";
 
   final LocalMysql mysql;
-  final List<MysqlConnector> replicas = new ArrayList<>();
+
   final List<SourceRecord> records = new ArrayList<>();
   final Map<String, List<byte[]>> mirror = new HashMap<>();
   final List<String> unloggedCauses = new ArrayList<>();
@@ -77,6 +77,12 @@ final class FollowedDatabase implements AutoCloseable {
    */
   boolean defersSnapshots;
 
+  /** Otherwise a wrongly resolved statement could pass for one that MySQL has not logged. */
+  boolean expectsUnloggedDdl;
+
+  /** The translator's, from the next {@link #resume} on. */
+  MysqlConnector connector;
+
   private final Path directory;
   private BinlogTranslator translator;
   private GtidSet resumeSet;
@@ -88,6 +94,7 @@ final class FollowedDatabase implements AutoCloseable {
 
   FollowedDatabase(LocalMysql mysql, Path directory) {
     this.mysql = mysql;
+    this.connector = mysql;
     this.directory = directory;
     try {
       reset();
@@ -141,7 +148,7 @@ final class FollowedDatabase implements AutoCloseable {
     translator =
         new BinlogTranslator(
             "orders",
-            new ServerFacts(mysql, () -> replicas),
+            new ServerFacts(connector),
             this::scanEvents,
             () -> history,
             () -> Attempts.EMPTY,
@@ -312,6 +319,12 @@ final class FollowedDatabase implements AutoCloseable {
     Map<String, List<byte[]>> oldRows = new HashMap<>(mirror);
     Set<String> oldRefused = Set.copyOf(refusedTables);
     SchemaHistory before = history;
+    if (!expectsUnloggedDdl && change.ddl().equals(UnloggedWrites.INVALIDATION_TEXT)) {
+      assertThat(change.tables())
+          .allMatch(table ->
+              table instanceof TableChange.Alter alter
+                  && alter.definition().equals(before.catalog().find(alter.name())));
+    }
     history = history.apply(change, getNextPosition());
     for (TableChange table : change.tables()) {
       refusedTables.remove(table.name());

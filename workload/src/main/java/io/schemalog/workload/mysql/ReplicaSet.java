@@ -56,7 +56,7 @@ public final class ReplicaSet implements AutoCloseable {
                 + String.join(", ", ServerRequirements.GLOBAL_PRIVILEGES)
                 + " ON *.* TO "
                 + USER,
-            "GRANT %s ON *.* TO %s"
+            "GRANT PROCESS, %s ON *.* TO %s"
                 .formatted(String.join(", ", ServerRequirements.OBJECT_PRIVILEGES), USER),
             "GRANT %s ON `%s`.* TO %s"
                 .formatted(
