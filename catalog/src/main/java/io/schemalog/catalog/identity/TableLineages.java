@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -142,13 +141,6 @@ public final class TableLineages {
   /** Returns the first name of {@code table}, and the latest others that it was renamed from. */
   public List<String> listFormerNames(String table) {
     return getLineage(table).formerNames();
-  }
-
-  /** Returns the tables that have been renamed, and the names that they have had. */
-  public Set<String> listRenamedNames() {
-    Set<String> names = new TreeSet<>(successors.keySet());
-    successors.values().forEach(names::addAll);
-    return names;
   }
 
   /** Runs {@code afterTable}, which may drain {@code writer}, after each table. */

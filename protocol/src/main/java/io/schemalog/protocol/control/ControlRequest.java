@@ -378,10 +378,7 @@ public sealed interface ControlRequest {
     }
   }
 
-  /**
-   * Primary. Gets the {@link ControlResponse.Lineages} of {@code tables}, or if that is empty, of
-   * all tables that have been renamed or have a renamed table's former name.
-   */
+  /** Primary. Gets the {@link ControlResponse.Lineages} of {@code tables}. */
   record GetLineages(List<String> tables) implements ControlRequest {}
 
   /**

@@ -313,7 +313,7 @@ public sealed interface ControlResponse {
     /** Answers a {@link ControlRequest.GetLineages} for {@code names}. */
     public static Lineages of(SchemaHistory history, TableLineages lineages, List<String> names) {
       Map<String, Table> tables = new TreeMap<>();
-      for (String name : names.isEmpty() ? lineages.listRenamedNames() : names) {
+      for (String name : names) {
         TableVersion version = history.findCurrent(name);
         if (version != null) {
           tables.put(

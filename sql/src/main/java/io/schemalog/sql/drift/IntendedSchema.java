@@ -258,7 +258,11 @@ public final class IntendedSchema {
   private @Nullable State computeState(TableChange change) {
     return switch (change) {
       case TableChange.Drop drop -> {
-        removedTables.put(drop.name(), tables.get(drop.name()));
+        // A table that only passes through the name does not hide a dropped one.
+        if (requireNonNull(tables.get(drop.name())).names().getFirst().equals(drop.name())
+            || !removedTables.containsKey(drop.name())) {
+          removedTables.put(drop.name(), tables.get(drop.name()));
+        }
         yield null;
       }
       case TableChange.Create create when create.expectedIndex() != TableChange.ABSENT ->
