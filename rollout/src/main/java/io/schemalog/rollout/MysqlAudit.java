@@ -1,5 +1,7 @@
 package io.schemalog.rollout;
 
+import io.schemalog.catalog.history.StatementTexts;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
@@ -110,9 +112,19 @@ record MysqlAudit(
   }
 
   /** Names a part of the script's tables that DDL which is not yet saved has changed. */
-  Optional<String> findUnsavedChange() {
-    for (Map.Entry<String, InspectedTable> table :
-        inspection.inspectTables(ParsedScript.listTableNames(script.steps())).entrySet()) {
+  Optional<String> findUnsavedChange(String rolloutId) {
+    MysqlTexts mysql = new MysqlTexts(inspection.control(), inspection.shard());
+    Map<String, StatementTexts> stored = mysql.readStoredTexts(rolloutId);
+    Map<String, String> results = new HashMap<>();
+    script.listChangeIds(rolloutId).stream()
+        .flatMap(id -> Stream.ofNullable(stored.get(id)))
+        .forEach(texts -> results.putAll(texts.after()));
+    // A table that is as the rollout left it can still differ from the history in its spelling.
+    Set<String> names = new TreeSet<>(ParsedScript.listTableNames(script.steps()));
+    mysql
+        .readTexts(results.keySet())
+        .entrySet().stream().filter(results.entrySet()::contains).map(Map.Entry::getKey).forEach(names::remove);
+    for (Map.Entry<String, InspectedTable> table : inspection.inspectTables(names).entrySet()) {
       for (String part : table.getValue().differingParts()) {
         return Optional.of(
             (part.equals(DefinitionParts.WHOLE_TABLE) ? "" : part + " of ")

@@ -61,7 +61,7 @@ final class ShardAudit {
         .or(() ->
             isHistoryCurrent
                 ? Optional.empty()
-                : audit.findUnsavedChange().map(ShardAudit::createUnsavedError))
+                : audit.findUnsavedChange(rolloutId).map(ShardAudit::createUnsavedError))
         // DDL that was saved meanwhile no longer differs from the history.
         .or(() ->
             isHistoryCurrent

@@ -162,10 +162,14 @@ final class FollowedShard implements AutoCloseable {
   }
 
   SourceStatus getStatus() {
+    return getStatus(cluster, 0);
+  }
+
+  static SourceStatus getStatus(Path cluster, int shard) {
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(cluster), Credential.ADMIN, "test")) {
       return new ControlClient(loop)
-          .callPrimary(0, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+          .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
           .status();
     }
   }

@@ -116,7 +116,22 @@ final class MysqlInspectionTest {
   }
 
   @Test
-  void auditFindsAnUnsavedSwapOfEqualTables() throws Exception {
+  void auditAcceptsARewrittenExpressionWhileTheReplicasLag() throws Exception {
+    createTable("memo (id INT AUTO_INCREMENT PRIMARY KEY, s TEXT, g INT AS (s NOT LIKE 'a%'))");
+    createTable("latch (id INT AUTO_INCREMENT PRIMARY KEY)");
+    String id = runUntilFailure("ALTER TABLE memo ADD n INT; ALTER TABLE latch AUTO_INCREMENT = 9");
+    shard.execute("ALTER TABLE latch AUTO_INCREMENT = 1");
+    assertThat(shard.run("rollout", "resume", id, "--wait").exitStatus()).isOne();
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    try {
+      shard.execute("ALTER TABLE latch AUTO_INCREMENT = 9");
+      shard.run("rollout", "resume", id, "--wait").requireSuccess();
+    } finally {
+      shard.executeOnReplicas("START REPLICA SQL_THREAD");
+    }
+  }
+
+  @Test void auditFindsAnUnsavedSwapOfEqualTables() throws Exception {
     createTable("blue (id INT AUTO_INCREMENT PRIMARY KEY)");
     createTable("green LIKE blue");
     createTable("gate LIKE blue");

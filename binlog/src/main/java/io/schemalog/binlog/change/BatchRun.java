@@ -165,8 +165,8 @@ final class BatchRun {
     TextRecorder recorder =
         new TextRecorder(new ShownTexts(primary.getSession(), shard.getDatabase()), change);
     StatementTexts texts = recorder.readBefore();
-    if (texts != null) {
-      log.storeTexts(change, texts);
+    if (texts != null && !texts.before().isEmpty()) {
+ log.storeTexts(change, texts);
     }
     try (FailoverKill _ = primary.prepareFailoverKill(attempt)) {
       executeAttempt(primary, attempt, change);

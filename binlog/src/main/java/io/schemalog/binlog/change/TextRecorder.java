@@ -13,11 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the {@link StatementTexts} of {@code change}, from which a revert restores its tables. */
 public record TextRecorder(ShownTexts shown, SchemaChange change) {
-  /** Returns null if a revert of the change needs no text. */
+  /** Returns null if the change leaves every column and index as it is. */
   public @Nullable StatementTexts readBefore() throws SQLException {
     DdlStatement statement = DdlParser.parseStatement(change.ddl());
-    if (!(statement instanceof DdlStatement.AlterTable
-        || statement instanceof DdlStatement.DropTables)) {
+    if (statement instanceof DdlStatement.RenameTables || statement instanceof DdlStatement.TruncateTable) {
       return null;
     }
     Map<String, Long> versionIndexes = new HashMap<>();
@@ -35,7 +34,7 @@ public record TextRecorder(ShownTexts shown, SchemaChange change) {
     return texts.withAfter(
         shown.readTexts(
             change.tables().stream()
-                .filter(TableChange.Alter.class::isInstance)
+                .filter(table -> !(table instanceof TableChange.Drop))
                 .map(TableChange::name)
                 .toList()));
   }
