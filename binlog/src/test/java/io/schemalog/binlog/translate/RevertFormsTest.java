@@ -67,7 +67,9 @@ final class RevertFormsTest {
     Revert revert = planRevert(rollout, database);
 
     assertThat(revert.conflicts()).isEmpty();
-    database.execute(revert.changes().getFirst().statements().getFirst());
+    for (Revert.Change change : revert.changes()) {
+ database.execute(change.statements().getFirst());
+ }
     assertThat(readTable(database)).isEqualTo(expected);
   }
 
@@ -206,32 +208,44 @@ final class RevertFormsTest {
           CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | ADD KEY k (n)
           KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)       | ADD KEY j (n)
           FOREIGN KEY (n) REFERENCES p (id)                               | ADD PRIMARY KEY (n, m)
+          FOREIGN KEY (n) REFERENCES p (id)                               | DROP FOREIGN KEY t_ibfk_1
+          KEY (n), FOREIGN KEY (n) REFERENCES p (id)                      | DROP FOREIGN KEY t_ibfk_1
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | DROP FOREIGN KEY k
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | DROP FOREIGN KEY k, ADD CONSTRAINT j FOREIGN KEY (n) REFERENCES p (id)
+          FOREIGN KEY (n) REFERENCES p (id)                               | DROP FOREIGN KEY t_ibfk_1, ADD KEY j (n, m)
+          FOREIGN KEY (n) REFERENCES p (id), FOREIGN KEY (m) REFERENCES p (id) | DROP FOREIGN KEY t_ibfk_1, DROP FOREIGN KEY t_ibfk_2
           FOREIGN KEY (n) REFERENCES p (id), c INT                        | ADD KEY j (n), MODIFY c BIGINT
           CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | ADD CONSTRAINT j FOREIGN KEY (n) REFERENCES p (id)
           """)
   void restoredIndexOfAForeignKeyIsImplicitAgain(
       String elements, String clauses, FollowedDatabase database) throws Exception {
+    String rollout = "ALTER TABLE t " + clauses;
+    // A later index shows which of the others are implicit.
+    String later = "ALTER TABLE %s ADD KEY later1 (n, m), ADD KEY later2 (m, n)".formatted(clauses.endsWith("TO u") ? "u" : "t");
+    String[] setup = {
+      "CREATE TABLE p (id INT KEY)",
+      "CREATE TABLE t (n INT NOT NULL, m INT NOT NULL, " + elements + ")",
+      "INSERT p VALUES (1)",
+      "INSERT t (n, m) VALUES (1, 1)"
+    };
+    database.execute(setup);
+    Map<String, String> original = RecordedRollout.readTexts(database);
+    database.execute(rollout, later);
+    Map<String, String> expected = RecordedRollout.readTexts(database);
     for (boolean precedesAttach : List.of(true, false)) {
       database.reset();
-      database.execute(
-          "CREATE TABLE p (id INT KEY)",
-          "CREATE TABLE t (n INT NOT NULL, m INT NOT NULL, " + elements + ")",
-          "INSERT p VALUES (1)",
-          "INSERT t (n, m) VALUES (1, 1)");
+      database.execute(setup);
       if (precedesAttach) {
         database.attach();
       }
       database.check();
-      Map<String, String> original = RecordedRollout.readTexts(database);
-      Revert revert = planRevert("ALTER TABLE t " + clauses, database);
-      Map<String, String> changed = RecordedRollout.readTexts(database);
 
-      assertThat(runRevert(revert, false, database)).isNull();
+      assertThat(runRevert(planRevert(rollout, database), false, database)).isNull();
 
       assertThat(RecordedRollout.readTexts(database)).isEqualTo(original);
       database.check();
-      database.executeAndCheck("ALTER TABLE t " + clauses);
-      assertThat(RecordedRollout.readTexts(database)).isEqualTo(changed);
+      database.executeAndCheck(rollout, later);
+      assertThat(RecordedRollout.readTexts(database)).isEqualTo(expected);
     }
   }
 

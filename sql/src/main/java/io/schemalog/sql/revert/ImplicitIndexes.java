@@ -1,5 +1,7 @@
 package io.schemalog.sql.revert;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -24,7 +26,7 @@ import java.util.stream.Stream;
  * Restores the indexes that MySQL had created for foreign keys, and has dropped by itself because a
  * rollout added another. {@code ADD KEY} would create one that MySQL never drops again, and no text
  * shows the difference. So the undo adds a duplicate of the foreign key, which creates the index,
- * and a second statement drops that temporary key. See journal/implicit-index-of-a-revert.md.
+ * and a second statement drops that temporary key. The same keeps the name of such an index when its foreign key is restored. See journal/implicit-index-of-a-revert.md.
  */
 public final class ImplicitIndexes {
   static final String CHANGE_ID_SUFFIX = ".keys";
@@ -69,26 +71,66 @@ public final class ImplicitIndexes {
         .toList();
   }
 
+  /** Returns the indexes that MySQL may have created, and would rename for a restored key. */
+  static List<IndexDefinition> listRenamed(TableDefinition source, TableDefinition target) {
+    return target.indexes().stream()
+        .filter(index -> index.origin() != IndexDefinition.Origin.USER && index.visible())
+        .filter(source.indexes()::contains)
+        .filter(index ->
+            listRestoredKeys(source, target).stream()
+                .anyMatch(key ->
+                    !key.name().equals(index.name())
+                        && ForeignKeySpec.parse(key.sql())
+                            .columns()
+                            .equals(listColumnNames(index, target))))
+        .toList();
+  }
+
   /** Returns whether {@code target} has an index for which MySQL would drop {@code implicit}. */
   static boolean isCovered(IndexDefinition implicit, TableDefinition target) {
     return target.indexes().stream()
         .anyMatch(other -> !other.equals(implicit) && covers(other, implicit));
   }
 
-  /** Returns the clause that creates {@code index} of {@code target} through a temporary key. */
-  static String formatClause(IndexDefinition index, TableUndo undo, TableDefinition target) {
+  /**
+   * Returns the clauses that create {@code indexes} of {@code target}, by the name of their
+   * temporary key. A key has the name of its index if the statement restores others, whose names
+   * MySQL might generate again.
+   */
+  static Map<String, String> mapClauses(
+      List<IndexDefinition> indexes, TableUndo undo, TableDefinition target) {
+    State source = requireNonNull(undo.source());
+    boolean restoresKeys = !listRestoredKeys(source.definition(), target).isEmpty();
+    long number = findLastKeyNumber(source);
+    Map<String, String> clauses = new LinkedHashMap<>();
+    for (IndexDefinition index : indexes) {
+      String name = quoteIdentifier(index.name());
+      String sql = createDuplicateKey(index, undo, target).toSql();
+      if (restoresKeys
+          && Stream.of(source.definition(), target)
+              .flatMap(table -> listForeignKeys(table).stream())
+              .noneMatch(key -> key.name().equalsIgnoreCase(index.name()))) {
+        clauses.put(index.name(), "ADD CONSTRAINT " + name + " " + sql);
+      } else {
+        number++;
+        clauses.put(
+            undo.targetName() + "_ibfk_" + number,
+            "ADD FOREIGN KEY " + name + sql.substring("FOREIGN KEY".length()));
+      }
+    }
+    return clauses;
+  }
+
+  private static ForeignKeySpec createDuplicateKey(
+      IndexDefinition index, TableUndo undo, TableDefinition target) {
     for (TableDefinition table : List.of(target, requireNonNull(undo.source()).definition())) {
       for (Constraint constraint : listForeignKeys(table)) {
         ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
         // A retained key still has the names that its columns have now.
         if (Stream.of(target, undo.source().definition())
             .anyMatch(named -> key.columns().equals(listColumnNames(index, named)))) {
-          ForeignKeySpec duplicate =
-              new ForeignKeySpec(
-                  listColumnNames(index, target), key.parent(), key.parentColumns(), key.actions());
-          return "ADD FOREIGN KEY "
-              + quoteIdentifier(index.name())
-              + duplicate.toSql().substring("FOREIGN KEY".length());
+          return new ForeignKeySpec(
+              listColumnNames(index, target), key.parent(), key.parentColumns(), key.actions());
         }
       }
     }
@@ -97,23 +139,21 @@ public final class ImplicitIndexes {
             .formatted(index.name(), undo.targetName()));
   }
 
-  /** Returns the names that MySQL gives {@code count} temporary keys of {@code undo}. */
-  static List<String> listKeyNames(TableUndo undo, int count) {
-    State source = requireNonNull(undo.source());
-    String prefix = source.name() + "_ibfk_";
-    long lastNumber =
-        listForeignKeys(source.definition()).stream()
-            .filter(key -> key.name().startsWith(prefix))
-            .map(key -> key.name().substring(prefix.length()))
-            .filter(number -> number.matches("[1-9]\\d{0,9}"))
-            .mapToLong(Long::parseLong)
-            .max()
-            .orElse(0);
-    List<String> names = new ArrayList<>();
-    for (int offset = 1; offset <= count; offset++) {
-      names.add(undo.targetName() + "_ibfk_" + (lastNumber + offset));
-    }
-    return names;
+  private static long findLastKeyNumber(State table) {
+    String prefix = table.name() + "_ibfk_";
+    return listForeignKeys(table.definition()).stream()
+        .filter(key -> key.name().startsWith(prefix))
+        .map(key -> key.name().substring(prefix.length()))
+        .filter(number -> number.matches("[1-9]\\d{0,9}"))
+        .mapToLong(Long::parseLong)
+        .max()
+        .orElse(0);
+  }
+
+  private static List<Constraint> listRestoredKeys(TableDefinition source, TableDefinition target) {
+    return listForeignKeys(target).stream()
+        .filter(MysqlUndo.listMissing(target, source)::contains)
+        .toList();
   }
 
   /** Returns the temporary keys that the saved {@code undo} has added, and {@code table} has. */

@@ -1,5 +1,7 @@
 package io.schemalog.sql.revert;
 
+import java.util.Collection;
+import java.util.Map;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -28,7 +30,7 @@ record UndoStatements(
   static UndoStatements fromHistory(TableUndo undo, String newName, boolean isMysqlTable) {
     TableDefinition target = requireNonNull(undo.targetDefinition());
     return new UndoStatements(
-        listStatements(undo, newName, target, PartFormatter.RECORDED, List.of(), isMysqlTable),
+        listStatements(undo, newName, target, PartFormatter.RECORDED, List.of(), List.of(), isMysqlTable),
         null,
         List.of());
   }
@@ -40,21 +42,21 @@ record UndoStatements(
    */
   static UndoStatements fromTexts(TableUndo undo, String newName, ShardTexts texts) {
     TableDefinition target = requireNonNull(undo.targetDefinition());
-    List<IndexDefinition> dropped =
-        undo.source() == null ? List.of() : ImplicitIndexes.listDropped(undo, target, texts);
+    State source = undo.source();
+ List<IndexDefinition> dropped = source == null ? List.of() : ImplicitIndexes.listDropped(undo, target, texts);
     List<IndexDefinition> covered =
         dropped.stream().filter(index -> ImplicitIndexes.isCovered(index, target)).toList();
-    List<String> keyClauses =
-        dropped.stream()
-            .filter(index -> !covered.contains(index))
-            .map(index -> ImplicitIndexes.formatClause(index, undo, target))
-            .toList();
+    List<IndexDefinition> renamed =
+        source == null ? List.of() : ImplicitIndexes.listRenamed(source.definition(), target);
+    List<IndexDefinition> created = new ArrayList<>(dropped);
+    created.removeAll(covered);
+    created.addAll(renamed);
+    Map<String, String> keyClauses =
+        created.isEmpty() ? Map.of() : ImplicitIndexes.mapClauses(created, undo, target);
     try {
       TargetText text = new TextMerge(undo, texts).computeText(removeIndexes(target, covered));
       return new UndoStatements(
-          listStatements(undo, newName, removeIndexes(target, dropped), text, keyClauses, true),
-          text,
-          keyClauses.isEmpty() ? List.of() : ImplicitIndexes.listKeyNames(undo, keyClauses.size()));
+          listStatements(undo, newName, removeIndexes(target, dropped), text, renamed, keyClauses.values(), true), text, List.copyOf(keyClauses.keySet()));
     } catch (InexactTextException failure) {
       throw new RevertConflict(
           "table %s cannot be restored exactly: %s; correct this statement and roll it out yourself: %s"
@@ -79,8 +81,8 @@ record UndoStatements(
       String newName,
       TableDefinition target,
       PartFormatter formatter,
-      List<String> keyClauses,
-      boolean isMysqlTable) {
+      List<IndexDefinition> implicitIndexes,
+ Collection<String> keyClauses, boolean isMysqlTable) {
     State source = undo.source();
     if (source == null) {
       List<String> statements =
@@ -89,7 +91,7 @@ record UndoStatements(
       return statements;
     }
     TableDefinition from = source.definition();
-    List<String> clauses = new ArrayList<>(MysqlUndo.listClauses(from, target, formatter));
+    List<String> clauses = new ArrayList<>(MysqlUndo.listClauses(from, target, formatter, implicitIndexes));
     clauses.addAll(keyClauses);
     if (isMysqlTable && ReusedColumnNames.needsRebuild(from, target)) {
       clauses.add("FORCE");
