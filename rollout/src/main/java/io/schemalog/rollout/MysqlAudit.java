@@ -1,13 +1,12 @@
 package io.schemalog.rollout;
 
-import io.schemalog.catalog.history.StatementTexts;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.DdlResolver;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,9 +121,10 @@ record MysqlAudit(
         .forEach(texts -> results.putAll(texts.after()));
     // A table that is as the rollout left it can still differ from the history in its spelling.
     Set<String> names = new TreeSet<>(ParsedScript.listTableNames(script.steps()));
-    mysql
-        .readTexts(results.keySet())
-        .entrySet().stream().filter(results.entrySet()::contains).map(Map.Entry::getKey).forEach(names::remove);
+    mysql.readTexts(results.keySet()).entrySet().stream()
+        .filter(results.entrySet()::contains)
+        .map(Map.Entry::getKey)
+        .forEach(names::remove);
     for (Map.Entry<String, InspectedTable> table : inspection.inspectTables(names).entrySet()) {
       for (String part : table.getValue().differingParts()) {
         return Optional.of(

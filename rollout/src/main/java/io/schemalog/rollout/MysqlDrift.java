@@ -29,8 +29,8 @@ public record MysqlDrift(PrimaryCaller control) {
   }
 
   /**
-   * Returns the tables of those {@code drifts} whose variants MySQL shows as equal. Throws an {@link
-   * java.io.UncheckedIOException} if a shard cannot be asked.
+   * Returns the tables of those {@code drifts} whose variants MySQL shows as equal. Throws an
+   * {@link java.io.UncheckedIOException} if a shard cannot be asked.
    */
   public Set<String> findEqualTables(Collection<TableDrift> drifts) {
     List<TableDrift> candidates = drifts.stream().filter(MysqlDrift::hasSameColumns).toList();

@@ -16,8 +16,10 @@ import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,6 +133,13 @@ public final class RolloutService implements SchemaChangeService {
    */
   public List<RolloutReport> listReports(Set<String> aliasRolloutIds) {
     return RolloutReporter.listReports(store, aliasRolloutIds);
+  }
+
+  /** Returns the tables of those {@code drifts} that MySQL shows as equal. Blocks. */
+  public Set<String> findEqualTables(Collection<TableDrift> drifts) {
+    return context.followsMysql()
+        ? new MysqlDrift(context.control()).findEqualTables(drifts)
+        : Set.of();
   }
 
   /** Reads what rollout {@code id} has saved on {@code shard}. Blocks. */

@@ -192,6 +192,7 @@ final class Router {
             tracker.view(),
             rollouts.getMetrics()::getUnfinished,
             rollouts::readStep,
+            rollouts::findEqualTables,
             InstantSource.system());
     driftMonitor.start(registry);
     MonitoringServer monitoring =

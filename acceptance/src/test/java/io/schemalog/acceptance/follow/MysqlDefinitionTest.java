@@ -1,19 +1,21 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.protocol.control.SourceStatus;
-import io.schemalog.workload.mysql.ReplicaSet;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.launcher.LocalCluster;
-import io.schemalog.launcher.FreePorts;
-import io.schemalog.binlog.source.GtidSet;
-import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.acceptance.ExternalTool;
-import io.schemalog.acceptance.CommandResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.workload.monitor.MetricScraper;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +52,7 @@ final class MysqlDefinitionTest {
       shards.add(new ReplicaSet(directory));
       shards.getLast().start("shop");
       FollowedShard.grantRollouts(shards.getLast());
- execute(shard, "ALTER DATABASE shop CHARSET utf8mb4");
+      execute(shard, "ALTER DATABASE shop CHARSET utf8mb4");
     }
     // Shard 0 has the table before the cluster starts, and shard 1 gets it afterwards.
     execute(0, CREATE_ITEM);
@@ -63,7 +65,12 @@ final class MysqlDefinitionTest {
             directory.resolve("mysql.yaml"),
             "database: shop\nuser: schemalog\npassword_file: mysql.secret\nshards: "
                 + shards.stream().map(ReplicaSet::getAddresses).toList());
-    run("cluster", "up", "--mysql=" + file, "--routers=1", "--base-port=" + FreePorts.reservePorts(20))
+    run(
+            "cluster",
+            "up",
+            "--mysql=" + file,
+            "--routers=1",
+            "--base-port=" + FreePorts.reservePorts(20))
         .requireSuccess();
     waitUntilSaved();
     execute(1, CREATE_ITEM);
@@ -98,7 +105,8 @@ final class MysqlDefinitionTest {
     waitUntilSaved();
 
     assertThat(readStatus().get("differing_tables")).map(JsonNode::asText).containsExactly("tag");
-    
+    FollowedShard.waitUntil(() -> readDriftedTableCount() > 0);
+    assertThat(readDriftedTableCount()).isOne();
   }
 
   @Test
@@ -145,7 +153,8 @@ final class MysqlDefinitionTest {
       waitUntilSaved();
 
       String script =
-          run(Stream.concat(Stream.of("schema", "diff", "--repair", "--allow-breaking"), options.stream())
+          run(Stream.concat(
+                      Stream.of("schema", "diff", "--repair", "--allow-breaking"), options.stream())
                   .toArray(String[]::new))
               .requireSuccess();
 
@@ -164,7 +173,8 @@ final class MysqlDefinitionTest {
     Map<String, String> original = readDefinitions(0);
     String id = startRollout("CREATE INDEX by_id ON tag (id)");
     Map<String, String> changed = readDefinitions(0);
-    String tableIdQuery = "SELECT table_id FROM information_schema.innodb_tables WHERE name = 'shop/tag'";
+    String tableIdQuery =
+        "SELECT table_id FROM information_schema.innodb_tables WHERE name = 'shop/tag'";
     List<List<String>> tableId = queryRows(0, tableIdQuery);
 
     run("rollout", "revert", id, "--wait").requireSuccess();
@@ -180,7 +190,8 @@ final class MysqlDefinitionTest {
     executeOnAll("CREATE TABLE tag (id INT, KEY (id) USING BTREE)");
     Map<String, String> original = readDefinitions(1);
     execute(1, "REVOKE ALL ON schemalog_scratch.* FROM schemalog");
-    run("rollout", "revert", startRollout("ALTER TABLE tag ADD note TEXT"), "--wait").requireSuccess();
+    run("rollout", "revert", startRollout("ALTER TABLE tag ADD note TEXT"), "--wait")
+        .requireSuccess();
     String id = startRollout("ALTER TABLE tag DROP KEY id");
 
     String errors = run("rollout", "revert", id, "--wait").errors();
@@ -257,13 +268,21 @@ final class MysqlDefinitionTest {
     for (ReplicaSet shard : shards) {
       GtidSet executed = ReplicaSet.queryExecutedSet(shard.getPrimary());
       FollowedShard.waitUntil(() -> {
-        SourceStatus status = FollowedShard.getStatus(directory.resolve("cluster"), shards.indexOf(shard));
+        SourceStatus status =
+            FollowedShard.getStatus(directory.resolve("cluster"), shards.indexOf(shard));
         return status.state() == SourceStatus.State.FOLLOWING
             && GtidSet.parse(status.savedGtids()).containsAll(executed);
       });
     }
   }
 
+  private double readDriftedTableCount() {
+    return new MetricScraper(ClusterDirectory.open(directory.resolve("cluster")))
+        .readLines(NodeName.parse("router0"), "/metrics")
+        .filter(line -> line.startsWith("schemalog_router_drifted_tables "))
+        .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(' '))))
+        .sum();
+  }
 
   private JsonNode readStatus() throws IOException {
     return new ObjectMapper().readTree(run("status", "--json").output());

@@ -131,7 +131,8 @@ final class MysqlInspectionTest {
     }
   }
 
-  @Test void auditFindsAnUnsavedSwapOfEqualTables() throws Exception {
+  @Test
+  void auditFindsAnUnsavedSwapOfEqualTables() throws Exception {
     createTable("blue (id INT AUTO_INCREMENT PRIMARY KEY)");
     createTable("green LIKE blue");
     createTable("gate LIKE blue");

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,6 +75,15 @@ final class MysqlUpgradeTest {
                     "--wait")
                 .strip();
         execute(second, "CREATE TABLE payment (id INT PRIMARY KEY)");
+        execute(second, "CREATE TABLE tag (n INT COLUMN_FORMAT FIXED, KEY k (n) USING BTREE)");
+        waitUntilSaved(shards);
+        List<String> tagRollouts =
+            Stream.of("ADD z INT", "CHANGE n m INT", "DROP KEY k")
+                .map(clause -> "--sql=ALTER TABLE tag " + clause)
+                .map(sql ->
+                    run("rollout", "start", sql, "--shards=1", "--allow-breaking", "--wait")
+                        .strip())
+                .toList();
         execute(
             second, "XA START 'x'", "INSERT payment VALUES (4)", "XA END 'x'", "XA PREPARE 'x'");
         waitUntilSaved(shards);
@@ -103,6 +113,12 @@ final class MysqlUpgradeTest {
         assertThat(run("rollout", "show", rollout)).contains("paused");
 
         run("rollout", "resume", rollout, "--wait");
+        // Release 0.4.1 stored no text from which the clauses of tag could be restored.
+        for (String id : tagRollouts.subList(1, 3)) {
+          assertThat(runCommand("rollout", "revert", id, "--allow-breaking").errors())
+              .containsPattern("MySQL's .*definition .* is unknown");
+        }
+        run("rollout", "revert", tagRollouts.getFirst(), "--wait");
         for (ReplicaSet shard : shards) {
           var _ = shard.rejoin(shard.failOver());
           execute(

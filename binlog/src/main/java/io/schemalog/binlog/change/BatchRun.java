@@ -166,7 +166,7 @@ final class BatchRun {
         new TextRecorder(new ShownTexts(primary.getSession(), shard.getDatabase()), change);
     StatementTexts texts = recorder.readBefore();
     if (texts != null && !texts.before().isEmpty()) {
- log.storeTexts(change, texts);
+      log.storeTexts(change, texts);
     }
     try (FailoverKill _ = primary.prepareFailoverKill(attempt)) {
       executeAttempt(primary, attempt, change);

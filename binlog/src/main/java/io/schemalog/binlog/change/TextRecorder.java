@@ -16,7 +16,8 @@ public record TextRecorder(ShownTexts shown, SchemaChange change) {
   /** Returns null if the change leaves every column and index as it is. */
   public @Nullable StatementTexts readBefore() throws SQLException {
     DdlStatement statement = DdlParser.parseStatement(change.ddl());
-    if (statement instanceof DdlStatement.RenameTables || statement instanceof DdlStatement.TruncateTable) {
+    if (statement instanceof DdlStatement.RenameTables
+        || statement instanceof DdlStatement.TruncateTable) {
       return null;
     }
     Map<String, Long> versionIndexes = new HashMap<>();

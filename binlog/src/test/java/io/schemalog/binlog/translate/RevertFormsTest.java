@@ -68,8 +68,8 @@ final class RevertFormsTest {
 
     assertThat(revert.conflicts()).isEmpty();
     for (Revert.Change change : revert.changes()) {
- database.execute(change.statements().getFirst());
- }
+      database.execute(change.statements().getFirst());
+    }
     assertThat(readTable(database)).isEqualTo(expected);
   }
 
@@ -221,7 +221,9 @@ final class RevertFormsTest {
       String elements, String clauses, FollowedDatabase database) throws Exception {
     String rollout = "ALTER TABLE t " + clauses;
     // A later index shows which of the others are implicit.
-    String later = "ALTER TABLE %s ADD KEY later1 (n, m), ADD KEY later2 (m, n)".formatted(clauses.endsWith("TO u") ? "u" : "t");
+    String later =
+        "ALTER TABLE %s ADD KEY later1 (n, m), ADD KEY later2 (m, n)"
+            .formatted(clauses.endsWith("TO u") ? "u" : "t");
     String[] setup = {
       "CREATE TABLE p (id INT KEY)",
       "CREATE TABLE t (n INT NOT NULL, m INT NOT NULL, " + elements + ")",

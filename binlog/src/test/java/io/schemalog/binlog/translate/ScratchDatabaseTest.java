@@ -106,7 +106,8 @@ final class ScratchDatabaseTest {
     assertThat(
             new TrialServer(database)
                 .tryStatements(
-                    List.of("ALTER TABLE orders.t DROP n, RENAME COLUMN id TO k, ALGORITHM = INSTANT"),
+                    List.of(
+                        "ALTER TABLE orders.t DROP n, RENAME COLUMN id TO k, ALGORITHM = INSTANT"),
                     List.of("u"))
                 .get("u"))
         .contains("REFERENCES `t` (`k`)");

@@ -1,8 +1,5 @@
 package io.schemalog.cli.cluster;
 
-import io.schemalog.rollout.MysqlDrift;
-import java.util.concurrent.TimeUnit;
-import java.util.Set;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.cli.ClusterOption;
@@ -25,6 +22,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.rollout.MysqlDrift;
 import io.schemalog.rollout.RolloutReport;
 import io.schemalog.rollout.RolloutReporter;
 import io.schemalog.sql.drift.TableDrift;
@@ -32,9 +30,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -155,7 +155,7 @@ public final class StatusCommand implements Runnable {
             .put("log_bytes", status.logBytes());
       }
     }
-    
+
     return root;
   }
 
@@ -242,7 +242,8 @@ public final class StatusCommand implements Runnable {
             .toList();
     Set<String> equalTables =
         CompletableFuture.supplyAsync(
-                () -> MysqlDrift.create(control).findEqualTables(drifts), Thread::startVirtualThread)
+                () -> MysqlDrift.create(control).findEqualTables(drifts),
+                Thread::startVirtualThread)
             .orTimeout(MYSQL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
             .exceptionally(_ -> Set.of())
             .join();

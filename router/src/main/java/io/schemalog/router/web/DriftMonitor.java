@@ -28,6 +28,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -67,28 +68,37 @@ public final class DriftMonitor {
 
   private final ClusterView view;
   private final Supplier<Map<Rollout, List<String>>> unfinishedRollouts;
+  private final Function<Collection<TableDrift>, Set<String>> equalTableFinder;
   private final InstantSource clock;
   private final StateTimes<String, Boolean> driftTimes = new StateTimes<>();
   private final LoadingCache<StepKey, ShardStep> steps;
 
-  /** Whether the last comparison could not read a step, and must be repeated. */
-  private boolean lacksStep;
+  /** Whether the last comparison could not read a step or a table, and must be repeated. */
+  private boolean isIncomplete;
+
+  /** The last answer of {@link #equalTableFinder}, which stands during an outage. */
+  private Set<String> equalTables = Set.of();
 
   private volatile boolean isSettled;
   private volatile int differingTableCount;
   private volatile NavigableMap<String, Drift> drifts = new TreeMap<>();
 
-  /** {@code unfinishedRollouts} gives each one's tables. */
+  /**
+   * {@code unfinishedRollouts} gives each one's tables. {@code equalTableFinder} gives the tables
+   * that differ only in how their histories spell them.
+   */
   public DriftMonitor(
       ClusterView view,
       Supplier<Map<Rollout, List<String>>> unfinishedRollouts,
       BiFunction<String, Integer, ShardStep> stepReader,
+      Function<Collection<TableDrift>, Set<String>> equalTableFinder,
       InstantSource clock) {
     this.steps =
         Caffeine.newBuilder()
             .maximumSize(MAX_CACHED_STEPS)
             .softValues()
             .build(key -> stepReader.apply(key.rolloutId(), key.shard()));
+    this.equalTableFinder = equalTableFinder;
     this.view = view;
     this.unfinishedRollouts = unfinishedRollouts;
     this.clock = clock;
@@ -129,9 +139,9 @@ public final class DriftMonitor {
         continue;
       }
       if (!comparedInputs.equals(List.of(catalogs, rollouts))) {
-        lacksStep = false;
+        isIncomplete = false;
         drifted = findDriftedTables(catalogs, rollouts);
-        comparedInputs = lacksStep ? List.of() : List.of(catalogs, rollouts);
+        comparedInputs = isIncomplete ? List.of() : List.of(catalogs, rollouts);
       }
       long nowMillis = clock.millis();
       Map<String, Boolean> states = new HashMap<>();
@@ -190,7 +200,25 @@ public final class DriftMonitor {
         }
       }
     });
+    removeEqualTables(drifted);
     return drifted;
+  }
+
+  private void removeEqualTables(Map<String, Difference> drifted) {
+    List<TableDrift> drifts =
+        drifted.entrySet().stream()
+            .filter(entry -> entry.getValue().lines().isEmpty())
+            .map(entry ->
+                TableDrift.compareShards(
+                    entry.getKey(), entry.getValue().catalogs(), Catalog::find))
+            .toList();
+    try {
+      equalTables = equalTableFinder.apply(drifts);
+    } catch (RuntimeException e) {
+      LOG.warn("cannot ask MySQL whether tables differ: {}", e.toString());
+      isIncomplete = true;
+    }
+    drifted.keySet().removeAll(equalTables);
   }
 
   /** Compares the first shard of each stage with what the rollout has recorded on a saved one. */
@@ -210,7 +238,7 @@ public final class DriftMonitor {
           rollout.id(),
           shard,
           e.toString());
-      lacksStep = true;
+      isIncomplete = true;
       return;
     }
     long stepIndex =

@@ -1,7 +1,5 @@
 package io.schemalog.sql.revert;
 
-import java.util.LinkedHashMap;
-import java.util.Map;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -16,9 +14,10 @@ import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.revert.TableTimeline.State;
 import io.schemalog.sql.revert.TableTimeline.Step;
-import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -26,7 +25,8 @@ import java.util.stream.Stream;
  * Restores the indexes that MySQL had created for foreign keys, and has dropped by itself because a
  * rollout added another. {@code ADD KEY} would create one that MySQL never drops again, and no text
  * shows the difference. So the undo adds a duplicate of the foreign key, which creates the index,
- * and a second statement drops that temporary key. The same keeps the name of such an index when its foreign key is restored. See journal/implicit-index-of-a-revert.md.
+ * and a second statement drops that temporary key. The same keeps the name of such an index when
+ * its foreign key is restored. See journal/implicit-index-of-a-revert.md.
  */
 public final class ImplicitIndexes {
   static final String CHANGE_ID_SUFFIX = ".keys";

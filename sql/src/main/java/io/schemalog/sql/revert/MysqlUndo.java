@@ -168,11 +168,19 @@ final class MysqlUndo {
     return undo.source() == null ? null : undo.source().definition();
   }
 
-  /** Returns the clauses of the statement that turns {@code from} into {@code to}. Other clauses keep {@code implicitIndexes}. */
-  static List<String> listClauses(TableDefinition from, TableDefinition to, PartFormatter formatter, List<IndexDefinition> implicitIndexes) {
+  /**
+   * Returns the clauses of the statement that turns {@code from} into {@code to}. Other clauses
+   * keep {@code implicitIndexes}.
+   */
+  static List<String> listClauses(
+      TableDefinition from,
+      TableDefinition to,
+      PartFormatter formatter,
+      List<IndexDefinition> implicitIndexes) {
     List<String> clauses =
         new ArrayList<>(
-            AlterClauses.listClauses(from, declareImplicitIndexes(from, to, implicitIndexes), formatter));
+            AlterClauses.listClauses(
+                from, declareImplicitIndexes(from, to, implicitIndexes), formatter));
     List<Constraint> dropped = new ArrayList<>(listMissing(from, to));
     List<Constraint> added = new ArrayList<>(listMissing(to, from));
     mapConstraints(to)
@@ -207,7 +215,8 @@ final class MysqlUndo {
    * An added foreign key would replace an index that MySQL once created for it with one of the
    * key's own name. Returns {@code to} with those indexes declared, so that they stay.
    */
-  private static TableDefinition declareImplicitIndexes(TableDefinition from, TableDefinition to, List<IndexDefinition> excluded) {
+  private static TableDefinition declareImplicitIndexes(
+      TableDefinition from, TableDefinition to, List<IndexDefinition> excluded) {
     List<IndexDefinition> indexes = new ArrayList<>(to.indexes());
     for (Constraint key : listMissing(to, from)) {
       Column first =
@@ -215,7 +224,9 @@ final class MysqlUndo {
               ? to.findColumn(ForeignKeySpec.parse(key.sql()).columns().getFirst())
               : null;
       indexes.replaceAll(index ->
-          first != null && !excluded.contains(index) && index.parts().getFirst().columnId() == first.id()
+          first != null
+                  && !excluded.contains(index)
+                  && index.parts().getFirst().columnId() == first.id()
                   && !(index.name().equals(key.name()) && index.visible())
               ? index.withOrigin(IndexDefinition.Origin.USER)
               : index);

@@ -1,7 +1,5 @@
 package io.schemalog.sql.revert;
 
-import java.util.Collection;
-import java.util.Map;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -15,7 +13,9 @@ import io.schemalog.sql.ddl.render.ReusedColumnNames;
 import io.schemalog.sql.ddl.render.TargetText;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ record UndoStatements(
   static UndoStatements fromHistory(TableUndo undo, String newName, boolean isMysqlTable) {
     TableDefinition target = requireNonNull(undo.targetDefinition());
     return new UndoStatements(
-        listStatements(undo, newName, target, PartFormatter.RECORDED, List.of(), List.of(), isMysqlTable),
+        listStatements(
+            undo, newName, target, PartFormatter.RECORDED, List.of(), List.of(), isMysqlTable),
         null,
         List.of());
   }
@@ -43,7 +44,8 @@ record UndoStatements(
   static UndoStatements fromTexts(TableUndo undo, String newName, ShardTexts texts) {
     TableDefinition target = requireNonNull(undo.targetDefinition());
     State source = undo.source();
- List<IndexDefinition> dropped = source == null ? List.of() : ImplicitIndexes.listDropped(undo, target, texts);
+    List<IndexDefinition> dropped =
+        source == null ? List.of() : ImplicitIndexes.listDropped(undo, target, texts);
     List<IndexDefinition> covered =
         dropped.stream().filter(index -> ImplicitIndexes.isCovered(index, target)).toList();
     List<IndexDefinition> renamed =
@@ -56,7 +58,16 @@ record UndoStatements(
     try {
       TargetText text = new TextMerge(undo, texts).computeText(removeIndexes(target, covered));
       return new UndoStatements(
-          listStatements(undo, newName, removeIndexes(target, dropped), text, renamed, keyClauses.values(), true), text, List.copyOf(keyClauses.keySet()));
+          listStatements(
+              undo,
+              newName,
+              removeIndexes(target, dropped),
+              text,
+              renamed,
+              keyClauses.values(),
+              true),
+          text,
+          List.copyOf(keyClauses.keySet()));
     } catch (InexactTextException failure) {
       throw new RevertConflict(
           "table %s cannot be restored exactly: %s; correct this statement and roll it out yourself: %s"
@@ -82,7 +93,8 @@ record UndoStatements(
       TableDefinition target,
       PartFormatter formatter,
       List<IndexDefinition> implicitIndexes,
- Collection<String> keyClauses, boolean isMysqlTable) {
+      Collection<String> keyClauses,
+      boolean isMysqlTable) {
     State source = undo.source();
     if (source == null) {
       List<String> statements =
@@ -91,7 +103,8 @@ record UndoStatements(
       return statements;
     }
     TableDefinition from = source.definition();
-    List<String> clauses = new ArrayList<>(MysqlUndo.listClauses(from, target, formatter, implicitIndexes));
+    List<String> clauses =
+        new ArrayList<>(MysqlUndo.listClauses(from, target, formatter, implicitIndexes));
     clauses.addAll(keyClauses);
     if (isMysqlTable && ReusedColumnNames.needsRebuild(from, target)) {
       clauses.add("FORCE");
