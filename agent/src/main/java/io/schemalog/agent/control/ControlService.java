@@ -113,7 +113,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
               new ControlResponse.Stall(
                   context.log().getCommitStallMillis(), context.log().getSyncStallMillis()));
       case ControlRequest.GetClock _ ->
-          responder.accept(new ControlResponse.Clock(context.loop().nanoTime()));
+          responder.accept(new ControlResponse.Clock(context.loop().getDeadlineClockNanos()));
       case ControlRequest.SetApplyDelay(long delayMillis) -> {
         host.setApplyDelay(Duration.ofMillis(delayMillis));
         responder.accept(new Done());

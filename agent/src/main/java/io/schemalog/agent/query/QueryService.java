@@ -83,7 +83,7 @@ public final class QueryService {
       case QueryRequest.KeepAlive _ -> {}
       case QueryRequest.GetClock(long correlationId) -> {
         counters.recordRequest();
-        channel.respond(new QueryResponse.Clock(correlationId, loop.nanoTime()));
+        channel.respond(new QueryResponse.Clock(correlationId, loop.getDeadlineClockNanos()));
       }
       case QueryRequest.GetTerm(long correlationId) -> {
         channel.recordRequest();

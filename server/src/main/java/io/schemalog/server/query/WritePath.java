@@ -111,7 +111,7 @@ final class WritePath {
           case RequestResults.Forgotten _ -> new QueryResponse.RequestTooOld(correlationId);
           case RequestResults.NotApplied _ ->
               isExpired(id)
-                  ? new QueryResponse.Clock(correlationId, context.loop().nanoTime())
+                  ? new QueryResponse.Clock(correlationId, context.loop().getDeadlineClockNanos())
                   : null;
         };
     if (earlierOutcome != null) {
@@ -124,7 +124,7 @@ final class WritePath {
   }
 
   private boolean isExpired(RequestId id) {
-    return context.loop().nanoTime() >= id.deadlineNanos();
+    return context.loop().getDeadlineClockNanos() >= id.deadlineNanos();
   }
 
   /**
@@ -133,7 +133,7 @@ final class WritePath {
    * revokes them.
    */
   boolean prepareProposal(@Nullable RequestId id) {
-    if (id == null || context.loop().nanoTime() + leaseNanos < id.deadlineNanos()) {
+    if (id == null || context.loop().getDeadlineClockNanos() + leaseNanos < id.deadlineNanos()) {
       return true;
     }
     return !isExpired(id) && suspendQuorumReads(id);
@@ -144,7 +144,8 @@ final class WritePath {
     if (id == null || id.deadlineNanos() == RequestId.NO_DEADLINE) {
       return null;
     }
-    long delayNanos = id.deadlineNanos() - context.loop().nanoTime() - leaseNanos / 10 * 11;
+    long delayNanos =
+        id.deadlineNanos() - context.loop().getDeadlineClockNanos() - leaseNanos / 10 * 11;
     return context
         .loop()
         .schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> suspendQuorumReads(id));
@@ -153,7 +154,8 @@ final class WritePath {
   private boolean suspendQuorumReads(RequestId id) {
     return context
         .log()
-        .suspendQuorumReads(Duration.ofNanos(id.deadlineNanos() - context.loop().nanoTime()));
+        .suspendQuorumReads(
+            Duration.ofNanos(id.deadlineNanos() - context.loop().getDeadlineClockNanos()));
   }
 
   /**
@@ -161,7 +163,7 @@ final class WritePath {
    * would conclude from a read without it that it will never be applied.
    */
   boolean hasOverdueWrite(String table) {
-    long nowNanos = context.loop().nanoTime();
+    long nowNanos = context.loop().getDeadlineClockNanos();
     if (nowNanos < earliestDeadlineNanos) {
       return false;
     }
