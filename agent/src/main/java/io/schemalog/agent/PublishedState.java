@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import java.util.Optional;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
@@ -58,8 +59,13 @@ record PublishedState(
   }
 
   @Override
-  public long getLastJumpTerm() {
-    return context.log().getLastJumpTerm();
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    long index = position.index();
+    long term = context.log().reader().findTerm(index);
+    if (term == ReplicatedLog.NO_TERM && index <= context.state().getAppliedIndex()) {
+      term = context.state().getTerms().findTerm(index);
+    }
+    return term == ReplicatedLog.NO_TERM ? Optional.empty() : Optional.of(term == position.term());
   }
 
   @Override

@@ -79,6 +79,7 @@ final class ShardMember {
     Disk disk = new LocalDisk(directory.getDataDirectory(name));
     ShardCountMarker marker = new ShardCountMarker(directory, disk);
     marker.checkShardCount();
+    RestoreIdMarker.checkId(disk, directory.config().restoreIds().current());
     this.replica =
         new ReplicaHost(
             loop, directory.config(), name, disk, executors.getSyncExecutor(), background);

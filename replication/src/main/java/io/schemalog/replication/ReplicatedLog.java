@@ -122,11 +122,6 @@ public interface ReplicatedLog {
     return System.currentTimeMillis();
   }
 
-  /** Returns a term since which no restore has raised {@link #term}. */
-  default long getLastJumpTerm() {
-    return term();
-  }
-
   /** Returns for how long written entries have waited without any sync ending. */
   long getSyncStallMillis();
 

@@ -88,7 +88,8 @@ final class Router {
             directory.getUsageFile(name),
             Runtime.getRuntime().maxMemory(),
             getQueryThreadCount(config),
-            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow());
+            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow(),
+            config.restoreIds().current());
     List<QueryRouter> routers = new ArrayList<>();
     RolloutService rollouts =
         new RolloutService(

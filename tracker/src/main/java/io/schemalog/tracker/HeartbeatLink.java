@@ -60,6 +60,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private int silentTickCount;
 
   private int suspicionTickCount;
+  private boolean isLogVerified;
   private boolean refusalLogged;
   private boolean closed;
 
@@ -92,9 +93,19 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     return suspicionTickCount;
   }
 
+  /** Returns whether the process on the current connection has the log that the view follows. */
+  boolean isLogVerified() {
+    return isLogVerified;
+  }
+
+  void setLogVerified() {
+    isLogVerified = true;
+  }
+
   void connect() {
     if (!closed) {
       silentTickCount = 0;
+      isLogVerified = false;
       connection = loop.connect(node, TrackerMessage.PROTOCOL, this);
     }
   }
@@ -113,16 +124,6 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     } else if (silentTickCount == RECONNECT_TICKS && connection != null) {
       connection.close();
     }
-  }
-
-  /**
-   * Treats the server as unreachable until a new connection brings a heartbeat that is admitted.
-   */
-  void disconnect() {
-    if (connection != null) {
-      connection.close();
-    }
-    markUnreachable();
   }
 
   void close() {

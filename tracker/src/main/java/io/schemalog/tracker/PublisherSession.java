@@ -2,6 +2,9 @@ package io.schemalog.tracker;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.LogPosition;
+import io.schemalog.tracker.TrackerMessage.PositionChecked;
+import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.CatalogManifest;
 import io.schemalog.catalog.Fingerprint;
@@ -14,7 +17,6 @@ import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
-import io.schemalog.tracker.TrackerMessage.ElectedTerms;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
@@ -96,13 +98,14 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       case Subscribe subscribe -> onSubscribe(subscribe);
       case Fetch fetch -> source.send(readChunk(fetch));
       case Confirm confirm -> confirm(source, confirm);
+      case CheckPosition(LogPosition position) -> checkPosition(source, position);
       case LimitHeartbeats limit -> maxSkippedHeartbeatCount = limit.skipCount();
       case DeclineCompact _ -> {
         remainingFullDeltaCount = FULL_DELTAS_AFTER_DECLINE;
         expectedAcknowledgements.clear();
         subscription = null;
       }
-      case Heartbeat _, ElectedTerms _, Update _, CompactDelta _, Fetched _, Confirmed _ ->
+      case Heartbeat _, PositionChecked _, Update _, CompactDelta _, Fetched _, Confirmed _ ->
           source.close();
     }
     if (!source.isWritable()) {
@@ -164,11 +167,6 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   }
 
   private void writeHeartbeat(Connection<TrackerMessage> subscriber, Heartbeat heartbeat) {
-    long distantTerm = heartbeat.term() - ShardSubscription.MIN_RESTORE_TERM_GAP;
-    if ((lastHeartbeat == null ? 0 : lastHeartbeat.term()) <= distantTerm
-        && host.getLastJumpTerm() <= distantTerm) {
-      subscriber.send(new ElectedTerms(host.getLastJumpTerm(), heartbeat.term()));
-    }
     lastHeartbeat = heartbeat;
     subscriber.send(heartbeat);
   }
@@ -197,8 +195,31 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     }
   }
 
+  /** That an index lies beyond the log, only a confirmed primary can tell. */
+  private void checkPosition(Connection<TrackerMessage> source, LogPosition position) {
+    Runnable sendReply =
+        () -> {
+          source.send(new PositionChecked(position, host.containsPosition(position).orElse(false)));
+          writeHeartbeat(source, host.getHeartbeat());
+        };
+    if (host.containsPosition(position).isPresent()) {
+      sendReply.run();
+    } else {
+      runAsConfirmedPrimary(sendReply);
+    }
+  }
+
   /** Sends no refusal: the subscriber repeats the request to whichever server then leads. */
   private void confirm(Connection<TrackerMessage> source, Confirm request) {
+    runAsConfirmedPrimary(() ->
+        source.send(
+            new Confirmed(
+                request.requestId(),
+                host.getHistory().schemaPosition().index(),
+                host.getLineage(request.table()))));
+  }
+
+  private void runAsConfirmedPrimary(Runnable action) {
     if (pendingConfirmationCount == MAX_PENDING_CONFIRMATIONS) {
       return;
     }
@@ -206,12 +227,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     host.confirmLeadership(confirmed -> {
       pendingConfirmationCount--;
       if (confirmed) {
-        SchemaHistory history = host.getHistory();
-        source.send(
-            new Confirmed(
-                request.requestId(),
-                history.schemaPosition().index(),
-                host.getLineage(request.table())));
+        action.run();
       }
     });
   }

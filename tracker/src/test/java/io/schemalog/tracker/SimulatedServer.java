@@ -1,5 +1,7 @@
 package io.schemalog.tracker;
 
+import java.util.Optional;
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -82,6 +84,16 @@ class SimulatedServer implements StateMachine, PublisherHost {
   @Override
   public SchemaHistory getHistory() {
     return history;
+  }
+
+  @Override
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    long index = position.index();
+    long term = member.reader().findTerm(index);
+    if (term == ReplicatedLog.NO_TERM && index <= member.appliedIndex()) {
+      term = process.getCommittedTerm(index);
+    }
+    return term == ReplicatedLog.NO_TERM ? Optional.empty() : Optional.of(term == position.term());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.schemalog.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Optional;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
@@ -207,6 +208,11 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
     @Override
     public SchemaHistory getHistory() {
       return history;
+    }
+
+    @Override
+    public Optional<Boolean> containsPosition(LogPosition position) {
+      return position.index() <= history.knownIndex() ? Optional.of(true) : Optional.empty();
     }
 
     @Override

@@ -196,28 +196,6 @@ final class BackupTargetTest {
         .doesNotHaveDuplicates();
   }
 
-  /** A server of release 0.4.0 leaves the marker in its directory. */
-  @Test
-  void restoreMarkerBehindItsOwnLogIsIgnored() throws Exception {
-    Path directory = restoreElsewhere(root.resolve("plain"), "marked");
-    List<Path> markers;
-    try (Stream<Path> files = Files.walk(directory)) {
-      markers =
-          files.filter(file -> file.getFileName().toString().startsWith("restored-")).toList();
-    }
-    assertThat(markers).hasSize(3);
-    try (TestCluster cluster = startCluster(directory)) {
-      cluster.execute("orders", "INSERT INTO item VALUES (2)");
-      cluster.getNodes().killAll();
-      for (Path marker : markers) {
-        Files.createFile(marker);
-      }
-      cluster.getNodes().startAll();
-      cluster.waitUntilServing();
-      assertThat(cluster.queryRows("orders", "SELECT id FROM item")).containsExactly("1", "2");
-    }
-  }
-
   @Test
   void diskFromBeforeTheFirstStartOfARestoreCatchesUp() throws Exception {
     Path directory = restoreElsewhere(root.resolve("plain"), "rolled-back");

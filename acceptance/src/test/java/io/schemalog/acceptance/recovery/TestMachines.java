@@ -44,7 +44,11 @@ final class TestMachines implements AutoCloseable {
   }
 
   void copyTemplate(String machine) {
-    FileTrees.copy(root.resolve("template"), getPath(machine));
+    copyMachine("template", machine);
+  }
+
+  void copyMachine(String source, String machine) {
+    FileTrees.copy(getPath(source), getPath(machine));
     machines.add(machine);
   }
 

@@ -1,6 +1,6 @@
 package io.schemalog.agent.state;
 
-import io.schemalog.catalog.LogPosition;
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.List;
@@ -44,18 +44,15 @@ public final class TermHistory {
     return new TermHistory((starts.size() < MAX_TERM_COUNT ? starts : starts.minus(0)).plus(start));
   }
 
-  /**
-   * Returns whether the entry at the applied index {@code position.index()} has {@code
-   * position.term()}, and false if that entry precedes the known terms.
-   */
-  public boolean contains(LogPosition position) {
-    long term = -1;
+  /** Returns the term of the applied entry at {@code index}, unless it precedes the known terms. */
+  public long findTerm(long index) {
+    long term = ReplicatedLog.NO_TERM;
     for (TermStart start : starts) {
-      if (start.index() <= position.index()) {
+      if (start.index() <= index) {
         term = start.term();
       }
     }
-    return term == position.term();
+    return term;
   }
 
   /**

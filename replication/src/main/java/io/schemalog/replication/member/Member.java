@@ -14,13 +14,10 @@ import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.ClockMessage;
-import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
-import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
-import io.schemalog.replication.message.PeerMessage.Uptime;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
@@ -310,11 +307,6 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
-  public long getLastJumpTerm() {
-    return consensus.getLastJumpTerm();
-  }
-
-  @Override
   public long lagMillis() {
     RaftNode raft = consensus.raft();
     boolean behind = applier.appliedIndex() < raft.leaderCommitIndex();
@@ -350,16 +342,13 @@ public final class Member implements ReplicatedLog {
   private void dispatch(Envelope envelope) {
     int sender = envelope.sender();
     switch (envelope.message()) {
-      case RaftMessage message -> consensus.receive(sender, envelope.incarnation(), message);
+      case RaftMessage message -> consensus.raft().receive(sender, envelope.incarnation(), message);
       case CheckpointRequest request -> transfer.onRequest(sender, request);
       case CheckpointChunk chunk -> transfer.onChunk(sender, chunk);
       case RepairRequest request -> repair.onRequest(sender, request);
       case RepairReply reply -> repair.onReply(sender, reply);
       case BackfillRequest request -> backfill.onRequest(sender, request);
       case BackfillReply reply -> backfill.onReply(sender, reply);
-      case NotRestored notice -> consensus.onNotRestored(sender, notice);
-      case Uptime uptime -> consensus.onUptime(sender, envelope.incarnation(), uptime);
-      case CopyNotice _ -> consensus.onCopyNotice(sender);
       case Hello _, ClockMessage _ -> {}
     }
     // Other handlers of this event loop iteration must not see a role that has just ended.

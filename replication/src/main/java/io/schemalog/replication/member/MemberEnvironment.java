@@ -1,7 +1,6 @@
 package io.schemalog.replication.member;
 
 import io.schemalog.replication.message.Envelope;
-import io.schemalog.replication.storage.MachineTime;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -17,11 +16,6 @@ public interface MemberEnvironment {
    */
   default boolean isClockUncertain() {
     return false;
-  }
-
-  /** Reads the machine's own clocks. */
-  default MachineTime readMachineTime() {
-    return MachineTime.readClocks();
   }
 
   /** Returns a generator whose sequence differs after every start. Used on the event loop. */

@@ -138,17 +138,6 @@ public sealed interface PeerMessage {
   /** Answers a {@link RepairRequest}; {@code entries} is empty if the sender lacks that entry. */
   record RepairReply(long index, long term, List<LogEntry> entries) implements PeerMessage {}
 
-  /** Stops a candidate whose log has entries that the sender's restore has discarded. */
-  record NotRestored(long recipientIncarnation, boolean isCertain) implements PeerMessage {}
-
-  /** Precedes the {@link ProbeReply} of a recovered member whose generation is above 0. */
-  record Uptime(long millis) implements PeerMessage {}
-
-  /**
-   * Precedes the {@link ProbeReply} of a member that has not recovered since its files were copied.
-   */
-  record CopyNotice() implements PeerMessage {}
-
   /**
    * Asks for the entries from {@code firstIndex} through {@code lastIndex}, which are of {@code
    * term}.

@@ -2,6 +2,8 @@ package io.schemalog.router.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.LogPosition;
+import java.util.Optional;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.NodeName;
@@ -31,7 +33,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   SchemaHistory history;
   ServerRole role;
   long term = 1;
-  long electedTermCount;
+
+  /** A term whose entries a rollback of the disks has replaced with others. */
+  long lostTerm = -1;
+
   long lagMillis;
   int termRequestCount;
   int datagramCount;
@@ -102,8 +107,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   }
 
   @Override
-  public long getLastJumpTerm() {
-    return term - electedTermCount;
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    return position.index() <= history.knownIndex()
+        ? Optional.of(position.term() != lostTerm)
+        : Optional.empty();
   }
 
   @Override

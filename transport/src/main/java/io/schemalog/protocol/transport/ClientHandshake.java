@@ -1,5 +1,8 @@
 package io.schemalog.protocol.transport;
 
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.RestoreIds;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
 import java.security.MessageDigest;
@@ -10,7 +13,7 @@ final class ClientHandshake implements FrameReceiver {
   private final Channel channel;
   private final Hello hello;
   private final String secret;
-  private final int shardCount;
+  private final ClusterConfig config;
   private final int generation;
   private final NettyConnection<?> connection;
 
@@ -18,13 +21,13 @@ final class ClientHandshake implements FrameReceiver {
       Channel channel,
       Hello hello,
       String secret,
-      int shardCount,
+      ClusterConfig config,
       int generation,
       NettyConnection<?> connection) {
     this.channel = channel;
     this.hello = hello;
     this.secret = secret;
-    this.shardCount = shardCount;
+    this.config = config;
     this.generation = generation;
     this.connection = connection;
   }
@@ -47,14 +50,16 @@ final class ClientHandshake implements FrameReceiver {
     }
 
     int peerShardCount = frame.readVarInt();
-    if (peerShardCount != shardCount) {
+    if (peerShardCount != config.shardCount()) {
       throw new HandshakeException(
           "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
-              .formatted(hello.serverName(), peerShardCount, shardCount));
+              .formatted(hello.serverName(), peerShardCount, config.shardCount()));
     }
-    if (frame.readVarInt() < getMinimumGeneration()) {
+    checkRestoreId(frame.readString());
+    // Peers and commands must still reach a former server, to fence or stop it.
+    if (frame.readVarInt() < generation && hello.service() == Service.TRACKER) {
       throw new HandshakeException(
-          "%s is older than its generation %d in this cluster.yaml; it has been replaced, or its machine was not restored"
+          "%s is older than its generation %d in this cluster.yaml; it has been replaced"
               .formatted(hello.serverName(), generation));
     }
     Hello.sendFrame(
@@ -64,15 +69,24 @@ final class ClientHandshake implements FrameReceiver {
     return connection;
   }
 
-  private int getMinimumGeneration() {
-    return switch (hello.service()) {
-      case TRACKER -> generation;
-      // A consumer may keep the file of a directory that had higher generations than a restored
-      // one.
-      case STREAM -> Math.min(generation, 1);
-      // Peers and commands must still reach a former server, to fence or stop it.
-      default -> 0;
-    };
+  /** A reader's file may precede the restore, since the servers check each of its positions. */
+  private void checkRestoreId(String peerId) {
+    RestoreIds ids = config.restoreIds();
+    boolean isAccepted =
+        peerId.equals(ids.current())
+            || hello.service() == Service.PROCESS
+            || (hello.credential() == Credential.STREAM && !ids.hasReplaced(peerId));
+    if (!isAccepted) {
+      throw new HandshakeException(
+          "%s belongs to %s, but this cluster.yaml to %s; %s"
+              .formatted(
+                  hello.serverName(),
+                  RestoreIds.describeId(peerId),
+                  RestoreIds.describeId(ids.current()),
+                  ids.hasReplaced(peerId)
+                      ? "its machine was not restored, or needs the restored cluster.yaml"
+                      : "restore all machines with one --id, and give the others their cluster.yaml"));
+    }
   }
 
   @Override

@@ -73,7 +73,7 @@ final class ServerHandshake implements FrameReceiver {
     }
     HostedNode.Instance instance =
         hello.service() == Service.PROCESS
-            ? new HostedNode.Instance(loop.getScope(), processServices, 0)
+            ? new HostedNode.Instance(loop.getScope(), processServices, loop.getDirectory().config())
             : dialedNode.findInstance();
     if (instance == null) {
       // Not a refusal, which would tell the client that retrying cannot help.
@@ -91,7 +91,8 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
 
           writer.writeVarInt(loop.getDirectory().config().shardCount());
-          writer.writeVarInt(instance.generation());
+          writer.writeString(instance.cluster().restoreIds().current());
+          writer.writeVarInt(instance.cluster().getNode(node).generation());
         });
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }

@@ -1,5 +1,7 @@
 package io.schemalog.workload.tracker;
 
+import io.schemalog.catalog.LogPosition;
+import java.util.Optional;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -175,6 +177,11 @@ final class ServerWorker implements Worker {
     public SchemaHistory getHistory() {
       return shard.history;
     }
+
+  @Override
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    return Optional.of(true);
+  }
 
     @Override
     public Heartbeat getHeartbeat() {
