@@ -121,8 +121,11 @@ final class EnvelopeCodec implements Codec<Envelope> {
           .add(
               9,
               TimeoutNow.class,
-              (request, writer) -> writer.writeVarLong(request.term()),
-              reader -> new TimeoutNow(readNumber(reader)))
+              (request, writer) -> {
+                writer.writeVarLong(request.term());
+                writer.writeBoolean(request.keepsRole());
+              },
+              reader -> new TimeoutNow(readNumber(reader), reader.readBoolean()))
           .add(
               10,
               CheckpointRequest.class,

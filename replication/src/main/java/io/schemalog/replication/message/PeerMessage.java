@@ -119,8 +119,13 @@ public sealed interface PeerMessage {
   record AppendRejected(long term, long previousIndex, long hintIndex, long hintTerm)
       implements RaftMessage {}
 
-  /** Tells the target of a leadership transfer to start an election without a pre-vote. */
-  record TimeoutNow(long term) implements RaftMessage {}
+  /**
+   * Tells the target of a leadership transfer to start an election without a pre-vote.
+   *
+   * @param keepsRole false if the target has a backlog and was not requested by name, so that it
+   *     passes the role on if the other follower catches up first
+   */
+  record TimeoutNow(long term, boolean keepsRole) implements RaftMessage {}
 
   /**
    * Asks for a chunk of a checkpoint whose index is at least {@code minimumIndex}. The reply starts

@@ -60,7 +60,7 @@ public final class RaftNode {
   private long followerRebuildEndMillis = Long.MIN_VALUE;
   private long rebuildWaitEndMillis = Long.MIN_VALUE;
 
-  /** The last term in which a leader asked this node to campaign. */
+  /** The last term in which a leader asked this node to campaign, and to keep the role. */
   private long transferTerm = NO_TERM;
 
   /**
@@ -213,7 +213,7 @@ public final class RaftNode {
       }
       case TimeoutNow request -> {
         if (adoptTerm(request.term()) && follower != null) {
-          transferTerm = context.term + 1;
+          transferTerm = request.keepsRole() ? context.term + 1 : NO_TERM;
           onElectionOutcome(Election.Outcome.PRE_VOTE_WON);
         }
       }
@@ -388,7 +388,7 @@ public final class RaftNode {
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
         context.recovering = false;
-        leader = new Leader(context, /* electedByTransfer= */ transferTerm == context.term);
+        leader = new Leader(context, /* keepsRoleWithBacklog= */ transferTerm == context.term);
       }
     }
   }

@@ -39,7 +39,7 @@ final class EnvelopeCodecTest {
           new PeerMessage.ClockRequest(-1),
           new PeerMessage.ClockReply(-1, 2),
           new AppendRejected(1, 2, 3, 4),
-          new TimeoutNow(1),
+          new TimeoutNow(1, true),
           new CheckpointRequest(1, 2, 3),
           new CheckpointChunk(1, 2, 3, new byte[] {4}),
           new RepairRequest(1, 2),
