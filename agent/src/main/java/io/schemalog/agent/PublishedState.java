@@ -1,6 +1,5 @@
 package io.schemalog.agent;
 
-import java.util.Optional;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
@@ -20,6 +19,7 @@ import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
 import io.schemalog.tracker.TableLineage;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -1,8 +1,8 @@
 package io.schemalog.tracker;
 
 import io.schemalog.catalog.LogPosition;
-import java.util.Optional;
 import io.schemalog.catalog.history.SchemaHistory;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The server that a {@link SchemaPublisher} speaks for. Called on the publisher's event loop. */

@@ -2,17 +2,16 @@ package io.schemalog.tracker;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.LogPosition;
-import io.schemalog.tracker.TrackerMessage.PositionChecked;
-import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.CatalogManifest;
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
@@ -20,6 +19,7 @@ import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
+import io.schemalog.tracker.TrackerMessage.PositionChecked;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
@@ -199,8 +199,11 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   private void checkPosition(Connection<TrackerMessage> source, LogPosition position) {
     Runnable sendReply =
         () -> {
-          source.send(new PositionChecked(position, host.containsPosition(position).orElse(false)));
-          writeHeartbeat(source, host.getHeartbeat());
+          boolean isInLog = host.containsPosition(position).orElse(false);
+          source.send(new PositionChecked(position, isInLog));
+          if (isInLog) {
+            writeHeartbeat(source, host.getHeartbeat());
+          }
         };
     if (host.containsPosition(position).isPresent()) {
       sendReply.run();

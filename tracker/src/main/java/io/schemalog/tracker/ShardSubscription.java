@@ -2,13 +2,12 @@ package io.schemalog.tracker;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.LogPosition;
-import io.schemalog.tracker.TrackerMessage.PositionChecked;
-import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
@@ -16,6 +15,7 @@ import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
+import io.schemalog.tracker.TrackerMessage.PositionChecked;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
@@ -206,7 +206,13 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       case Fetched reply -> fetcher.onFetched(reply);
       case Confirmed reply -> pending.onConfirmed(link, reply);
       case PositionChecked reply -> onPositionChecked(link, reply);
-      case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _, LimitHeartbeats _, CheckPosition _ ->
+      case Heartbeat _,
+          Subscribe _,
+          Fetch _,
+          Confirm _,
+          DeclineCompact _,
+          LimitHeartbeats _,
+          CheckPosition _ ->
           LOG.warn(
               "{} sent an unexpected {}",
               link.getStatus().node(),

@@ -80,7 +80,7 @@ public sealed interface TrackerMessage
     }
   }
 
-  /** Answers {@link CheckPosition}. A {@link Heartbeat} follows. */
+  /** Answers {@link CheckPosition}. A {@link Heartbeat} follows if {@code isInLog}. */
   record PositionChecked(LogPosition position, boolean isInLog) implements TrackerMessage {
     private void encode(ByteWriter writer) {
       position.encode(writer);

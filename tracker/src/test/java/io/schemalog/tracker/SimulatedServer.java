@@ -1,7 +1,5 @@
 package io.schemalog.tracker;
 
-import java.util.Optional;
-import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -10,12 +8,14 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A replicated history with its publisher. An entry is a prune floor and a change. */

@@ -2,7 +2,6 @@ package io.schemalog.tracker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
@@ -14,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;

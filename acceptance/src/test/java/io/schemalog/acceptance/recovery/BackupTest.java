@@ -159,7 +159,8 @@ final class BackupTest {
     for (String host : hosts) {
       Path machine = workDirectory.resolve(host);
       FileTrees.copy(path, machine);
-      assertThat(runRestore(backup, machine, "--host", host, "--id", "monday").requireSuccess()).contains("2 server");
+      assertThat(runRestore(backup, machine, "--host", host, "--id", "monday").requireSuccess())
+          .contains("2 server");
       assertThat(machine.resolve("cluster.yaml"))
           .hasSameTextualContentAs(workDirectory.resolve("127.0.0.1/cluster.yaml"));
       try (Stream<Path> servers = Files.list(machine.resolve("data"))) {
@@ -340,7 +341,9 @@ final class BackupTest {
     NodeName server = NodeName.server(0, 0);
     assertThatThrownBy(() -> restored.getNodes().startNodes(List.of(server), _ -> {}))
         .isInstanceOf(LaunchException.class);
-    assertThat(restored.getNodes().getLogFile(server)).content().contains("the data belongs to restore");
+    assertThat(restored.getNodes().getLogFile(server))
+        .content()
+        .contains("the data belongs to restore");
     FileTrees.delete(path.resolve("data"));
     Files.move(current, path.resolve("data"));
   }

@@ -4,8 +4,6 @@ import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.Consumer;
-import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.launcher.ClusterInitializer;
@@ -14,6 +12,7 @@ import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,7 +124,8 @@ final class SeveralMachinesTest {
     String usedId = readRestoreId();
     machines.execute("INSERT INTO item VALUES (2)");
     machines.killAll();
-    assertThat(runRestore(HOSTS.getFirst(), "--id", usedId).errors()).contains("has already served");
+    assertThat(runRestore(HOSTS.getFirst(), "--id", usedId).errors())
+        .contains("has already served");
     String output = runRestore(HOSTS.getFirst()).requireSuccess();
     String id = readRestoreId();
     assertThat(output).contains("--id " + id);
@@ -279,7 +280,8 @@ final class SeveralMachinesTest {
   private void restartServers(Consumer<Path> action) {
     List<NodeName> servers = NodeName.serversOf(0);
     servers.forEach(server -> getNodes(server).kill(server));
-    servers.forEach(server -> action.accept(getNodes(server).getDirectory().getDataDirectory(server)));
+    servers.forEach(
+        server -> action.accept(getNodes(server).getDirectory().getDataDirectory(server)));
     servers.forEach(server -> getNodes(server).start(server));
     waitUntil(
         "all servers have recovered",
@@ -300,7 +302,8 @@ final class SeveralMachinesTest {
   }
 
   private static void waitUntilLogged(LocalCluster nodes, NodeName node, String text) {
-    waitUntil(node + " logs " + text, () -> Files.readString(nodes.getLogFile(node)).contains(text));
+    waitUntil(
+        node + " logs " + text, () -> Files.readString(nodes.getLogFile(node)).contains(text));
   }
 
   private String readEvents(String machine) {
@@ -319,7 +322,8 @@ final class SeveralMachinesTest {
 
   private void runRestoreWithUnreachablePeers(String host, String id) throws IOException {
     Path file = machines.getPath(host).resolve("cluster.yaml");
-    Files.writeString(file, Files.readString(file).replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
+    Files.writeString(
+        file, Files.readString(file).replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
     runRestore(host, "--id", id).requireSuccess();
     Files.writeString(file, Files.readString(file).replace("127.0.1.", "127.0.0."));
   }
@@ -331,7 +335,9 @@ final class SeveralMachinesTest {
   }
 
   private CommandResult runRestore(String host, String... options) {
-    String command = "restore %s --host %s %s".formatted(root.resolve("backup"), host, String.join(" ", options));
+    String command =
+        "restore %s --host %s %s"
+            .formatted(root.resolve("backup"), host, String.join(" ", options));
     return machines.runCommand(host, command.strip());
   }
 

@@ -1,8 +1,8 @@
 package io.schemalog.agent.state;
 
-import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.replication.ReplicatedLog;
 import java.util.List;
 import org.pcollections.PVector;
 import org.pcollections.TreePVector;

@@ -3,7 +3,6 @@ package io.schemalog.cli.backup;
 import static io.schemalog.launcher.ServerDirectories.STAGING_NAME;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.agent.RestoreIdMarker;
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.codec.file.DurableDirectories;
@@ -16,6 +15,7 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.replication.storage.LocalDisk;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,6 +1,5 @@
 package io.schemalog.cli.backup;
 
-import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
@@ -14,6 +13,7 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
@@ -82,7 +82,8 @@ public final class RestoreCommand implements Runnable {
         createDirectory(source);
       }
       try (var _ = cluster.lock()) {
-        restoreServers(manifest, source, isNew ? cluster.open() : openStoppedDirectory(source), isNew);
+        restoreServers(
+            manifest, source, isNew ? cluster.open() : openStoppedDirectory(source), isNew);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore " + backup + ": " + e, e);
@@ -196,9 +197,7 @@ public final class RestoreCommand implements Runnable {
     ClusterConfig config = new ClusterConfig(source.clusterId(), target.settings(), target.nodes());
     for (NodeConfig server : target.servers()) {
       int generation =
-          Math.max(
-              source.getNode(server.name()).generation() + 1,
-              server.generation());
+          Math.max(source.getNode(server.name()).generation() + 1, server.generation());
       config = config.withNode(new NodeConfig(server.name(), server.address(), generation));
     }
     return config;

@@ -3,8 +3,8 @@ package io.schemalog.protocol.cluster;
 import static io.schemalog.protocol.cluster.YamlDocument.getText;
 
 import java.util.ArrayList;
-import java.util.List;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -71,7 +71,9 @@ public final class ClusterFile {
     if (!hasVersion || clusterId == null) {
       throw new IllegalArgumentException((hasVersion ? "cluster_id" : "version") + " is missing");
     }
-    return new ClusterConfig(clusterId, settings, nodes.values()).withMysql(mysql).withRestoreIds(RestoreIds.of(restoreId, formerRestoreIds));
+    return new ClusterConfig(clusterId, settings, nodes.values())
+        .withMysql(mysql)
+        .withRestoreIds(RestoreIds.of(restoreId, formerRestoreIds));
   }
 
   private void parseTopLevelEntry(String key, Node value) {

@@ -129,9 +129,7 @@ final class Election {
 
   void answerVoteRequest(int candidate, long incarnation, VoteRequest request) {
     int comparison = compareWithOwnLog(request);
-    boolean eligible =
-        comparison >= 0
-            && (request.lastIndex() > 0 || context.host.mayCreateLog());
+    boolean eligible = comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
     boolean granted =
         request.preVote()
             ? decidePreVote(candidate, request, eligible, comparison)

@@ -43,5 +43,4 @@ final class TermProbe {
     hasReplied[peer] = true;
     return hasReplied[context.peers[0]] && hasReplied[context.peers[1]];
   }
-
 }

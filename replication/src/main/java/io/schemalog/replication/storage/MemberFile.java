@@ -1,9 +1,9 @@
 package io.schemalog.replication.storage;
 
-import java.util.OptionalLong;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.message.Generations;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

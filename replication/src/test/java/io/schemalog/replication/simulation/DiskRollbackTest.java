@@ -2,12 +2,12 @@ package io.schemalog.replication.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.function.UnaryOperator;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.raft.RaftNode;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -54,7 +54,8 @@ final class DiskRollbackTest {
             () -> {
               // The seed makes both runs equal up to here.
               simulation.faults().cutAllPower();
-              simulation.setMemberRandom(plantFault.apply(new SplittableRandom(continuation * SEED_COUNT + seed)));
+              simulation.setMemberRandom(
+                  plantFault.apply(new SplittableRandom(continuation * SEED_COUNT + seed)));
               simulation.addInvariant(
                   new Invariant() {
                     @Override

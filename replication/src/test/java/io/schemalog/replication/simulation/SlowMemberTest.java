@@ -115,7 +115,10 @@ final class SlowMemberTest extends ScriptedScenario {
     runScenario(() -> {
       Member member = delayOneReplica();
       SimulatedProcess lagging =
-          replicas.stream().filter(replica -> replica.member().equals(member)).findFirst().orElseThrow();
+          replicas.stream()
+              .filter(replica -> replica.member().equals(member))
+              .findFirst()
+              .orElseThrow();
       application.blockApply(lagging);
       runFor(3 * TIMEOUT);
       primary.member().transferLeadership(NO_MEMBER, _ -> {});

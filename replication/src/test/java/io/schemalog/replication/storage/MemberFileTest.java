@@ -32,5 +32,4 @@ final class MemberFileTest {
     assertThatThrownBy(() -> new MemberFile(disk, 7, 0, new Generations(1, 0, 0)))
         .hasMessageContaining("generation 1 has replaced");
   }
-
 }

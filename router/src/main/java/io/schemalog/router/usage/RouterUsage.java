@@ -58,7 +58,8 @@ public final class RouterUsage {
    * Loads {@code file}. If it is missing or unreadable, the records start now. So they do if it is
    * of another restore: restored data may have been used through another cluster.
    */
-  public RouterUsage(Path file, long heapBytes, int loopCount, int lowestGeneration, String restoreId) {
+  public RouterUsage(
+      Path file, long heapBytes, int loopCount, int lowestGeneration, String restoreId) {
     this.dataId = UsageFile.formatDataId(lowestGeneration, restoreId);
     this.file = file;
     this.bytesPerLoop = heapBytes / HEAP_DIVISOR / loopCount;
@@ -68,9 +69,7 @@ public final class RouterUsage {
       new UsageFile(false, saved.chunksByLoop(), dataId).write(file);
       loaded =
           new UsageFile(
-              saved.isFinal() && saved.dataId().equals(dataId),
-              saved.chunksByLoop(),
-              dataId);
+              saved.isFinal() && saved.dataId().equals(dataId), saved.chunksByLoop(), dataId);
     } catch (NoSuchFileException _) {
       // This is the router's first start.
     } catch (IOException e) {

@@ -2,11 +2,11 @@ package io.schemalog.router.usage;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.codec.file.FileOwners;
+import io.schemalog.protocol.cluster.RestoreIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -48,8 +48,9 @@ record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop, String dataId
         reader.readBoolean(),
         reader.readList(_ -> reader.readList(ByteReader::readBytes)),
         version == FORMAT_VERSION
- ? reader.readString()
- : formatDataId(reader.remaining() > Integer.BYTES ? reader.readVarInt() : 0, RestoreIds.NO_ID));
+            ? reader.readString()
+            : formatDataId(
+                reader.remaining() > Integer.BYTES ? reader.readVarInt() : 0, RestoreIds.NO_ID));
   }
 
   /** Replaces {@code file} atomically and durably. */

@@ -3,7 +3,6 @@ package io.schemalog.router.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.LogPosition;
-import java.util.Optional;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.NodeName;
@@ -20,6 +19,7 @@ import io.schemalog.tracker.SchemaPublisher;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A server with a real schema publisher, whose answers to queries the test gives one by one. */

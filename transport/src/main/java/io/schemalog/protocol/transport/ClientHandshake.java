@@ -1,10 +1,10 @@
 package io.schemalog.protocol.transport;
 
-import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.cluster.RestoreIds;
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.RestoreIds;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 

@@ -19,11 +19,7 @@ public final class HostedNode {
 
   /** Offers {@code services} until {@code nodeLoop}, which must be on the node's thread, stops. */
   public void offerServices(NettyEventLoop nodeLoop, ServiceRegistry services) {
-    instance =
-        new Instance(
-            nodeLoop.getScope(),
-            services,
-            nodeLoop.getDirectory().config());
+    instance = new Instance(nodeLoop.getScope(), services, nodeLoop.getDirectory().config());
   }
 
   /** Releases the state of the node, which has stopped. */

@@ -73,7 +73,8 @@ final class ServerHandshake implements FrameReceiver {
     }
     HostedNode.Instance instance =
         hello.service() == Service.PROCESS
-            ? new HostedNode.Instance(loop.getScope(), processServices, loop.getDirectory().config())
+            ? new HostedNode.Instance(
+                loop.getScope(), processServices, loop.getDirectory().config())
             : dialedNode.findInstance();
     if (instance == null) {
       // Not a refusal, which would tell the client that retrying cannot help.

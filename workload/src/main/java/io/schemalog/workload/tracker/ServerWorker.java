@@ -1,7 +1,6 @@
 package io.schemalog.workload.tracker;
 
 import io.schemalog.catalog.LogPosition;
-import java.util.Optional;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -20,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -178,10 +178,10 @@ final class ServerWorker implements Worker {
       return shard.history;
     }
 
-  @Override
-  public Optional<Boolean> containsPosition(LogPosition position) {
-    return Optional.of(true);
-  }
+    @Override
+    public Optional<Boolean> containsPosition(LogPosition position) {
+      return Optional.of(true);
+    }
 
     @Override
     public Heartbeat getHeartbeat() {
