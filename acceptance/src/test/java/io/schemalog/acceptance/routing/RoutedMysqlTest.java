@@ -165,9 +165,19 @@ class RoutedMysqlTest {
       assertThat(queryRows(other, state)).containsExactly("+00:00|1970-01-01 00:00:00|code");
 
       execute(changed, "INSERT INTO local_log (note) VALUES ('generated')");
+      execute(changed, "INSERT INTO local_log (id, note) VALUES (500, 'given')");
       assertThat(queryRows(changed, "SELECT LAST_INSERT_ID()"))
           .isEqualTo(fleet.queryDirectly(0, "SELECT id FROM local_log WHERE note = 'generated'"));
       assertThat(queryRows(other, "SELECT LAST_INSERT_ID()")).containsExactly("0");
+
+      other.setAutoCommit(false);
+      assertError(other, "SHOW VARIABLES LIKE 'auto%'", 1235, "autocommit");
+      assertThat(queryRows(other, "SHOW VARIABLES LIKE 'time_zone'"))
+          .containsExactly("time_zone|+00:00");
+      execute(other, "INSERT INTO local_log (id, note) VALUES (600, @@time_zone)");
+      execute(other, "SET time_zone = '+03:00'");
+      assertThat(queryRows(other, "SELECT note, @@time_zone FROM local_log WHERE id = 600"))
+          .containsExactly("+00:00|+03:00");
     }
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.router.forwarding;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.router.forwarding.ClientStatement.SessionValue;
 import io.schemalog.sql.dml.DmlParser;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,19 +43,15 @@ public record ForwardingParser(
           "transaction_read_only", SessionValue.READ_ONLY,
           "warning_count", SessionValue.WARNING_COUNT);
 
+  private static final int MAX_NAME_LENGTH = 64;
+  private static final Set<String> MODE_VARIABLES =
+      Set.of(ReplayedSettings.AUTOCOMMIT, ReplayedSettings.READ_ONLY);
+
   /** The first words after {@code SHOW [EXTENDED] [FULL]} that are followed by FROM and a table. */
   private static final String[] TABLE_SHOWS = {"COLUMNS", "FIELDS", "INDEX", "INDEXES", "KEYS"};
 
   private static final String[] OTHER_SHOWS = {
-    "CHARACTER",
-    "CHARSET",
-    "COLLATION",
-    "ENGINES",
-    "GRANTS",
-    "TABLE",
-    "TABLES",
-    "TRIGGERS",
-    "VARIABLES"
+    "CHARACTER", "CHARSET", "COLLATION", "ENGINES", "GRANTS", "TABLE", "TABLES", "TRIGGERS"
   };
 
   /** Throws error 1064 for a syntax error, and 1235 for what routers cannot forward. */
@@ -133,7 +131,7 @@ public record ForwardingParser(
 
   private ClientStatement checkDml(String text, DmlStatement statement) {
     List<String> connectionFunctions = statement.listConnectionFunctions();
-    boolean readsAutocommit = false;
+    boolean readsTransactionMode = false;
     if (!connectionFunctions.isEmpty()
         || statement.hasFeature(DmlStatement.Feature.SYSTEM_VARIABLE)) {
       ClientStatement local = parseLocalSelect(text);
@@ -149,7 +147,7 @@ public record ForwardingParser(
                     ? ", other than alone in a SELECT and without an argument,"
                     : ""));
       }
-      readsAutocommit = checkVariables(text);
+      readsTransactionMode = checkVariables(text);
     }
     if (!statement.listStoredFunctions().isEmpty()) {
       throw createRefusal("The stored function " + statement.listStoredFunctions().getFirst());
@@ -169,7 +167,7 @@ public record ForwardingParser(
                 .formatted(table.database(), table.name(), database));
       }
     }
-    return ForwardedSql.ofStatement(statement, readsMetadata, readsAutocommit);
+    return ForwardedSql.ofStatement(statement, readsMetadata, readsTransactionMode);
   }
 
   private static void refuseFeature(
@@ -179,21 +177,21 @@ public record ForwardingParser(
     }
   }
 
-  /** Refuses the variables that only the router knows, and returns whether it reads autocommit. */
+  /** Refuses the variables that only the router knows, and returns whether it reads a mode. */
   private boolean checkVariables(String text) {
     TokenCursor cursor = new TokenCursor(text, dialect);
-    boolean readsAutocommit = false;
+    boolean readsTransactionMode = false;
     while (!cursor.isAtEnd()) {
       String name = readSessionVariable(cursor);
       if (name == null) {
         cursor.readToken();
-      } else if (name.equals("autocommit")) {
-        readsAutocommit = true;
+      } else if (MODE_VARIABLES.contains(name)) {
+        readsTransactionMode = true;
       } else if (SESSION_VARIABLES.containsKey(name) || name.equals("error_count")) {
         throw createRefusal("@@" + name + ", other than alone in a SELECT,");
       }
     }
-    return readsAutocommit;
+    return readsTransactionMode;
   }
 
   private static @Nullable String readSessionVariable(TokenCursor cursor) {
@@ -235,15 +233,19 @@ public record ForwardingParser(
 
   private @Nullable ForwardedSql parseShow(TokenCursor cursor) {
     String table = null;
+    boolean readsTransactionMode = false;
     if (cursor.acceptAny("DESCRIBE", "DESC", "EXPLAIN")
         || cursor.accept("SHOW", "CREATE", "TABLE")) {
       table = cursor.readTableName().name();
     } else if (cursor.accept("SHOW")) {
       cursor.accept("EXTENDED");
-      cursor.acceptAny("FULL", "SESSION", "GLOBAL");
+      boolean isGlobal = cursor.accept("GLOBAL");
+      cursor.acceptAny("FULL", "SESSION");
       if (cursor.acceptAny(TABLE_SHOWS)) {
         cursor.expectAny("FROM", "IN");
         table = cursor.readTableName().name();
+      } else if (cursor.accept("VARIABLES")) {
+        readsTransactionMode = !isGlobal && mayListMode(cursor);
       } else if (!cursor.acceptAny(OTHER_SHOWS)) {
         return null;
       }
@@ -259,7 +261,28 @@ public record ForwardingParser(
       }
       parameterCount += token.matches("?") ? 1 : 0;
     }
-    return ForwardedSql.ofShow(table == null ? null : foldName(table), parameterCount);
+    return ForwardedSql.ofShow(
+        table == null ? null : foldName(table), parameterCount, readsTransactionMode);
+  }
+
+  /** Returns false only if the filter of a SHOW VARIABLES excludes both {@link #MODE_VARIABLES}. */
+  private static boolean mayListMode(TokenCursor cursor) {
+    boolean hasPattern = false;
+    for (int distance = 0; cursor.peekToken(distance).kind() != Token.Kind.END; distance++) {
+      Token token = cursor.peekToken(distance);
+      if (token.kind() == Token.Kind.STRING && token.value().length() <= MAX_NAME_LENGTH) {
+        hasPattern = true;
+        if (MODE_VARIABLES.stream()
+            .anyMatch(
+                name -> WildcardSyntax.LIKE_IGNORING_CASE.matches(token.value().strip(), name))) {
+          return true;
+        }
+      } else if (Stream.of("LIKE", "WHERE", "Variable_name", "=", "IN", "OR", "(", ",", ")")
+          .noneMatch(token::matches)) {
+        return true;
+      }
+    }
+    return !hasPattern;
   }
 
   private static boolean isOperator(Token token) {

@@ -11,13 +11,11 @@ import io.schemalog.sql.parser.SqlDialect;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -259,14 +257,6 @@ public final class ReplayedSettings {
     ReplayedSettings confirmed = new ReplayedSettings(login, defaults, literals);
     confirmed.checkLiteralCharacterSet();
     return confirmed;
-  }
-
-  /** Returns whether both have the same variables, apart from the isolation level. */
-  public boolean fitsTransactionOf(ReplayedSettings other) {
-    return Stream.concat(literalsByName.keySet().stream(), other.literalsByName.keySet().stream())
-        .allMatch(name ->
-            name.equals(ISOLATION)
-                || Objects.equals(literalsByName.get(name), other.literalsByName.get(name)));
   }
 
   /** A conversion of string literals could change the value that selects a shard. */

@@ -146,8 +146,6 @@ final class ForwardedCall extends ShardCall {
                   SqlError.NO_PRIMARY,
                   "The transaction was rolled back on shard %d: %s"
                       .formatted(shard.getNumber(), reason)));
-        } else if (readsReplica) {
-          moveToPrimary();
         } else {
           triedMembers |= source.getMemberBit();
           retry(RoutingMetrics.Retry.NOT_PRIMARY);
@@ -171,7 +169,9 @@ final class ForwardedCall extends ShardCall {
 
   private void replan(QueryResponse.DefinitionDiffers differs) {
     if (readsReplica) {
-      moveToPrimary();
+      // A definition alone does not show whether a replica's names mean what they do in the view.
+      readsReplica = false;
+      retry(RoutingMetrics.Retry.SERVER_BEHIND);
       return;
     }
     try {
@@ -186,12 +186,6 @@ final class ForwardedCall extends ShardCall {
     } catch (SqlException e) {
       fail(e);
     }
-  }
-
-  /** A definition alone does not show whether a replica's names mean what they do in the view. */
-  private void moveToPrimary() {
-    readsReplica = false;
-    retry(RoutingMetrics.Retry.SERVER_BEHIND);
   }
 
   @Override

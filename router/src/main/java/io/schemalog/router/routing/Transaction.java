@@ -83,10 +83,6 @@ public final class Transaction {
     return savepoints;
   }
 
-  public boolean hasBranches() {
-    return !branches.isEmpty();
-  }
-
   /** Returns a shard on which it has written or locked rows, or -1. */
   int findLockedShard() {
     for (Branch branch : branches.values()) {

@@ -40,7 +40,7 @@ final class ForwardedSet {
             instanceof ForwardedSql sql)
         || !sql.getTables().isEmpty()
         || sql.getParameterCount() > 0
-        || sql.readsAutocommit()) {
+        || sql.readsTransactionMode()) {
       throw ForwardingParser.createRefusal("This expression in SET");
     }
     session.queryRow(evaluation, settings, values -> confirmValues(set.withValues(values)));
@@ -83,7 +83,7 @@ final class ForwardedSet {
     if (commits) {
       state.commit(finish);
     } else {
-      state.checkSettings(confirmed);
+
       finish.run();
     }
   }

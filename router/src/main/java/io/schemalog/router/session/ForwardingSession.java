@@ -18,6 +18,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.router.forwarding.ClientStatement;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
+import io.schemalog.router.forwarding.KeyOrigin;
 import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.ServerDefaults;
 import io.schemalog.router.forwarding.SetStatement;
@@ -29,7 +30,9 @@ import io.schemalog.router.routing.Savepoints;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,10 +43,16 @@ import org.jspecify.annotations.Nullable;
 final class ForwardingSession implements SessionHandler {
   private static final @Nullable Object[] NO_ARGUMENTS = {};
 
+  /** The syntax trees of shorter statements are bounded by the connection limit. */
+  private static final int MAX_UNCHARGED_LENGTH = 256;
+
   /** A prepared statement, which keeps the target of its prepare. Compared by identity. */
   static final class Prepared implements SessionHandler.Statement {
     /** Estimates a syntax tree and its routing plans, for each byte of text. */
     private static final int PARSED_BYTES_PER_BYTE = 24;
+
+    /** The number of tokens is limited, so a longer text consists of literals. */
+    private static final int MAX_TREE_BYTES = 8 << 20;
 
     final ForwardingParser parser;
     final Target target;
@@ -57,6 +66,10 @@ final class ForwardingSession implements SessionHandler {
       this.parsed = parsed;
     }
 
+    static long estimateTreeBytes(byte[] sql) {
+      return Math.min((long) PARSED_BYTES_PER_BYTE * sql.length, MAX_TREE_BYTES);
+    }
+
     @Override
     public int getParameterCount() {
       return parsed instanceof ForwardedSql forwarded ? forwarded.getParameterCount() : 0;
@@ -64,7 +77,7 @@ final class ForwardingSession implements SessionHandler {
 
     @Override
     public long estimateParsedBytes() {
-      return (long) PARSED_BYTES_PER_BYTE * sql.length;
+      return estimateTreeBytes(sql);
     }
 
     @Override
@@ -196,11 +209,13 @@ final class ForwardingSession implements SessionHandler {
       return;
     }
     ForwardingParser parser = state.getSettings().getParser();
+    if (sql.length > MAX_UNCHARGED_LENGTH) {
+      connection.reserveCommandMemory(Prepared.estimateTreeBytes(sql));
+    }
     if (sql.length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
       continuation.accept(parser.parseStatement(sql));
     } else {
-      connection.reserveCommandMemory(
-          (long) Prepared.PARSED_BYTES_PER_BYTE * Math.min(sql.length, 1 << 20));
+
       backgroundParser.parseText(_ -> parser.parseStatement(sql), continuation);
     }
   }
@@ -343,8 +358,9 @@ final class ForwardingSession implements SessionHandler {
     if (kind != PlanKind.SELECT) {
       requireWritable(selected);
     }
-    if (sql.readsAutocommit() && !state.isAutocommit()) {
-      throw ForwardingParser.createRefusal("@@autocommit, other than alone in a SELECT,");
+    if (sql.readsTransactionMode() && (!state.isAutocommit() || state.isSessionReadOnly())) {
+      throw ForwardingParser.createRefusal(
+          "Reading a changed autocommit or transaction_read_only, other than alone in a SELECT,");
     }
     boolean usesTables = !sql.getTables().isEmpty();
     Transaction transaction = usesTables ? state.joinTransaction() : null;
@@ -495,21 +511,25 @@ final class ForwardingSession implements SessionHandler {
     /** The reply also has an id that the statement has given, or that of an updated row. */
     private void recordInsertId() {
       var insert = sql.findInsert();
-      List<TableDefinition> definitions =
-          insert == null
-              ? List.of()
-              : context.getRouter().listDefinitions(insert.table().name().name(), selected);
-      boolean isGenerated =
-          insert != null
-              && !definitions.isEmpty()
-              && (insert.updates().isEmpty()
-                  || (insert.rows().size() == 1
-                      && reply.getAffectedRows() == 1
-                      && !connection.countsFoundRows()))
-              && definitions.stream()
-                  .allMatch(
-                      definition -> ForwardedSql.generatesAllKeys(insert, definition, arguments));
-      state.setLastInsertId(isGenerated ? reply.getLastInsertId() : null);
+      Set<KeyOrigin> origins = new HashSet<>();
+      if (insert != null) {
+        for (TableDefinition definition :
+            context.getRouter().listDefinitions(insert.table().name().name(), selected)) {
+          origins.add(KeyOrigin.of(insert, definition, arguments));
+        }
+      }
+      if (insert != null && origins.equals(Set.of(KeyOrigin.GENERATED))) {
+        // Under FOUND_ROWS, an upsert that changes nothing counts 1 too.
+        boolean isOneRow = insert.rows().size() == 1;
+        if (insert.updates().isEmpty()
+            || (isOneRow && reply.getAffectedRows() == 1 && !connection.countsFoundRows())) {
+          state.setLastInsertId(reply.getLastInsertId());
+        } else if (!isOneRow || reply.getAffectedRows() == 1) {
+          state.setLastInsertId(null);
+        }
+      } else if (!origins.equals(Set.of(KeyOrigin.GIVEN))) {
+        state.setLastInsertId(null);
+      }
     }
   }
 }

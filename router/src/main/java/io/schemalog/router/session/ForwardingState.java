@@ -57,21 +57,9 @@ final class ForwardingState {
     return requireNonNull(settings);
   }
 
-  /** Throws error 1235 if the open transaction's connections have other settings. */
-  void checkSettings(ReplayedSettings updated) {
-    if (transaction != null
-        && transaction.hasBranches()
-        && !updated.fitsTransactionOf(getSettings())) {
-      throw ForwardingParser.createRefusal(
-          "Changing a variable after the first statement of a transaction");
-    }
-  }
-
   void setSettings(ReplayedSettings updated) {
     settings = updated;
-    if (transaction == null || !transaction.hasBranches()) {
-      transactionSettings = null;
-    }
+    transactionSettings = null;
     connection.setStatementCharacterSet(updated.getParser().characterSet());
     connection.setResultCharacterSet(updated.getResultCharacterSet());
   }
@@ -204,7 +192,7 @@ final class ForwardingState {
   long getLastInsertId() {
     if (lastInsertId == null) {
       throw ForwardingParser.createRefusal(
-          "LAST_INSERT_ID() after an insert that may have given its own id");
+          "LAST_INSERT_ID() after an insert that may or may not have generated an id");
     }
     return lastInsertId;
   }
