@@ -6,6 +6,7 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.source.MysqlSession;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
@@ -118,6 +119,25 @@ final class MysqlServerCheckTest {
         .containsExactly(List.of("2020-01-01 03:00:00"));
     assertThat(queryRows("SHOW CREATE TABLE shop.z").toString())
         .contains("timestamp NULL DEFAULT '2020-01-01 03:00:00'");
+  }
+
+  @Test
+  void repairFillsRowsInTheServersTimeZone(@TempDir Path directory) throws Exception {
+    shard.execute("CREATE TABLE repaired (id INT KEY)", "INSERT repaired VALUES (1)");
+    shard.waitUntilSaved();
+    Path file =
+        Files.writeString(
+            directory.resolve("dump.sql"),
+            "SET time_zone = '+00:00'; CREATE TABLE repaired (id INT KEY, created DATETIME DEFAULT CURRENT_TIMESTAMP, due TIMESTAMP NULL DEFAULT '2020-01-01 00:00:00');");
+    String script =
+        shard.run("schema", "diff", "--file", file.toString(), "--repair").requireSuccess();
+
+    shard.execute(script.replaceAll("(?m)^--.*\\n", "").strip().split(";\\s*"));
+
+    assertThat(
+            queryRows(
+                "SELECT ABS(TIMESTAMPDIFF(HOUR, created, NOW())), CONCAT(due) FROM shop.repaired"))
+        .containsExactly(List.of("0", "2020-01-01 09:00:00"));
   }
 
   @Test

@@ -84,7 +84,7 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
   String formatPreamble(int shard) {
     return """
     -- Run this section alone, on the primary among %s.
-    SET NAMES utf8mb4, time_zone = '+00:00', explicit_defaults_for_timestamp = ON, sql_mode =
+    SET NAMES utf8mb4, time_zone = DEFAULT, explicit_defaults_for_timestamp = ON, sql_mode =
       IF(GTID_SUBSET('%s', @@GLOBAL.gtid_executed), 'STRICT_ALL_TABLES', 'this server is not in shard %d');
     USE %s;\
     """

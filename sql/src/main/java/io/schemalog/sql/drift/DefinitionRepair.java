@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.ZonedDefaults;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
 import io.schemalog.sql.ddl.render.TableText;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
@@ -131,7 +132,9 @@ final class DefinitionRepair {
           mysql == null || repair.statements().isEmpty()
               ? repair.statements()
               : new MysqlRepair(mysql, number, table, getCurrentName(shard), actual, repair)
-                  .createStatements(() -> readIntendedText(mysql));
+                  .createStatements(() -> readIntendedText(mysql)).stream()
+                      .map(sql -> ZonedDefaults.addOffsets(sql, repair.result()))
+                      .toList();
       script.addStatements(number, repair.losses(), statements);
       countShards(actual, -1);
       countShards(repair.result(), 1);
