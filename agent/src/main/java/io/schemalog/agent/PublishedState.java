@@ -1,5 +1,7 @@
 package io.schemalog.agent;
 
+import io.schemalog.agent.state.EndCheck;
+
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
@@ -136,6 +138,11 @@ record PublishedState(
   @Override
   public @Nullable TimeCoverage findTimeCoverage() {
     return backend.findTimeCoverage();
+  }
+
+  @Override
+  public EndCheck createEndCheck() {
+    return backend.createEndCheck();
   }
 
   @Override

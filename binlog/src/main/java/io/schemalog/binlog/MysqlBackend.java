@@ -1,5 +1,7 @@
 package io.schemalog.binlog;
 
+import io.schemalog.agent.state.EndCheck;
+
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
@@ -191,6 +193,13 @@ final class MysqlBackend implements ShardBackend {
       snapshots.openSnapshot(
           tailer::findVerifiedServer, filter, context.loop(), onOpened, onFailed);
     }
+  }
+
+  @Override
+  public EndCheck createEndCheck() {
+    return tailer == null
+        ? () -> new EndCheck.Outcome.Unknown("the server is not the leader")
+        : tailer.createEndCheck();
   }
 
   @Override

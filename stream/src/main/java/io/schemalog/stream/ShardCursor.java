@@ -112,7 +112,7 @@ final class ShardCursor {
     subscription = null;
     locator = needsPrimary() ? new StartLocator(next) : null;
     if (locator != null) {
-      return locator.createFirstRequest();
+      return locator.createFirstRequest(options.untilNow());
     }
     Origin origin = isInSnapshot() ? Origin.SNAPSHOT : Origin.EARLIEST;
     LogMark mark =

@@ -1,5 +1,6 @@
 package io.schemalog.stream;
 
+
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Clock;
@@ -32,7 +33,11 @@ final class StartLocator {
     return start instanceof StartPoint.Time || start instanceof StartPoint.Now;
   }
 
-  Request createFirstRequest() {
+  /** {@code isBounded} is whether the reader stops at the end that it locates. */
+  Request createFirstRequest(boolean isBounded) {
+    if (isBounded) {
+      return new StreamMessage.AwaitEnd();
+    }
     return isTime(start) ? new ReadClock() : new Locate(null);
   }
 

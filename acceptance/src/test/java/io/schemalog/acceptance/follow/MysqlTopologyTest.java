@@ -1,5 +1,10 @@
 package io.schemalog.acceptance.follow;
 
+import io.schemalog.stream.ChangeStreamReader;
+import java.util.List;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
@@ -31,8 +36,8 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     replica.replicateFrom(unlisted);
     otherReplica.replicateFrom(unlisted);
     shard.execute("INSERT item (id) VALUES (2)");
-    shard.waitUntilSaved();
-    assertThat(shard.readRows()).hasSize(2);
+    shard.mysql.waitForReplicas();
+ assertThat(shard.readRows()).hasSize(2);
 
     primary.execute("SET GLOBAL read_only = " + !staysWritable);
     unlisted.execute(
@@ -42,8 +47,11 @@ final class MysqlTopologyTest extends FollowedShardFixture {
         "INSERT shop.item (id) VALUES (3)");
     ReplicaSet.waitUntilExecuted(replica, ReplicaSet.queryExecutedSet(unlisted));
 
-    SourceStatus status =
-        shard.waitForStatus(current -> String.valueOf(current.problem()).contains("is not listed"));
+    CommandResult stream = shard.run("stream", "--from=earliest", "--until=now");
+    assertThat(stream.errors()).contains("is not listed");
+    assertThat(stream.exitStatus()).isOne();
+    SourceStatus status = shard.getStatus();
+    assertThat(status.problem()).contains("is not listed");
     assertThat(status.state()).isEqualTo(SourceStatus.State.WAITING);
     assertThat(
             shard
@@ -54,7 +62,32 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     primary.replicateFrom(unlisted);
     listServers("", primary, replica, otherReplica, unlisted).requireSuccess();
     shard.waitForStatus(current -> current.servers().size() == 4 && current.problem() == null);
-    FollowedShard.waitUntil(() -> shard.readRows().size() == 3);
+    assertThat(shard.readRows()).hasSize(3);
+  }
+
+  @Test
+  void boundedReaderWaitsForEvidenceOfThePrimaryAndGetsTheBacklog() throws Exception {
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    // The leader sees only the former primary, which stays writable.
+    shard.executeOnReplicas("STOP REPLICA", "SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "ALTER USER schemalog ACCOUNT LOCK");
+    shard.mysql.promote(replica);
+    otherReplica.replicateFrom(replica);
+    shard.execute("INSERT item (id) VALUES (1)", "INSERT item (id) VALUES (2)");
+    
+    ReplicaSet.waitUntilExecuted(otherReplica, ReplicaSet.queryExecutedSet(replica));
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitForStatus(status -> status.servers().getFirst().role().equals("primary"));
+
+    try (ChangeStreamReader reader =
+        ChangeStreamReader.open(shard.cluster, new ReaderOptions("bounded").from(StartPoint.EARLIEST).untilNow(true))) {
+      assertThat(shard.run("schema", "show", "--table=item", "--shard=0", "--at=" + Instant.now()).exitStatus()).isEqualTo(3);
+      for (LocalMysql server : List.of(replica, otherReplica)) {
+        server.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "ALTER USER schemalog ACCOUNT UNLOCK");
+      }
+
+      assertThat(countSnapshotRows(reader, "item")).isEqualTo(2);
+    }
   }
 
   @Test

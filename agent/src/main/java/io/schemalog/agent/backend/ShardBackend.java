@@ -1,5 +1,7 @@
 package io.schemalog.agent.backend;
 
+import io.schemalog.agent.state.EndCheck;
+
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
@@ -97,6 +99,11 @@ public interface ShardBackend {
   /** Returns null unless the log follows an external database. */
   default @Nullable TimeCoverage findTimeCoverage() {
     return null;
+  }
+
+  /** Called on the leader, for a reader that stops at the present end. */
+  default EndCheck createEndCheck() {
+    return EndCheck.COMPLETE;
   }
 
   /** Returns whether a table can have a foreign key. */

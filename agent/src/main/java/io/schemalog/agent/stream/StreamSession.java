@@ -69,6 +69,7 @@ final class StreamSession {
   private final Consumer<ReaderRecord> readerListener;
   private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean requested;
+ private boolean isAwaitingEnd;
   private int silentTicks;
 
   StreamSession(
@@ -91,6 +92,7 @@ final class StreamSession {
     }
     switch (message) {
       case ReadClock _ when !requested -> sendClock();
+      case StreamMessage.AwaitEnd _ when !requested -> awaitEnd();
       case Locate locate when !requested -> {
         requested = true;
         confirmLeadership(() -> locate(locate.timeMillis(), /* usesCommitTimes= */ false));
@@ -152,7 +154,7 @@ final class StreamSession {
 
   private Duration getSilenceTimeout() {
     if (subscription == null) {
-      return REQUEST_TIMEOUT;
+ return isAwaitingEnd ? SILENCE_TIMEOUT : REQUEST_TIMEOUT;
     } else if (channel.holdsWorkingMemory()) {
       // A reader on a slow link is not silent: it sends credit while a batch arrives.
       return LARGE_BATCH_SILENCE_TIMEOUT;
@@ -180,6 +182,21 @@ final class StreamSession {
 
   Optional<ReaderRecord> findRecord() {
     return subscription == null ? Optional.empty() : subscription.findRecord();
+  }
+
+  private void awaitEnd() {
+    requested = true;
+    isAwaitingEnd = true;
+    new EndWait(
+            context,
+            channel,
+            () -> {
+              requested = false;
+              isAwaitingEnd = false;
+              silentTicks = 0;
+              sendClock();
+            })
+        .poll();
   }
 
   private void sendClock() {

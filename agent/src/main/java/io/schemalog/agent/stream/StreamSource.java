@@ -1,5 +1,7 @@
 package io.schemalog.agent.stream;
 
+import io.schemalog.agent.state.EndCheck;
+
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.TimeCoverage;
@@ -82,6 +84,11 @@ public interface StreamSource {
   /** Returns null unless the log follows an external database. */
   default @Nullable TimeCoverage findTimeCoverage() {
     return null;
+  }
+
+  /** Called on the leader, for a reader that stops at the present end. */
+  default EndCheck createEndCheck() {
+    return EndCheck.COMPLETE;
   }
 
   /** Returns the filter in the stored record of the reader {@code name}, or null. */

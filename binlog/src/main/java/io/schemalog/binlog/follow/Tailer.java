@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.agent.state.EndCheck;
+
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -125,6 +127,10 @@ public final class Tailer implements AutoCloseable {
   public @Nullable Long findCoveredMillis() {
     GtidSet saved = context.applied().get().getSavedSet();
     return context.monitor().getTopology().findCoveredMillis(saved, context.monitor().getSource());
+  }
+
+  public EndCheck createEndCheck() {
+    return new SourceEndCheck(context);
   }
 
   public SourceStatus getStatus() {

@@ -177,9 +177,15 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     }
     return (hasAllStates()
             && (hasReplicas(source) || actsAsPrimary(source))
-            && findOtherPrimary(source) == null)
+            && findOtherPrimary(source) == null && IntStream.range(0, servers.size()).noneMatch(server -> maySucceed(server, source)))
         ? servers
         : null;
+  }
+
+  private boolean maySucceed(int server, int source) {
+    return server != source
+        && (!findDivergedSet(server, source).isEmpty()
+            || (hasReplicas(server) && !requireState(server).isReceiving()));
   }
 
   private boolean hasQuorum(int source) {

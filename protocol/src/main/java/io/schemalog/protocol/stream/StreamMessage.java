@@ -38,6 +38,8 @@ public sealed interface StreamMessage {
           .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
           .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
           .add(16, Clock.class, Clock::encode, Clock::decode)
+ .add(60, AwaitEnd.class, (_, _) -> {}, _ -> new AwaitEnd())
+ .add(61, EndRefused.class, (message, writer) -> writer.writeString(message.reason()), reader -> new EndRefused(reader.readString()))
           .add(
               30,
               Claim.class,
@@ -93,6 +95,15 @@ public sealed interface StreamMessage {
 
   /** Asks the primary for the time by which it stamps entries. Answered by {@link Clock}. */
   record ReadClock() implements Request {}
+
+  /**
+   * Like {@link ReadClock}, but answered only once the log has what an external database has
+   * replicated by now. {@link Heartbeat}s may precede the answer.
+   */
+  record AwaitEnd() implements Request {}
+
+  /** Ends an {@link AwaitEnd} that cannot succeed until an operator acts. */
+  record EndRefused(String reason) implements Response {}
 
   /** Asks the leader to log that this run has the reader's name, and ends the connection. */
   record Claim(ReaderClaim claim) implements Request {}
