@@ -1,7 +1,5 @@
 package io.schemalog.binlog;
 
-import io.schemalog.agent.state.EndCheck;
-
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
@@ -10,6 +8,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;

@@ -198,7 +198,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
                     new IllegalStateException(
                         "shard " + shard + " cannot give a snapshot: " + reason)));
         case StreamMessage.EndRefused(String reason) ->
-            finish(new Delivery.Failed(new IllegalStateException("the end of shard " + shard + " is unknown: " + reason)));
+            finish(
+                new Delivery.Failed(
+                    new IllegalStateException(
+                        "the end of shard " + shard + " is unknown: " + reason)));
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());

@@ -1,6 +1,5 @@
 package io.schemalog.stream;
 
-
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Clock;

@@ -1,10 +1,5 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.stream.ChangeStreamReader;
-import java.util.List;
-import io.schemalog.stream.ReaderOptions;
-import io.schemalog.stream.StartPoint;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
@@ -12,11 +7,15 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,7 +36,7 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     otherReplica.replicateFrom(unlisted);
     shard.execute("INSERT item (id) VALUES (2)");
     shard.mysql.waitForReplicas();
- assertThat(shard.readRows()).hasSize(2);
+    assertThat(shard.readRows()).hasSize(2);
 
     primary.execute("SET GLOBAL read_only = " + !staysWritable);
     unlisted.execute(
@@ -70,20 +69,32 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();
     // The leader sees only the former primary, which stays writable.
-    shard.executeOnReplicas("STOP REPLICA", "SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "ALTER USER schemalog ACCOUNT LOCK");
+    shard.executeOnReplicas(
+        "STOP REPLICA",
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "ALTER USER schemalog ACCOUNT LOCK");
     shard.mysql.promote(replica);
     otherReplica.replicateFrom(replica);
     shard.execute("INSERT item (id) VALUES (1)", "INSERT item (id) VALUES (2)");
-    
+
     ReplicaSet.waitUntilExecuted(otherReplica, ReplicaSet.queryExecutedSet(replica));
     shard.run("cluster", "up").requireSuccess();
     shard.waitForStatus(status -> status.servers().getFirst().role().equals("primary"));
 
     try (ChangeStreamReader reader =
-        ChangeStreamReader.open(shard.cluster, new ReaderOptions("bounded").from(StartPoint.EARLIEST).untilNow(true))) {
-      assertThat(shard.run("schema", "show", "--table=item", "--shard=0", "--at=" + Instant.now()).exitStatus()).isEqualTo(3);
+        ChangeStreamReader.open(
+            shard.cluster, new ReaderOptions("bounded").from(StartPoint.EARLIEST).untilNow(true))) {
+      assertThat(
+              shard
+                  .run("schema", "show", "--table=item", "--shard=0", "--at=" + Instant.now())
+                  .exitStatus())
+          .isEqualTo(3);
       for (LocalMysql server : List.of(replica, otherReplica)) {
-        server.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", "ALTER USER schemalog ACCOUNT UNLOCK");
+        server.execute(
+            "SET GLOBAL super_read_only = OFF",
+            "SET sql_log_bin = 0",
+            "ALTER USER schemalog ACCOUNT UNLOCK");
       }
 
       assertThat(countSnapshotRows(reader, "item")).isEqualTo(2);

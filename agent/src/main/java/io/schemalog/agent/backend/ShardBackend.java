@@ -1,12 +1,11 @@
 package io.schemalog.agent.backend;
 
-import io.schemalog.agent.state.EndCheck;
-
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.SqlError;

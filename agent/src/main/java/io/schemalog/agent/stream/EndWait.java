@@ -35,7 +35,8 @@ final class EndWait {
     }
     switch (check.getOutcome()) {
       case EndCheck.Outcome.Complete _ -> onComplete.run();
-      case EndCheck.Outcome.Refused(String reason) -> channel.finish(new StreamMessage.EndRefused(reason));
+      case EndCheck.Outcome.Refused(String reason) ->
+          channel.finish(new StreamMessage.EndRefused(reason));
       case EndCheck.Outcome.Unknown(String reason) -> {
         if (++unknownCount > MAX_UNKNOWN_COUNT) {
           channel.decline(reason);

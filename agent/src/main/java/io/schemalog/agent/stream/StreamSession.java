@@ -69,7 +69,7 @@ final class StreamSession {
   private final Consumer<ReaderRecord> readerListener;
   private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean requested;
- private boolean isAwaitingEnd;
+  private boolean isAwaitingEnd;
   private int silentTicks;
 
   StreamSession(
@@ -154,7 +154,7 @@ final class StreamSession {
 
   private Duration getSilenceTimeout() {
     if (subscription == null) {
- return isAwaitingEnd ? SILENCE_TIMEOUT : REQUEST_TIMEOUT;
+      return isAwaitingEnd ? SILENCE_TIMEOUT : REQUEST_TIMEOUT;
     } else if (channel.holdsWorkingMemory()) {
       // A reader on a slow link is not silent: it sends credit while a batch arrives.
       return LARGE_BATCH_SILENCE_TIMEOUT;

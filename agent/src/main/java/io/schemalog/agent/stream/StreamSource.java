@@ -1,9 +1,8 @@
 package io.schemalog.agent.stream;
 
-import io.schemalog.agent.state.EndCheck;
-
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.state.ClockIntervals;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.LogPosition;

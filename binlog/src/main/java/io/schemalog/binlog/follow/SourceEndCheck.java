@@ -1,12 +1,12 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.binlog.source.GtidSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.schemalog.binlog.topology.Topology;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.state.EndCheck;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.topology.Topology;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the end from polls that begin after this check, and that show the followed server to be the
@@ -41,7 +41,9 @@ final class SourceEndCheck implements EndCheck {
       }
       String otherPrimary = topology.findOtherPrimary(context.monitor().getSource());
       if (otherPrimary != null) {
-        return topology.hasAllStates() ? new Outcome.Refused(otherPrimary) : new Outcome.Unknown(otherPrimary);
+        return topology.hasAllStates()
+            ? new Outcome.Refused(otherPrimary)
+            : new Outcome.Unknown(otherPrimary);
       } else if (source == null || !topology.isConfirmedPrimary(source.server())) {
         return new Outcome.Unknown(
             Objects.requireNonNullElse(

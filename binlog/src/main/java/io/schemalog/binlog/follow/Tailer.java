@@ -1,11 +1,10 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.agent.state.EndCheck;
-
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.source.GtidSet;

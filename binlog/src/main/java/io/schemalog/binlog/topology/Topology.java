@@ -177,7 +177,8 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     }
     return (hasAllStates()
             && (hasReplicas(source) || actsAsPrimary(source))
-            && findOtherPrimary(source) == null && IntStream.range(0, servers.size()).noneMatch(server -> maySucceed(server, source)))
+            && findOtherPrimary(source) == null
+            && IntStream.range(0, servers.size()).noneMatch(server -> maySucceed(server, source)))
         ? servers
         : null;
   }

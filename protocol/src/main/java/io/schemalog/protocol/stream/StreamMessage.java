@@ -38,8 +38,12 @@ public sealed interface StreamMessage {
           .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
           .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
           .add(16, Clock.class, Clock::encode, Clock::decode)
- .add(60, AwaitEnd.class, (_, _) -> {}, _ -> new AwaitEnd())
- .add(61, EndRefused.class, (message, writer) -> writer.writeString(message.reason()), reader -> new EndRefused(reader.readString()))
+          .add(60, AwaitEnd.class, (_, _) -> {}, _ -> new AwaitEnd())
+          .add(
+              61,
+              EndRefused.class,
+              (message, writer) -> writer.writeString(message.reason()),
+              reader -> new EndRefused(reader.readString()))
           .add(
               30,
               Claim.class,
