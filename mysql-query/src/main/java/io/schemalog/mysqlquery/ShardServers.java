@@ -41,7 +41,7 @@ final class ShardServers {
 
   ServerPool getPool(Address address) {
     return pools.computeIfAbsent(
-        address, _ -> new ServerPool(address, sources.get().database(), loop, dialer, timeout));
+        address, _ -> new ServerPool(address, sources.get(), loop, dialer, timeout));
   }
 
   /** Follows the cluster file, polls the servers and enforces timeouts. Called periodically. */

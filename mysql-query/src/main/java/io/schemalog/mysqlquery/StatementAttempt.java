@@ -8,6 +8,7 @@ import io.schemalog.mysql.query.StatementPayload.Kind;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.protocol.query.PlannedTable;
 import java.io.IOException;
@@ -73,10 +74,13 @@ final class StatementAttempt implements TableGuard.Listener {
     this.statement = statement;
     this.onProgress = onProgress;
     this.onFinished = onFinished;
-    boolean isWrite = statement.kind() == Kind.WRITE;
-    this.guard =
-        new TableGuard(
-            connection, tables, isWrite || statement.kind() == Kind.LOCKING_READ, isWrite, this);
+    Pin.Purpose purpose =
+        switch (statement.kind()) {
+          case READ, DESCRIBE -> Pin.Purpose.READ;
+          case LOCKING_READ, WRITE -> Pin.Purpose.WRITE;
+          case PLACED_WRITE -> Pin.Purpose.PLACED_WRITE;
+        };
+    this.guard = new TableGuard(connection, tables, purpose, statement.kind().isWrite(), this);
   }
 
   void start() {
@@ -132,7 +136,7 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   private boolean isKnownTransactional(PlannedTable table) {
-    var pin = connection.findPin(guard.getKey(table));
+    Pin pin = connection.findPin(guard.getKey(table));
     return pin != null && pin.isTransactional();
   }
 

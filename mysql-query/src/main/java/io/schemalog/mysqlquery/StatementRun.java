@@ -7,7 +7,6 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.query.StatementPayload;
-import io.schemalog.mysql.query.StatementPayload.Kind;
 import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.mysqlquery.StatementAttempt.Answered;
 import io.schemalog.mysqlquery.StatementAttempt.Failed;
@@ -84,7 +83,7 @@ final class StatementRun implements ServerPool.Borrower {
   /** {@code open} is the client's transaction, unless this is its first statement. */
   void start(@Nullable Transaction open) {
     if (open == null) {
-      if (request.readMode() == ReadMode.REPLICA && statement.kind() != Kind.WRITE) {
+      if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
         replicas.addAll(monitor.listReplicas(executor.maxReplicaLag));
       }
       tryNextServer();
@@ -137,7 +136,7 @@ final class StatementRun implements ServerPool.Borrower {
     connection = borrowed;
     startConfirmation(borrowed);
     if (!isAutocommit()
-        || statement.kind() == Kind.WRITE
+        || statement.kind().isWrite()
         || (!tableNames.isEmpty() && executor.expectsLargeResult(tableNames))) {
       transaction = new Transaction(borrowed, isOnPrimary);
       borrowed.getChannel().sendRequiredQuery("BEGIN");
@@ -274,7 +273,7 @@ final class StatementRun implements ServerPool.Borrower {
   }
 
   private void concludeWithReply(Reply reply) {
-    if (!isAutocommit() || statement.kind() != Kind.WRITE || reply.findFailure() != null) {
+    if (!isAutocommit() || !statement.kind().isWrite() || reply.findFailure() != null) {
       if (transaction != null && tableNames.isEmpty()) {
         // ROLLBACK TO SAVEPOINT can release metadata locks.
         transaction.lockedTables.clear();

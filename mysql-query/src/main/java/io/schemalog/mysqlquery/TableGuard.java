@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 record TableGuard(
     PooledConnection connection,
     List<PlannedTable> tables,
-    boolean locksForWrite,
+    Pin.Purpose purpose,
     boolean isWrite,
     Listener listener) {
   /** Receives the outcome of a step, unless that is a success. */
@@ -76,7 +76,7 @@ record TableGuard(
   }
 
   Pin.Key getKey(PlannedTable table) {
-    return new Pin.Key(table.name(), locksForWrite);
+    return new Pin.Key(table.name(), purpose);
   }
 
   private void checkReplies(Reply[] replies, Runnable onProven) {

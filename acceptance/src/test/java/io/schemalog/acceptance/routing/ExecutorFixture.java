@@ -53,7 +53,7 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
 
   /** A statement, which by default is a text statement in autocommit on the primary. */
   static final class Request {
-    final StatementPayload.Kind kind;
+    StatementPayload.Kind kind;
     final String sql;
     final List<PlannedTable> tables;
     ConnectionSettings settings = SETTINGS;
@@ -73,6 +73,11 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
 
     Request withSettings(ConnectionSettings newSettings) {
       settings = newSettings;
+      return this;
+    }
+
+    Request asPlacedWrite() {
+      kind = StatementPayload.Kind.PLACED_WRITE;
       return this;
     }
 

@@ -74,6 +74,24 @@ final class MysqlExecutorTest {
   }
 
   @Test
+  void placedWriteIsRefusedWhileATriggerUsesAnotherTable() throws SQLException {
+    PlannedTable table = fixture.createTable("audited", COLUMNS);
+    Request write = new Request("REPLACE INTO audited VALUES (1, 'a')", table).asPlacedWrite();
+    fixture.executeDirectly(
+        "CREATE TABLE audit (id INT)",
+        "CREATE TRIGGER own BEFORE INSERT ON audited FOR EACH ROW SET NEW.name = UPPER(NEW.name)");
+    assertSucceeds(write);
+    fixture.executeDirectly(
+        "CREATE TRIGGER other AFTER INSERT ON audited FOR EACH ROW INSERT INTO audit VALUES (1)");
+    assertThat(fixture.execute(write).toString())
+        .contains("its trigger other may use other tables");
+    assertThat(queryPrimary("SELECT COUNT(*) FROM orders.audit")).isEqualTo("0");
+    assertSucceeds(new Request(write.sql, table));
+    fixture.executeDirectly("DROP TRIGGER other");
+    assertSucceeds(write);
+  }
+
+  @Test
   void settingsStayWithTheirClient() throws SQLException {
     PlannedTable table = fixture.createTable("strict", COLUMNS);
     String insert = "INSERT INTO strict VALUES (%d, REPEAT('x', 30))";

@@ -15,13 +15,17 @@ import io.schemalog.sql.ddl.render.SqlText;
 public record Pin(String statementName, Fingerprint fingerprint, boolean isTransactional) {
   static final String SQL_MODE = "'ANSI_QUOTES,HIGH_NOT_PRECEDENCE'";
 
-  /**
-   * What a connection pins.
-   *
-   * @param locksForWrite whether the sentinel takes the lock of a write, whose later upgrade would
-   *     deadlock with waiting DDL
-   */
-  public record Key(String table, boolean locksForWrite) {}
+  /** What a connection pins. */
+  public record Key(String table, Purpose purpose) {}
+
+  /** What a pin must ensure. */
+  public enum Purpose {
+    READ,
+    /** It takes the lock of a write, whose later upgrade would deadlock with waiting DDL. */
+    WRITE,
+    /** As {@link #WRITE}, and no trigger of the table escapes the placement. */
+    PLACED_WRITE
+  }
 
   public String formatExecution() {
     return "EXECUTE " + statementName;

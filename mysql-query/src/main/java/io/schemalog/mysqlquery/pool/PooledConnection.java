@@ -13,8 +13,10 @@ import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.SqlText;
+import io.schemalog.sql.ddl.render.TableText;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -126,7 +128,7 @@ public final class PooledConnection {
   public void pinTable(Pin.Key key, int keptPinCount, PinListener listener) {
     discardPin(key);
     evictStatements(keptPinCount);
-    sendPin(key, key.locksForWrite(), listener);
+    sendPin(key, key.purpose() != Pin.Purpose.READ, listener);
   }
 
   /** Returns the id of {@code sql} if this connection has prepared it. */
@@ -157,8 +159,8 @@ public final class PooledConnection {
   }
 
   boolean hasPinned(String table) {
-    return pins.containsKey(new Pin.Key(table, false))
-        || pins.containsKey(new Pin.Key(table, true));
+    return Arrays.stream(Pin.Purpose.values())
+        .anyMatch(purpose -> pins.containsKey(new Pin.Key(table, purpose)));
   }
 
   int getMaxStatementCount() {
@@ -222,11 +224,29 @@ public final class PooledConnection {
     } else if (preparation.findFailure() == null) {
       channel.sendQuery("DEALLOCATE PREPARE " + name, _ -> {});
     }
-    if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
+    if (definition != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
+      checkTriggers(key, definition, listener);
+    } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
       listener.onPinned(definition);
     } else {
       listener.onFailure(failure);
     }
+  }
+
+  /** Creating or dropping a trigger invalidates the pin, which therefore covers this check too. */
+  private void checkTriggers(Pin.Key key, TableDefinition definition, PinListener listener) {
+    pool.triggers.checkTriggers(
+        key.table(),
+        definition,
+        failure -> {
+          if (failure == null && channel.isOpen()) {
+            listener.onPinned(definition);
+          } else {
+            discardPin(key);
+            listener.onFailure(
+                failure == null ? new IOException("the connection was closed") : failure);
+          }
+        });
   }
 
   private static TableDefinition readDefinition(String table, Reply shown) {
@@ -236,13 +256,7 @@ public final class PooledConnection {
           SqlError.NOT_SUPPORTED, "'" + table + "' is a view, which routers do not support");
     }
     try {
-      var create =
-          (io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable)
-              io.schemalog.sql.ddl.syntax.DdlParser.parseStatement(
-                  new io.schemalog.sql.parser.TokenCursor(sql));
-      return new io.schemalog.sql.ddl.DefinitionBuilder(table, create.clauses(), DdlRules.OFFLINE)
-          .buildDefinition(
-              io.schemalog.sql.ddl.DefinitionBuilder.createEmptyDefinition(DdlRules.OFFLINE), 1);
+      return TableText.resolveDefinition(sql, DdlRules.OFFLINE);
     } catch (SqlException unreadable) {
       throw new SqlException(
           SqlError.NOT_SUPPORTED,

@@ -9,6 +9,7 @@ import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,6 +49,7 @@ public final class ServerPool {
   private record Waiter(
       ConnectionSettings settings, List<String> tables, long deadlineNanos, Borrower borrower) {}
 
+  final TriggerInspector triggers;
   private final Address address;
   private final String database;
   private final EventLoop loop;
@@ -69,9 +71,10 @@ public final class ServerPool {
 
   /** A borrower that has waited for {@code timeout} gets error 9004. */
   public ServerPool(
-      Address address, String database, EventLoop loop, MysqlDialer dialer, Duration timeout) {
+      Address address, MysqlSources sources, EventLoop loop, MysqlDialer dialer, Duration timeout) {
     this.address = address;
-    this.database = database;
+    this.database = sources.database();
+    this.triggers = new TriggerInspector(address, sources, dialer);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -127,6 +130,7 @@ public final class ServerPool {
 
   /** Closes all connections, and fails their statements and the waiting ones with {@code cause}. */
   public void disconnect(IOException cause) {
+    triggers.disconnect(cause);
     connections.forEach(connection -> connection.getChannel().close(cause));
     List.copyOf(waiters).forEach(waiter -> failWaiter(waiter, cause));
   }

@@ -23,8 +23,14 @@ public record StatementPayload(Kind kind, byte[] sql, byte @Nullable [] argument
     /** Runs a read with {@code FOR UPDATE} or {@code FOR SHARE}. */
     LOCKING_READ,
     WRITE,
+    /** A write whose shard the placement has chosen among several, which triggers must keep to. */
+    PLACED_WRITE,
     /** Returns the reply to {@code COM_STMT_PREPARE}, whose statement id has no meaning. */
-    DESCRIBE
+    DESCRIBE;
+
+    public boolean isWrite() {
+      return this == WRITE || this == PLACED_WRITE;
+    }
   }
 
   public byte[] encode() {
