@@ -174,6 +174,11 @@ final class MysqlBackend implements ShardBackend {
   public ControlResponse handleSourceRequest(ControlRequest.SourceRequest request) {
     if (request instanceof ControlRequest.Resynchronize(long attachedIndex)) {
       requireNonNull(tailer).requestResync(attachedIndex);
+    } else if (request instanceof ControlRequest.InvalidateTable invalidation) {
+      if (history.findChangePosition(invalidation.changeId()) != null) {
+        return new ControlResponse.Done();
+      }
+      requireNonNull(tailer).requestInvalidation(invalidation);
     }
     return new ControlResponse.Source(requireNonNull(tailer).getStatus());
   }

@@ -26,7 +26,9 @@ import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -53,9 +55,15 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private final ShardCursor cursor;
   private final ServerRotation rotation;
   private final Set<NodeName> rejectingServers = new HashSet<>();
+
+  /**
+   * By server name. Only one of the servers may know the cause, as the leader does for a snapshot.
+   */
+  private final Map<String, String> lastProblems = new TreeMap<>();
+
   private ServerRotation.Attempt attempt;
   private @Nullable Connection<StreamMessage> connection;
-  private String lastProblem = "";
+
   private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean subscribed;
   private boolean stopped;
@@ -129,7 +137,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     unsubscribedTicks = subscribed ? 0 : unsubscribedTicks + 1;
     if (unsubscribedTicks > 0 && unsubscribedTicks % WARNING_INTERVAL_TICKS == 0) {
       LoggerFactory.getLogger(ShardReader.class)
-          .warn("shard {} is unavailable, still retrying: {}", shard, lastProblem);
+          .warn(
+              "shard {} is unavailable, still retrying: {}",
+              shard,
+              String.join("; ", lastProblems.values()));
     }
   }
 
@@ -170,6 +181,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
             onRefusal(new ForeignPositionException(cursor.describe(), LogMark.MISMATCH_REASON));
         case Subscribed accepted -> {
           subscribed = true;
+          lastProblems.clear();
           // A new server assumes that the consumer has polled everything before the start.
           if (window.getOldestUnpolledMillis() != Credit.NONE_UNPOLLED) {
             sendCredit();
@@ -294,7 +306,9 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       rotation.restart(attempt.server());
     }
     rotation.addFallback(attempt.server());
-    scheduleNextAttempt(reason);
+    // What the server has last answered as a fallback says more.
+    lastProblems.putIfAbsent(attempt.server().toString(), attempt.server() + ": " + reason);
+    scheduleNextAttempt();
   }
 
   private void moveToNextServer(String problem) {
@@ -302,11 +316,11 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     if (subscribed && cursor.hasAdvancedOnConnection()) {
       rotation.restartAfterFailure(attempt);
     }
-    scheduleNextAttempt(problem);
+    lastProblems.put(attempt.server().toString(), attempt.server() + ": " + problem);
+    scheduleNextAttempt();
   }
 
-  private void scheduleNextAttempt(String problem) {
-    lastProblem = attempt.server() + ": " + problem;
+  private void scheduleNextAttempt() {
     disconnect();
     attempt = rotation.nextAttempt();
     loop.schedule(attempt.delay(), this::connect);

@@ -208,6 +208,34 @@ final class MysqlStreamTest {
   }
 
   @Test
+  void operatorInvalidatesOneTableAfterAnUnloggedWrite() throws Exception {
+    shard.execute(
+        "CREATE TABLE purged (id INT)",
+        "CREATE TABLE intact LIKE purged",
+        "INSERT purged VALUES (1), (2)");
+    shard.execute("SET sql_log_bin = 0", "DELETE FROM purged WHERE id = 1");
+    shard.waitUntilSaved();
+
+    shard.run("cluster", "resync", "--shard", "0", "--table", "purged").requireSuccess();
+    shard.execute("INSERT intact VALUES (1)", "INSERT purged VALUES (3)");
+    shard.waitUntilSaved();
+
+    assertThat(
+            shard
+                .run("stream", "--from", "earliest", "--until", "now", "--tables", "purged")
+                .errors())
+        .contains("table `purged` is refused", "resync --table");
+    assertThat(readRows("earliest", "intact")).hasSize(1);
+    assertThat(readRows("snapshot", "purged"))
+        .map(row -> row.at("/after/id").asInt())
+        .containsExactly(2, 3);
+    assertThat(shard.run("history", "--shard", "0", "--table", "purged").requireSuccess())
+        .contains("without events");
+    assertThat(shard.run("cluster", "resync", "--shard", "0", "--table", "absent").errors())
+        .contains("has no table `absent`");
+  }
+
+  @Test
   void readerStopsJustBeforeADroppedPartitionAndContinuesIfItAccepts() throws Exception {
     shard.execute(
         "CREATE TABLE parted (n INT) PARTITION BY LIST (n) (PARTITION p1 VALUES IN (1), PARTITION p2 VALUES IN (2))",

@@ -19,12 +19,14 @@ import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.control.ControlRequest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -129,6 +131,9 @@ final class TailSession {
             acceptEvent(dump, translator, resumeSet);
           } else {
             clearStopIfCurrent(executed);
+          }
+          if (anchor == null && !translator.isInsideTransaction()) {
+            appendInvalidations(translator);
           }
           guard.checkSource();
         }
@@ -251,6 +256,18 @@ final class TailSession {
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
       context.appender().append(new LogRecord.Followed(record));
       if (record.change() != null) {
+        context.appender().awaitApplied();
+      }
+    }
+  }
+
+  private void appendInvalidations(BinlogTranslator translator)
+      throws UnfollowableException, InterruptedException {
+    Queue<ControlRequest.InvalidateTable> requests = context.progress().getInvalidations();
+    for (ControlRequest.InvalidateTable request; (request = requests.poll()) != null; ) {
+      SchemaChange change = translator.invalidateTable(request.changeId(), request.table());
+      if (change != null) {
+        context.appender().append(new LogRecord.SchemaChanged(change));
         context.appender().awaitApplied();
       }
     }

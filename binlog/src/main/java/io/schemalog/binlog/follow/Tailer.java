@@ -22,6 +22,7 @@ import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogReader;
@@ -109,6 +110,11 @@ public final class Tailer implements AutoCloseable {
   /** Reads all definitions again, unless that has been done since {@code attachedIndex}. */
   public void requestResync(long attachedIndex) {
     context.progress().setResyncIndex(attachedIndex);
+  }
+
+  /** Logs the invalidation between two transactions, unless it is saved or its table is absent. */
+  public void requestInvalidation(ControlRequest.InvalidateTable request) {
+    context.progress().getInvalidations().add(request);
   }
 
   /** While {@code isFull}, DDL that adds a definition stops the shard. */

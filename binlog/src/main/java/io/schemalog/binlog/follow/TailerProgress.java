@@ -1,8 +1,11 @@
 package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.control.ControlRequest;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** What the tailer's thread and the event loop tell each other. Thread-safe. */
@@ -19,6 +22,7 @@ final class TailerProgress {
   record VerifiedSource(int server, String uuid, long connectionNumber) {}
 
   private final Map<Integer, Long> markedConnections = new ConcurrentHashMap<>();
+  private final Queue<ControlRequest.InvalidateTable> invalidations = new ConcurrentLinkedQueue<>();
   private final PendingAge pendingAge = new PendingAge();
   private volatile @Nullable VerifiedSource verifiedSource;
 
@@ -53,6 +57,11 @@ final class TailerProgress {
 
   void setHistoryFull(boolean isFull) {
     isHistoryFull = isFull;
+  }
+
+  /** Returns the requests that the tailer has yet to take. */
+  Queue<ControlRequest.InvalidateTable> getInvalidations() {
+    return invalidations;
   }
 
   PendingAge getPendingAge() {

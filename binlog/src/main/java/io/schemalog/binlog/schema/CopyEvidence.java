@@ -87,6 +87,11 @@ public final class CopyEvidence {
     }
   }
 
+  /** Records that {@code table} may have got rows outside any transaction. */
+  public void markFilled(String table) {
+    emptyTables.remove(table);
+  }
+
   /** Returns whether the last reading was refused for want of {@code PROCESS}. */
   boolean lacksPrivilege() {
     return lacksPrivilege;

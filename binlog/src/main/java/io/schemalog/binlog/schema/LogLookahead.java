@@ -162,19 +162,6 @@ public final class LogLookahead {
         .toList();
   }
 
-  /** Returns the server's current {@code CREATE} statement of {@code table}, or null. */
-  @Nullable String readCreateStatement(String table) {
-    return queryTable(
-        table,
-        _ -> true,
-        (name, _) -> {
-          String sql = "SHOW CREATE TABLE " + SessionServer.quoteTable(database, name);
-          List<List<String>> rows =
-              server.query(session -> SessionServer.queryIfPresent(session, sql));
-          return rows.isEmpty() ? null : rows.getFirst().get(1);
-        });
-  }
-
   TableTrace traceTable(String table) {
     return scanLog() ? TableTrace.create(table, statements.values()) : TableTrace.UNKNOWN;
   }

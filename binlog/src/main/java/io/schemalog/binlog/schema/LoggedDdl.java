@@ -3,14 +3,12 @@ package io.schemalog.binlog.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
-import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.UnknownDefinitions;
-import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.Collations;
 import io.schemalog.sql.ddl.DdlErrors;
@@ -161,13 +159,6 @@ public final class LoggedDdl {
           change instanceof TableChange.Create created ? settings.completeCreate(created) : change);
       addUnloggedChanges(create.table(), create.clauses(), history, changes);
     }
-    if (parsed instanceof AlterTable alter
-        && CutOverPartitions.boundsCopy(names.mapName(alter.table()).name(), sql)
-        && history.check(new SchemaChange("", sql, null, changes))
-            instanceof ChangeCheck.NoEffect) {
-      return listNeutralChanges(sql, history);
-    }
-    changes.replaceAll(change -> CutOverPartitions.markCutOver(change, history, lookahead));
     importedNames.removeIf(TableNames::isForeignName);
 
     ForeignParents parents = ForeignParents.findEffect(parsed, names);

@@ -93,7 +93,11 @@ final class LogWindow {
     }
     for (LogEntry entry : entries) {
       position = new LogPosition(position.shard(), entry.term(), entry.index());
-      if (LogRecord.decode(entry.payload()) instanceof LogRecord.Followed(SourceRecord record)) {
+      LogRecord content = LogRecord.decode(entry.payload());
+      if (content instanceof LogRecord.SchemaChanged) {
+        // The view may precede the write that an operator reports with this entry.
+        throw new SQLException("a table has just been invalidated");
+      } else if (content instanceof LogRecord.Followed(SourceRecord record)) {
         state = state.advance(record);
         visitor.visitRecord(record);
       }

@@ -166,6 +166,26 @@ public final class BinlogTranslator implements Closeable {
     }
   }
 
+  /**
+   * Returns the change by which an operator invalidates {@code table} between two transactions, or
+   * null if it is saved or the table is absent. No event may be passed until the history includes
+   * it.
+   */
+  public @Nullable SchemaChange invalidateTable(String changeId, String table) {
+    if (history.get().findCurrent(table) == null
+        || history.get().findChangePosition(changeId) != null) {
+      return null;
+    }
+    SchemaChange change =
+        UnloggedWrites.addMarkers(
+            changeId,
+            null,
+            Map.of(table, "a write that 'cluster resync --table' reported"),
+            history.get());
+    copyEvidence.markFilled(table);
+    return change;
+  }
+
   public boolean isInsideTransaction() {
     return group != null;
   }

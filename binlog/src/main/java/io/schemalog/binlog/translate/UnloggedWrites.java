@@ -101,7 +101,7 @@ final class UnloggedWrites {
     return addMarkers("rows " + gtid.toChangeId(), null, causes, history);
   }
 
-  private static SchemaChange addMarkers(
+  static SchemaChange addMarkers(
       String changeId,
       @Nullable SchemaChange change,
       Map<String, String> causes,

@@ -106,6 +106,14 @@ public sealed interface ControlRequest {
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
           .add(
+              64,
+              InvalidateTable.class,
+              (request, writer) -> {
+                writer.writeString(request.changeId());
+                writer.writeString(request.table());
+              },
+              reader -> new InvalidateTable(reader.readString(), reader.readString()))
+          .add(
               61,
               Resynchronize.class,
               (request, writer) -> writer.writeVarLong(request.attachedIndex()),
@@ -472,6 +480,12 @@ public sealed interface ControlRequest {
 
   /** Starts to read all definitions again, unless the shard has since {@code attachedIndex}. */
   record Resynchronize(long attachedIndex) implements SourceRequest {}
+
+  /**
+   * Starts to log that the rows of {@code table} have changed without events. Gets {@link
+   * ControlResponse.Done} instead once that change is saved.
+   */
+  record InvalidateTable(String changeId, String table) implements SourceRequest {}
 
   /** Any server. Gets {@link ControlResponse.Readers}. */
   record ListReaders() implements ControlRequest {}
