@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class SchemalogSourceTask extends SourceTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemalogSourceTask.class);
   private static final Duration IDLE_DELAY = Duration.ofMillis(20);
-  private static final Duration WRITE_DELAY = Duration.ofMillis(1);
+  private static final Duration BUSY_DELAY = Duration.ofMillis(1);
   private static final Duration COMMIT_CHECK_INTERVAL = Duration.ofSeconds(1);
 
   /** A poll reads no further shard once it has this many records. */
@@ -93,7 +93,7 @@ public final class SchemalogSourceTask extends SourceTask {
     } else if (failure != null) {
       throw failure;
     }
-    Thread.sleep(shards.isWriting() ? WRITE_DELAY : IDLE_DELAY);
+    Thread.sleep(shards.isBusy() ? BUSY_DELAY : IDLE_DELAY);
     return List.of();
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
 import io.schemalog.acceptance.kafka.ConnectCluster;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.launcher.FreePorts;
@@ -66,6 +67,27 @@ final class MysqlKafkaTest {
           "INSERT invoice (id, k) WITH RECURSIVE s (n) AS (SELECT 101 UNION ALL SELECT n + 1 FROM s"
               + " WHERE n < 200) SELECT n, REPEAT('x', 20000) FROM s");
       assertThat(connect.waitUntilMirrored(source, QUERY, target, QUERY)).hasSize(103);
+
+      // Only a row that is sent again would undo this.
+      statement.execute("UPDATE invoice SET a = 5 WHERE id = 1");
+      shard.execute(
+          "CREATE TABLE _invoice_gho LIKE invoice",
+          "ALTER TABLE _invoice_gho ADD y INT NOT NULL DEFAULT 5, ADD UNIQUE KEY (id, a),"
+              + " ADD CHECK (b > 0)",
+          "INSERT IGNORE _invoice_gho SELECT *, 5 FROM invoice",
+          "RENAME TABLE invoice TO _invoice_del, _invoice_gho TO invoice",
+          "DROP TABLE _invoice_del",
+          "INSERT invoice (id) VALUES (5)");
+      String added = "SELECT id, y FROM invoice ORDER BY id";
+      assertThat(connect.waitUntilMirrored(source, added, target, added)).hasSize(104);
+      shard.execute(
+          "CREATE TABLE _invoice_gho LIKE invoice",
+          "ALTER TABLE _invoice_gho ADD UNIQUE KEY (b)",
+          "INSERT IGNORE _invoice_gho SELECT * FROM invoice",
+          "RENAME TABLE invoice TO _invoice_del, _invoice_gho TO invoice");
+      assertThat(connect.waitUntilFailed("source")).contains("104 rows sent, 102 in the table");
+      assertThat(TestCluster.queryRows(target, "SELECT a FROM invoice WHERE id = 1"))
+          .containsExactly("5");
     }
   }
 

@@ -11,14 +11,14 @@ import java.util.List;
 
 /** Rereads a range of one shard's log. Not thread-safe. */
 final class LogReplay implements AutoCloseable {
+  private final ShardContext context;
   private final ChangeStreamReader reader;
-  private final int shard;
   private final long endIndex;
 
   LogReplay(ShardContext context, ReaderOptions options, StartPoint start, long endIndex)
       throws StreamRefusedException {
     this.endIndex = endIndex;
-    shard = context.shard();
+    this.context = context;
     reader = context.openReader(options.from(start));
   }
 
@@ -32,16 +32,18 @@ final class LogReplay implements AutoCloseable {
 
   /** Returns the rows and statements through {@code endIndex} that have arrived. */
   List<ChangeEvent> pollEvents() throws StreamRefusedException, InterruptedException {
-    return isComplete()
-        ? List.of()
-        : reader.poll(Duration.ZERO).stream()
-            .filter(event -> event.position().index() <= endIndex)
-            .filter(event -> !(event instanceof ChangeEvent.ChangePassed))
-            .toList();
+    List<ChangeEvent> events = isComplete() ? List.of() : reader.poll(Duration.ZERO);
+    if (!events.isEmpty()) {
+      context.activity().recordProgress();
+    }
+    return events.stream()
+        .filter(event -> event.position().index() <= endIndex)
+        .filter(event -> !(event instanceof ChangeEvent.ChangePassed))
+        .toList();
   }
 
   boolean isComplete() {
-    LogPosition polled = reader.getCheckpoint().findPosition(shard);
+    LogPosition polled = reader.getCheckpoint().findPosition(context.shard());
     return polled != null && polled.index() >= endIndex;
   }
 

@@ -19,7 +19,8 @@ record ShardContext(
     int bufferBytes,
     LeaderClient leader,
     FieldRegistry fields,
-    RecordWriter output) {
+    RecordWriter output,
+    Activity activity) {
   TableRules getRules() {
     return settings.rules();
   }

@@ -106,11 +106,13 @@ final class ShardPoller implements AutoCloseable {
       return;
     }
     markMixedFills();
+    if (refresh == null) {
+      startSnapshotIfNeeded();
+    }
     if (refresh != null) {
       pollRefresh(refresh);
     } else if (hashScan.poll(deliveredIndex, getPassedIndex())) {
       pollThrough(Long.MAX_VALUE);
-      startSnapshotIfNeeded();
     }
     LogPosition position = offset.findPosition();
     if (isBetweenTransactions() && position != null && store.isSaveDue(states)) {

@@ -114,6 +114,7 @@ final class TableRefresh implements AutoCloseable {
           return false;
         }
         hashes.applyEvent(row);
+        context.activity().recordProgress();
       }
     }
     return false;

@@ -20,6 +20,7 @@ import java.util.function.Predicate;
 public final class TaskRun implements AutoCloseable {
   private final LeaderClient registryLeader;
   private final FieldRegistry fields;
+  private final Activity activity = new Activity();
 
   /** By shard, least recently polled first. */
   private final SequencedMap<Integer, ShardRun> runs = new LinkedHashMap<>();
@@ -39,7 +40,7 @@ public final class TaskRun implements AutoCloseable {
     for (int shard : shards) {
       LeaderClient leader = new LeaderClient(loop, shard);
       var context =
-          new ShardContext(loop, cluster, shard, settings, bufferBytes, leader, fields, output);
+          new ShardContext(loop, cluster, shard, settings, bufferBytes, leader, fields, output, activity);
       runs.put(shard, new ShardRun(context, offsets.get(shard)));
     }
   }
@@ -54,9 +55,9 @@ public final class TaskRun implements AutoCloseable {
     }
   }
 
-  /** Returns whether a shard waits for a registry, so that {@link #poll} should follow soon. */
-  public boolean isWriting() {
-    return fields.isWriting() || runs.values().stream().anyMatch(ShardRun::isSaving);
+  /** Returns whether a shard rereads rows or writes a registry, so that a poll should follow soon. */
+  public boolean isBusy() {
+    return activity.pollProgress() || fields.isWriting() || runs.values().stream().anyMatch(ShardRun::isSaving);
   }
 
   /** Returns the shards that deliver nothing until {@link #onCommitted}. */

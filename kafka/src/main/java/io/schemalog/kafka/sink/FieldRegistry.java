@@ -178,9 +178,11 @@ public final class FieldRegistry {
   }
 
   private void putFields(String table, TopicFields fields) {
+    TopicFields previous = fieldsByTable.getOrDefault(table, TopicFields.EMPTY);
     fieldsByTable.put(table, fields);
     layoutsByTable.remove(table);
-    if (fields.fields().values().stream().anyMatch(SinkField::hasMixedFill)) {
+    if (fields.fields().keySet().stream()
+        .anyMatch(name -> fields.hasMixedFill(name) && !previous.hasMixedFill(name))) {
       mixedTables.add(table);
       mixedRevision++;
     }
