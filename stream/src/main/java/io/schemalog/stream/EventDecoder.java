@@ -96,17 +96,16 @@ final class EventDecoder {
   }
 
   /**
-   * Returns the refusal of {@code ddl} for a reader that accepts unlogged changes only of the
-   * tables {@code accepted}, or null. Null means nothing if a fingerprint is added to {@code
-   * unknown}.
+   * Returns the refusal of {@code ddl} for a reader with {@code options}, or null. Null means
+   * nothing if a fingerprint is added to {@code unknown}.
    */
   @Nullable UnloggedChangeException findRefusal(
-      StreamRecord.Ddl ddl, Predicate<String> accepted, Set<Fingerprint> unknown) {
+      StreamRecord.Ddl ddl, ReaderOptions.Subscription options, Set<Fingerprint> unknown) {
     for (StreamRecord.TableEffect table : ddl.tables()) {
-      if (table.after() != null && filter.matches(table.name()) && !accepted.test(table.name())) {
+      if (table.after() != null && filter.matches(table.name()) && !options.acceptsUnlogged().test(table.name())) {
         String cause = FillValue.findUnloggedCause(table.fillValues());
         TableDefinition after = cache.get(table.after());
-        if (cause != null) {
+        if (cause != null && !options.handlesUnlogged().test(table.name())) {
           return UnloggedChangeException.forStatement(table.name(), cause, ddl.position());
         } else if (after == null) {
           unknown.add(table.after());

@@ -40,6 +40,7 @@ public final class ReaderOptions {
   private boolean keepsCheckpoint;
   private boolean checksResume = true;
   private boolean acceptsAddedTables;
+  private Predicate<String> handlesUnlogged = _ -> false;
   private boolean newNames;
   private boolean untilNow;
   private boolean snapshotDefinitions;
@@ -138,6 +139,16 @@ public final class ReaderOptions {
     return this;
   }
 
+  /**
+   * Delivers a statement that changes rows without events if its table satisfies {@code test},
+   * since the consumer then reads that table again; see {@link TableOperation#findUnloggedCause}. A
+   * table whose rows can change without events at any time is still refused.
+   */
+  public ReaderOptions handleUnloggedStatements(Predicate<String> test) {
+    this.handlesUnlogged = test;
+    return this;
+  }
+
   /** Finishes at the end that each shard's log has when the reader first reaches its primary. */
   public ReaderOptions untilNow(boolean untilNow) {
     this.untilNow = untilNow;
@@ -171,6 +182,7 @@ public final class ReaderOptions {
       String readerName,
       TableFilter filter,
       Predicate<String> acceptsUnlogged,
+      Predicate<String> handlesUnlogged,
       boolean untilNow,
       boolean snapshotDefinitions,
       int windowBytes,
@@ -182,6 +194,7 @@ public final class ReaderOptions {
         name,
         filter.withNewNames(newNames),
         acceptsUnlogged,
+        handlesUnlogged,
         untilNow,
         snapshotDefinitions,
         Math.max(1, bufferBytes / shardCount),

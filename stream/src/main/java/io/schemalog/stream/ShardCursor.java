@@ -264,7 +264,7 @@ final class ShardCursor {
         decoder.prepare(records, isInSnapshot(), unknown, changes::add);
     for (StreamRecord.Ddl change : changes) {
       UnloggedChangeException found =
-          decoder.findRefusal(change, options.acceptsUnlogged(), unknown);
+          decoder.findRefusal(change, options, unknown);
       if (found != null && unknown.isEmpty()) {
         return deliverAndRefuse(batch, change.position().index(), found);
       }

@@ -68,6 +68,7 @@ final class MysqlKafkaTest {
               + " WHERE n < 200) SELECT n, REPEAT('x', 20000) FROM s");
       assertThat(connect.waitUntilMirrored(source, QUERY, target, QUERY)).hasSize(103);
 
+      statement.execute("ALTER TABLE invoice ADD y INT NOT NULL DEFAULT 5");
       // Only a row that is sent again would undo this.
       statement.execute("UPDATE invoice SET a = 5 WHERE id = 1");
       shard.execute(
@@ -142,7 +143,7 @@ final class MysqlKafkaTest {
   }
 
   @Test
-  void changesContinueWhileARefreshCannotStart(@TempDir Path directory) throws Exception {
+  void changesContinueWhileARefreshCannotStartAndUnloggedOnesAreCompared(@TempDir Path directory) throws Exception {
     try (var connect = new ConnectCluster(directory.resolve("kafka"));
         var shard = new FollowedShard(Files.createDirectory(directory.resolve("shard")));
         Connection source = connectToDatabase(shard, "shop");
@@ -168,6 +169,19 @@ final class MysqlKafkaTest {
       committing.close();
       assertThat(connect.waitUntilMirrored(source, QUERY, target, "SELECT * FROM copy ORDER BY id"))
           .contains("1|1");
+
+      shard.execute(
+          "ALTER TABLE invoice TABLESPACE innodb_file_per_table",
+          "ALTER TABLE invoice PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN (0),"
+              + " PARTITION b VALUES LESS THAN (2), PARTITION c VALUES LESS THAN MAXVALUE)",
+          "SET sql_log_bin = 0",
+          "UPDATE invoice SET severity = 7",
+          "SET sql_log_bin = 1",
+          "ALTER TABLE invoice TRUNCATE PARTITION a");
+      assertThat(connect.waitUntilMirrored(source, QUERY, target, "SELECT * FROM copy ORDER BY id"))
+          .contains("1|7");
+      shard.execute("ALTER TABLE invoice DROP PARTITION b");
+      assertThat(connect.waitUntilFailed("source")).contains("3 rows sent, 2 in the table");
     }
   }
 

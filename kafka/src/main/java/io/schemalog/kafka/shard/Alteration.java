@@ -3,13 +3,18 @@ package io.schemalog.kafka.shard;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.sink.SinkColumns;
+import io.schemalog.kafka.table.RowHash;
 import io.schemalog.kafka.table.TableState;
 import io.schemalog.stream.ChangeEvent;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
-/** A statement after which a table has the same rows, perhaps with other values. */
+/**
+ * A statement after which a table has the same rows, perhaps with other values. If it changes rows
+ * without events, the keys of the next snapshot must show that.
+ */
 final class Alteration extends TableChange {
   private final TableDefinition before;
 
@@ -42,15 +47,22 @@ final class Alteration extends TableChange {
   @Override
   Resend apply() {
     boolean isUnlogged = LoggedRows.hasUnloggedRows(change, name);
+    Predicate<Column> isChanged = column -> isUnlogged || changesValues(column);
     boolean isStale =
-        isUnlogged || (keepsSinkRows() && after.columns().stream().anyMatch(this::changesValues));
-    boolean losesKeys = isUnlogged || (keepsSinkRows() && !keepsKeys());
-    var hash =
-        state.hash == null || losesKeys ? null : projectHash(state.hash, this::changesValues);
+        isUnlogged || (keepsSinkRows() && after.columns().stream().anyMatch(isChanged));
+    boolean mustVerify =
+        isUnlogged && keepsSinkRows() && !context.getRules().acceptsPartialCopy().test(name);
+    boolean losesKeys = (isUnlogged && !mustVerify) || (keepsSinkRows() && !keepsKeys());
+    RowHash hash = state.hash == null || losesKeys ? null : projectHash(state.hash, isChanged);
     updateColumnSets();
     state.hash = hash;
-    if (losesKeys) {
+    if (mustVerify) {
+      state.unverifiedReplacement = change.position();
+      state.hasPassedReplacement = true;
+    }
+    if (isUnlogged || losesKeys) {
       state.emptySince = null;
+      state.hasRecords = true;
     }
     return isStale ? Resend.STALE : Resend.NONE;
   }

@@ -40,7 +40,7 @@ final class HashScan implements AutoCloseable {
     List<String> globs =
         coversAllTables
             ? context.settings().globs()
-            : states.listNames((_, state) -> state.hash == null && !state.isDropped).stream()
+            : states.listNames((_, state) -> state.needsHash()).stream()
                 .limit(TableFilter.MAX_GLOB_COUNT - 1)
                 .toList();
     mayBeNeeded = !globs.isEmpty();

@@ -42,10 +42,14 @@ final class LoggedRows implements AutoCloseable {
 
   /** Returns whether {@code table} has, after {@code change}, rows or values without events. */
   static boolean hasUnloggedRows(ChangeEvent.SchemaChanged change, String table) {
-    return change.changeId().startsWith("definitions@")
-        || change.operations().stream()
-            .anyMatch(operation ->
-                operation.name().equals(table) && operation.findUnloggedCause() != null);
+    return change.changeId().startsWith("definitions@") || changesUnlogged(change, table);
+  }
+
+  /** Like {@link #hasUnloggedRows}, except for the definitions with which a MySQL shard begins. */
+  static boolean changesUnlogged(ChangeEvent.SchemaChanged change, String table) {
+    return change.operations().stream()
+        .anyMatch(operation ->
+            operation.name().equals(table) && operation.findUnloggedCause() != null);
   }
 
   /** Returns whether a row that is carried from {@code before} to {@code after} keeps its hash. */

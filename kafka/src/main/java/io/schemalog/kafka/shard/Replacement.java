@@ -26,6 +26,9 @@ final class Replacement extends TableChange {
   private final boolean isAccepted;
   private final TopicState topics;
 
+  /** Whether the snapshot of all tables is incomplete, and goes before a failure of this one. */
+  private final boolean defersFailure;
+
   /** Whether the statement itself leaves the copy's rows as they were. */
   private final boolean keepsCopyRows;
 
@@ -41,9 +44,10 @@ final class Replacement extends TableChange {
       ChangeEvent.ChangedTable table,
       TableDefinition after,
       TableStates states,
-      TopicState topics) {
+      ShardOffset offset) {
     super(context, change, table, after, states.editState(table.name(), table.before() != null));
-    this.topics = topics;
+    topics = offset.topics();
+    defersFailure = offset.needsSnapshot();
     copyName = table.rowSource();
     hadName = table.before() != null || state.isDropped;
     isAccepted = context.getRules().acceptsDdlChange().test(name);
@@ -65,7 +69,7 @@ final class Replacement extends TableChange {
    */
   static SinkException createKeyMismatch(String table, LogPosition position, String evidence) {
     return new SinkException(
-        ("The statement at position %s replaces the rows of table %s with those of another, and %s, so sinks could keep rows that shard %d no longer has."
+        ("The statement at position %s replaces the rows of table %s without events, and %s, so sinks could keep rows that shard %d no longer has."
                 + " Delete those from the sinks, and restart the task with the table in accept.partial.copies; or delete the rows of every shard that runs this statement, and restart it with the table in accept.ddl.changes.")
             .formatted(position, table, evidence, position.shard()));
   }
@@ -104,7 +108,7 @@ final class Replacement extends TableChange {
       }
       retraction =
           new RowRetraction(context, change, name, state.emptySince, createDeletionFailure());
-    } else if (!context.getRules().acceptsPartialCopy().test(name)) {
+    } else if (!defersFailure && !context.getRules().acceptsPartialCopy().test(name)) {
       if (sinkHash == null) {
         throw createKeyMismatch(name, change.position(), "the former keys are unknown");
       } else if (copyHash != null && !copyHash.hasSameKeys(sinkHash)) {
@@ -124,11 +128,11 @@ final class Replacement extends TableChange {
   Resend apply() {
     boolean isProven = hasSameRows();
     boolean mustVerify =
-        copyHash == null && keepsSinkRows() && !context.getRules().acceptsPartialCopy().test(name);
+        needsDeletes() && keepsSinkRows() && !context.getRules().acceptsPartialCopy().test(name);
     if (copyName == null) {
       state.hash = LoggedRows.hasUnloggedRows(change, name) ? null : new RowHash();
     } else {
-      state.hash = mustVerify && sinkHash != null ? projectHash(sinkHash, _ -> true) : copyHash;
+      state.hash = !mustVerify ? copyHash : sinkHash == null ? null : projectHash(sinkHash, _ -> true);
     }
     updateColumnSets();
     state.unverifiedReplacement = mustVerify ? change.position() : null;
@@ -141,7 +145,9 @@ final class Replacement extends TableChange {
     state.isDropped = false;
     state.droppedDefinition = null;
     state.droppedKeyDigest = null;
-    if (copyName == null || state.isEmpty()) {
+    if (copyName == null) {
+      return LoggedRows.changesUnlogged(change, name) ? Resend.UNSENT : Resend.NONE;
+    } else if (state.isEmpty()) {
       return Resend.NONE;
     }
     // Sinks that apply DDL themselves follow the rename of a selected table to a new name.

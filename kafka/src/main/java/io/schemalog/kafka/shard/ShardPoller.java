@@ -311,10 +311,16 @@ final class ShardPoller implements AutoCloseable {
         startSnapshot(started.position());
       }
       case ChangeEvent.SnapshotCompleted completed -> {
-        requireNonNull(snapshotHashes).replaceHashes(states);
+        requireNonNull(snapshotHashes).replaceVerifiedHashes(states);
         snapshotHashes = null;
         states.markComplete();
-        startSave(completed.position(), consume);
+        startSave(
+            completed.position(),
+            () -> {
+              consume.run();
+              offset = offset.withGeneration(store.getGeneration());
+              sendHeartbeat();
+            });
       }
       case ChangeEvent.ChangePassed _ -> consume.run();
     }
@@ -350,7 +356,7 @@ final class ShardPoller implements AutoCloseable {
   private void pollStatement(ChangeEvent.SchemaChanged change, Runnable consume)
       throws StreamRefusedException, InterruptedException {
     if (statement == null) {
-      statement = new StatementRun(context, change, states, offset.topics());
+      statement = new StatementRun(context, change, states, offset);
       deliveredIndex = change.position().index();
       lastEventIndex = deliveredIndex;
     }

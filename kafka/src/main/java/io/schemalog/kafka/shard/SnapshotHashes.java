@@ -38,7 +38,7 @@ final class SnapshotHashes {
   void fillUnknownHashes(TableStates states) {
     for (String table : listTables(states)) {
       TableState known = states.findState(table);
-      if (known == null || known.hash == null) {
+      if (known == null || known.needsHash()) {
         TableState state = states.editState(table, /* exists= */ true);
         state.hash = getHash(table);
         state.hasRecords = true;
@@ -70,6 +70,12 @@ final class SnapshotHashes {
       state.unverifiedReplacement = null;
       state.filledColumns = Set.of();
     }
+  }
+
+  /** Like {@link #replaceHashes}, but leaves the comparison of keys to a later snapshot. */
+  void replaceVerifiedHashes(TableStates states) {
+    changedTables.addAll(states.listNames((_, state) -> state.unverifiedReplacement != null));
+    replaceHashes(states);
   }
 
   /** An existing table without a row in the snapshot is empty. */

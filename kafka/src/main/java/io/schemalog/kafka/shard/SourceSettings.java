@@ -49,6 +49,7 @@ public record SourceSettings(
         .from(start)
         .tables(globs)
         .newNames(takesNewNames)
+        .handleUnloggedStatements(rules.acceptsDdlChange().negate())
         .acceptUnloggedChanges(unloggedGlobs);
   }
 }

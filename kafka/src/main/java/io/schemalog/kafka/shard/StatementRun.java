@@ -32,7 +32,7 @@ final class StatementRun implements AutoCloseable {
       ShardContext context,
       ChangeEvent.SchemaChanged change,
       TableStates states,
-      TopicState topics) {
+      ShardOffset offset) {
     this.context = context;
     this.change = change;
     this.states = states;
@@ -44,7 +44,7 @@ final class StatementRun implements AutoCloseable {
       tableChanges.add(
           table.name().equals(table.rowSource())
               ? new Alteration(context, change, table, after, states.editState(table.name(), true))
-              : new Replacement(context, change, table, after, states, topics));
+              : new Replacement(context, change, table, after, states, offset));
       tableChanges.getLast().checkKeys();
     }
   }

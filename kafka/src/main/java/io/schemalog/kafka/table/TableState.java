@@ -63,6 +63,11 @@ public final class TableState {
     return hash != null && hash.isEmpty();
   }
 
+  /** Returns whether the sinks have the keys of the table, and those are unknown. */
+  public boolean needsHash() {
+    return hash == null && !isDropped && unverifiedReplacement == null;
+  }
+
   byte[] toBytes() {
     ByteWriter writer = new ByteWriter();
     writer.writeNullable(hash, RowHash::encode);
