@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,7 +101,9 @@ final class EventDecoder {
   @Nullable UnloggedChangeException findRefusal(
       StreamRecord.Ddl ddl, ReaderOptions.Subscription options, Set<Fingerprint> unknown) {
     for (StreamRecord.TableEffect table : ddl.tables()) {
-      if (table.after() != null && filter.matches(table.name()) && !options.acceptsUnlogged().test(table.name())) {
+      if (table.after() != null
+          && filter.matches(table.name())
+          && !options.acceptsUnlogged().test(table.name())) {
         String cause = FillValue.findUnloggedCause(table.fillValues());
         TableDefinition after = cache.get(table.after());
         if (cause != null && !options.handlesUnlogged().test(table.name())) {

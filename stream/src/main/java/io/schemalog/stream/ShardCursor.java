@@ -263,8 +263,7 @@ final class ShardCursor {
     Supplier<List<ChangeEvent>> events =
         decoder.prepare(records, isInSnapshot(), unknown, changes::add);
     for (StreamRecord.Ddl change : changes) {
-      UnloggedChangeException found =
-          decoder.findRefusal(change, options, unknown);
+      UnloggedChangeException found = decoder.findRefusal(change, options, unknown);
       if (found != null && unknown.isEmpty()) {
         return deliverAndRefuse(batch, change.position().index(), found);
       }

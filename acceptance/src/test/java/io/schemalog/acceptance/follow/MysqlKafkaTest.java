@@ -143,7 +143,8 @@ final class MysqlKafkaTest {
   }
 
   @Test
-  void changesContinueWhileARefreshCannotStartAndUnloggedOnesAreCompared(@TempDir Path directory) throws Exception {
+  void changesContinueWhileARefreshCannotStartAndUnloggedOnesAreCompared(@TempDir Path directory)
+      throws Exception {
     try (var connect = new ConnectCluster(directory.resolve("kafka"));
         var shard = new FollowedShard(Files.createDirectory(directory.resolve("shard")));
         Connection source = connectToDatabase(shard, "shop");

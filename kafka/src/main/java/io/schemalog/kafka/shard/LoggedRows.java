@@ -48,8 +48,8 @@ final class LoggedRows implements AutoCloseable {
   /** Like {@link #hasUnloggedRows}, except for the definitions with which a MySQL shard begins. */
   static boolean changesUnlogged(ChangeEvent.SchemaChanged change, String table) {
     return change.operations().stream()
-        .anyMatch(operation ->
-            operation.name().equals(table) && operation.findUnloggedCause() != null);
+        .anyMatch(
+            operation -> operation.name().equals(table) && operation.findUnloggedCause() != null);
   }
 
   /** Returns whether a row that is carried from {@code before} to {@code after} keeps its hash. */

@@ -132,7 +132,8 @@ final class Replacement extends TableChange {
     if (copyName == null) {
       state.hash = LoggedRows.hasUnloggedRows(change, name) ? null : new RowHash();
     } else {
-      state.hash = !mustVerify ? copyHash : sinkHash == null ? null : projectHash(sinkHash, _ -> true);
+      state.hash =
+          !mustVerify ? copyHash : sinkHash == null ? null : projectHash(sinkHash, _ -> true);
     }
     updateColumnSets();
     state.unverifiedReplacement = mustVerify ? change.position() : null;

@@ -40,7 +40,8 @@ public final class TaskRun implements AutoCloseable {
     for (int shard : shards) {
       LeaderClient leader = new LeaderClient(loop, shard);
       var context =
-          new ShardContext(loop, cluster, shard, settings, bufferBytes, leader, fields, output, activity);
+          new ShardContext(
+              loop, cluster, shard, settings, bufferBytes, leader, fields, output, activity);
       runs.put(shard, new ShardRun(context, offsets.get(shard)));
     }
   }
@@ -55,9 +56,13 @@ public final class TaskRun implements AutoCloseable {
     }
   }
 
-  /** Returns whether a shard rereads rows or writes a registry, so that a poll should follow soon. */
+  /**
+   * Returns whether a shard rereads rows or writes a registry, so that a poll should follow soon.
+   */
   public boolean isBusy() {
-    return activity.pollProgress() || fields.isWriting() || runs.values().stream().anyMatch(ShardRun::isSaving);
+    return activity.pollProgress()
+        || fields.isWriting()
+        || runs.values().stream().anyMatch(ShardRun::isSaving);
   }
 
   /** Returns the shards that deliver nothing until {@link #onCommitted}. */
