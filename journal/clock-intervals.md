@@ -34,10 +34,16 @@ and their absence gives a search or a refusal, never a guess.
 A clock sample is an interval as long as its round trip. A reply that a pause delayed by 10 s therefore let the primary's own wrong clock win until the next sample, which would now
 have been logged as two steps. Such a sample no longer replaces a narrower one that agrees with it.
 
+A reader that started by time at the end of an idle log kept that time, and skipped entries with earlier timestamps. After a step back, those were new rows. The primary now answers only once the time has come, and the reader skips nothing.
+
+## MySQL
+
+Commit times come from MySQL's clock, so a change on a primary that was set back an hour appeared in `--at` an hour early. Deriving steps from decreasing commit times was rejected: they can be arbitrary, as in a replayed
+binary log, and one such transaction would refuse years. Each poll of the source reads its clock instead, under the same two rules. Two servers' clocks are compared only by the second rule, so a failover refuses times only if it repeats some.
+
 ## Limits
 
-Errors up to 1 s are not logged. A step back during downtime that stays ahead of the last entry leaves no trace. MySQL's commit times can be arbitrary, as in a replayed
-binary log, so their decrease proves no step, and none is derived from them.
+Errors up to 1 s are not logged. A step back during downtime that stays ahead of the last entry leaves no trace. Neither does an error of MySQL's clock that begins and ends while no leader runs.
 
 **Cost.** One timer for each leader, one reading of the monotonic clock for each entry that it applies, and at most about 130 KB. Not measured.
-**Tests.** `ClockMonitorTest`, `CorrectedClockTest`, `MysqlTimeTest.timesThatTheShardsClockShowedTwiceAreRefused`.
+**Tests.** `ClockMonitorTest`, `CorrectedClockTest`, `SourceClockTest`, `MysqlTimeTest`.

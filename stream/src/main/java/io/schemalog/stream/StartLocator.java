@@ -71,11 +71,8 @@ final class StartLocator {
     if (!isTime(start)) {
       return start;
     }
-    // Unless an entry follows, the next ones may still be logged before the start time.
     boolean atEnd = located.start().equals(located.end().position());
     return new StartPoint.After(
-        located.start(),
-        atEnd ? located.end().checksum() : LogMark.NO_CHECKSUM,
-        atEnd && start instanceof StartPoint.Time(Instant time) ? time : null);
+        located.start(), atEnd ? located.end().checksum() : LogMark.NO_CHECKSUM, null);
   }
 }

@@ -116,6 +116,23 @@ final class MysqlTimeTest extends FollowedShardFixture {
   }
 
   @Test
+  @RequiresTool({ExternalTool.MYSQL_SERVER, ExternalTool.FAKETIME})
+  void timesThatMysqlsClockShowedTwiceAreRefused() throws Exception {
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.waitUntilSaved();
+    String beforeChange = readTime();
+    primary.restart(
+        "env", ExternalTool.FAKETIME_PRELOAD, "FAKETIME=-1h", "FAKETIME_DONT_FAKE_MONOTONIC=1");
+    shard.execute("ALTER TABLE item DROP name");
+    shard.waitUntilSaved();
+
+    FollowedShard.waitUntil(() -> showTable(beforeChange).errors().contains("is ambiguous"));
+    assertThat(shard.run("stream", "--from", beforeChange, "--until", "now").exitStatus())
+        .isEqualTo(3);
+  }
+
+  @Test
   void streamFromATimeInHistoryIsCompleteWithAFastMysqlClock() throws Exception {
     shard.startCluster();
     long commitMicros = Instant.now().plusSeconds(3_600).toEpochMilli() * 1_000;

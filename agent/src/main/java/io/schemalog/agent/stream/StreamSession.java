@@ -225,8 +225,9 @@ final class StreamSession {
     } else if (coverage != null && coverage.attachedIndex() == 0) {
       decline("the shard does not follow MySQL yet");
     } else {
+      long nowMillis = context.getTimeMillis();
       // A reader's start is derived from the present clock, so any step since then falsifies it.
-      long lastMillis = usesCommitTimes ? timeMillis : context.getTimeMillis() + 1;
+      long lastMillis = usesCommitTimes ? timeMillis : nowMillis + 1;
       OptionalLong commitIndex =
           usesCommitTimes || lastMillis < timeMillis
               ? OptionalLong.empty()
@@ -260,6 +261,11 @@ final class StreamSession {
                       new CommitScan(log, result.startIndex(), end.index(), timeMillis),
                       result.end(),
                       timeMillis <= coverage.throughMillis());
+                } else if (usesCommitTimes
+                    && timeMillis > nowMillis
+                    && result.startIndex() == end.index()) {
+                  // Skipping later entries by their timestamps would be wrong after a clock step.
+                  decline("the start time has not come yet");
                 } else {
                   finishLocate(result.startIndex(), result.end());
                 }

@@ -48,6 +48,7 @@ public final class TopologyMonitor implements AutoCloseable {
   private final ServerRecords records = new ServerRecords();
   private volatile Topology topology;
   private volatile int source = Topology.NO_SERVER;
+  private volatile @Nullable SourceClock sourceClock;
   private volatile boolean closed;
 
   public TopologyMonitor(MysqlShard shard) {
@@ -85,6 +86,11 @@ public final class TopologyMonitor implements AutoCloseable {
   /** Returns whether every server has answered or failed once. */
   public boolean hasPolledAll() {
     return topology.servers().stream().allMatch(server -> server.connectionNumber() > 0);
+  }
+
+  /** Makes each poll of the source read its clock. */
+  public void setSourceClock(SourceClock clock) {
+    sourceClock = clock;
   }
 
   public int getSource() {
@@ -213,6 +219,10 @@ public final class TopologyMonitor implements AutoCloseable {
           leasesDue = Deadline.after(LEASE_INTERVAL);
         }
         while (true) {
+          SourceClock clock = sourceClock;
+          if (clock != null && server == source) {
+            clock.readClock(server, session);
+          }
           ServerState previous = state;
           long polledMillis = System.currentTimeMillis();
           state = ServerState.query(session);
