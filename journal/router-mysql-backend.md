@@ -50,6 +50,16 @@ A view cannot deny that a table exists either, since it trails MySQL. The router
 - The insert id of a reply is not `LAST_INSERT_ID()`: it also reports a value that the statement gave. The router keeps it only if the statement left every key to MySQL, and refuses otherwise.
 - A transaction's shard is unknown at `SAVEPOINT`. The router keeps the names and creates one savepoint before the next write, so a savepoint around reads costs no round trip.
 
+## Stopping a server
+
+A server that simply closed would give each write in progress 9005. It first refuses new statements as `Unavailable`. That alone is not enough: routers would keep
+trying it first, and a write in transit at the close is as unknown as one that ran. So a router also avoids an executor for 5 s after that answer.
+
+## Speed so far
+
+Not tuned. With sysbench's point selects on four cores of a machine at load 60, a router used 81 to 84 µs of CPU for a prepared query and 99 to 158 for a text one.
+Parsing and binding were 50 of 112 Java samples of the latter, since only prepared statements keep their analysis. A cache by text without literals is the next step.
+
 ## Deadlines
 
 `query_timeout` ends a stand-in's statement. Applied to MySQL, it would turn each lock wait beyond it into 9005. It now limits only the wait for an executor and that executor's silence.

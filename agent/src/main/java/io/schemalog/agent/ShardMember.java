@@ -155,13 +155,15 @@ final class ShardMember {
           close();
           stopped.complete(null);
         };
-    loop.execute(() -> {
-      if (context.log().role() == Role.PRIMARY) {
-        machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
-      } else {
-        close.run();
-      }
-    });
+    Runnable resign =
+        () -> {
+          if (context.log().role() == Role.PRIMARY) {
+            machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
+          } else {
+            close.run();
+          }
+        };
+    loop.execute(() -> backend.drainStatements(resign));
     return stopped;
   }
 

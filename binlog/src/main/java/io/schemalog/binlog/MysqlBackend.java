@@ -276,6 +276,11 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
+  public void drainStatements(Runnable onDrained) {
+    queries.drain(onDrained);
+  }
+
+  @Override
   public void close() {
     setLeaderTerm(null);
     queries.close();

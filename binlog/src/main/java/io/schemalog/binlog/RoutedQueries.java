@@ -18,12 +18,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Hosts the executor of routers' statements in a member, whether that leads or not. */
 final class RoutedQueries {
-  private final AgentContext context;
+
   private final MysqlShard shard;
   private final MysqlExecutor executor;
+  private final QueryService service;
 
   RoutedQueries(AgentContext context, ShardBackend.Environment environment, MysqlShard shard) {
-    this.context = context;
+
     this.shard = shard;
     MysqlDialer dialer =
         new MysqlDialer(
@@ -35,16 +36,21 @@ final class RoutedQueries {
             shard::getSources,
             shard.shard(),
             shard.directory().config().settings());
-  }
-
-  void register(ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
-    new QueryService(
+    this.service =
+        new QueryService(
             context.loop(),
             context.memory(),
             shard.directory().config().settings().get(Settings.QUERY_TIMEOUT),
             () -> 0,
-            executor)
-        .register(services, datagrams, metrics);
+            executor);
+  }
+
+  void register(ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
+    service.register(services, datagrams, metrics);
+  }
+
+  void drain(Runnable onDrained) {
+    service.drain(onDrained);
   }
 
   void close() {

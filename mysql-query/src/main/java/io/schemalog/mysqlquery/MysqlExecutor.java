@@ -53,6 +53,11 @@ public final class MysqlExecutor implements StatementExecutor {
     return session;
   }
 
+  @Override
+  public boolean hasOpenTransactions() {
+    return sessions.stream().anyMatch(RouterSession::hasIdleTransactions);
+  }
+
   public void close() {
     isClosed = true;
     servers.close();

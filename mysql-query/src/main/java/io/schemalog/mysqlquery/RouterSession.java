@@ -115,6 +115,10 @@ final class RouterSession implements StatementExecutor.Session {
     List.copyOf(runs.values()).forEach(StatementRun::cancel);
   }
 
+  boolean hasIdleTransactions() {
+    return !idleTransactions.isEmpty();
+  }
+
   void rollBackIdleTransactions() {
     long oldestNanos = executor.loop.nanoTime() - QueryRequest.TRANSACTION_IDLE_TIMEOUT.toNanos();
     idleTransactions.entrySet().stream()

@@ -1,6 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest.InspectTables;
@@ -29,19 +28,16 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
 
   /** Waits briefly for the history. Returns false if MySQL has transactions that it lacks. */
   boolean waitForHistory() {
-    return sendRequest(new InspectTables(List.of(), true, List.of(), List.of()))
-        .map(ControlResponse.Inspection::isHistoryCurrent)
-        .orElse(true);
+    return sendRequest(new InspectTables(List.of(), true, List.of(), List.of())).isHistoryCurrent();
   }
 
-  /** The result lacks the tables that a leader before release 0.4.1 was asked for. */
   Map<String, InspectedTable> inspectTables(Collection<String> tables) {
     Map<String, InspectedTable> inspected = new TreeMap<>();
     tables.stream()
         .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
         .forEach(page ->
-            sendRequest(new InspectTables(page, false, List.of(), List.of()))
-                .ifPresent(response -> inspected.putAll(response.tables())));
+            inspected.putAll(
+                sendRequest(new InspectTables(page, false, List.of(), List.of())).tables()));
     return inspected;
   }
 
@@ -49,25 +45,21 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
   Optional<String> findFalseCondition(Collection<String> conditions) {
     return conditions.stream()
         .gather(Gatherers.windowFixed(MAX_REQUEST_TABLES))
-        .flatMap(page -> sendRequest(new InspectTables(List.of(), false, page, List.of())).stream())
+        .map(page -> sendRequest(new InspectTables(List.of(), false, page, List.of())))
         .flatMap(response -> response.falseConditions().stream())
         .findFirst();
   }
 
   /** Returns the new name of each of {@code tables} that unsaved DDL has renamed. */
   public Map<String, String> fetchUnsavedNames(List<String> tables) {
-    return sendRequest(new InspectTables(List.of(), false, List.of(), tables))
-        .map(ControlResponse.Inspection::unsavedNames)
-        .orElse(Map.of());
+    return sendRequest(new InspectTables(List.of(), false, List.of(), tables)).unsavedNames();
   }
 
-  private Optional<ControlResponse.Inspection> sendRequest(InspectTables request) {
+  private ControlResponse.Inspection sendRequest(InspectTables request) {
     try {
-      return Optional.of(control.callPrimary(shard, request, ControlResponse.Inspection.class));
+      return control.callPrimary(shard, request, ControlResponse.Inspection.class);
     } catch (SqlException e) {
-      if (e.error() == SqlError.NOT_SUPPORTED) {
-        return Optional.empty();
-      }
+
       throw new UncheckedIOException("shard " + shard + ": " + e.getMessage(), new IOException(e));
     }
   }

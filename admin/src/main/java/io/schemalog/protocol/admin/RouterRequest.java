@@ -161,7 +161,7 @@ public sealed interface RouterRequest {
           reader.readBoolean(),
           RolloutPace.decodeOptional(reader),
           reader.readList(ByteReader::readVarInt),
-          reader.remaining() == 0 || reader.readBoolean());
+          reader.readBoolean());
     }
   }
 
@@ -201,7 +201,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           RolloutPace.decodeOptional(reader),
           RolloutPace.decodeOptional(reader),
-          reader.remaining() == 0 ? 0 : reader.readVarLong());
+          reader.readVarLong());
     }
   }
 
@@ -237,10 +237,7 @@ public sealed interface RouterRequest {
     }
 
     private static CompleteRollout decode(ByteReader reader) {
-      return new CompleteRollout(
-          reader.readString(),
-          reader.readBoolean(),
-          reader.remaining() == 0 || reader.readBoolean());
+      return new CompleteRollout(reader.readString(), reader.readBoolean(), reader.readBoolean());
     }
   }
 
@@ -268,7 +265,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           Duration.ofMillis(reader.readVarLong()),
           reader.readBoolean(),
-          reader.remaining() == 0 ? 0 : reader.readVarLong());
+          reader.readVarLong());
     }
   }
 

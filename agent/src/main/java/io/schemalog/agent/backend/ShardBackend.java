@@ -170,6 +170,11 @@ public interface ShardBackend {
     return null;
   }
 
+  /** Lets statements that need no leader finish before the member stops. */
+  default void drainStatements(Runnable onDrained) {
+    onDrained.run();
+  }
+
   /** Ends the backend's own threads, without waiting for them. */
   default void close() {}
 

@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * pings, the detection of silent routers, and metrics. Owned by the event loop.
  */
 public final class QueryService {
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(4);
+  private static final Duration DRAIN_POLL_INTERVAL = Duration.ofMillis(200);
+
   private final EventLoop loop;
   private final MemoryBudget memory;
   private final Duration queryTimeout;
@@ -29,6 +32,7 @@ public final class QueryService {
   private final StatementExecutor executor;
   private final QueryCounters counters = new QueryCounters();
   private long connectionCount;
+  private boolean isDraining;
 
   /** {@code termSupplier} gives the term that answers a ping, which may always be 0. */
   public QueryService(
@@ -56,6 +60,34 @@ public final class QueryService {
         "server_responses", "Query responses by outcome.", "outcome", counters::getResponseCounts);
   }
 
+  /**
+   * Sends new statements to the shard's other executors, and calls {@code onDrained} once those in
+   * progress and the open transactions have ended, or after a timeout. Not for a stand-in, whose
+   * statements need the leader.
+   */
+  public void drain(Runnable onDrained) {
+    isDraining = true;
+    if (connectionCount == 0) {
+      onDrained.run();
+      return;
+    }
+    awaitIdle(loop.nanoTime() + DRAIN_TIMEOUT.toNanos(), onDrained);
+  }
+
+  /** The first delay lets busy routers learn of the drain, so that no write is in transit. */
+  private void awaitIdle(long deadlineNanos, Runnable onDrained) {
+    loop.schedule(
+        DRAIN_POLL_INTERVAL,
+        () -> {
+          if ((counters.getPendingCount() == 0 && !executor.hasOpenTransactions())
+              || loop.nanoTime() - deadlineNanos >= 0) {
+            onDrained.run();
+          } else {
+            awaitIdle(deadlineNanos, onDrained);
+          }
+        });
+  }
+
   public QueryCounters getCounters() {
     return counters;
   }
@@ -68,7 +100,13 @@ public final class QueryService {
     StatementExecutor.Session session = channel.getSession();
     switch (request) {
       case QueryRequest.Execute execute -> {
-        if (channel.tryAdmit(execute)) {
+        if (isDraining
+            && (execute.transactionId() == QueryRequest.AUTOCOMMIT
+                || execute.beginsTransaction())) {
+          channel.recordRequest();
+          channel.respond(
+              new QueryResponse.Unavailable(execute.correlationId(), "its server is stopping"));
+        } else if (channel.tryAdmit(execute)) {
           session.execute(execute);
         }
       }

@@ -14,6 +14,11 @@ public interface StatementExecutor {
   /** Called for each request that gets a response, so that other work can yield to queries. */
   default void onRequestArrived() {}
 
+  /** Returns whether a transaction is open, for {@link QueryService#drain}. */
+  default boolean hasOpenTransactions() {
+    return false;
+  }
+
   /**
    * One router connection, which carries the statements of many clients, and its transactions. Each
    * {@link #execute} and {@link #commit} gets exactly one {@link RouterChannel#respond}, also after

@@ -148,6 +148,7 @@ final class ForwardedCall extends ShardCall {
                       .formatted(shard.getNumber(), reason)));
         } else {
           triedMembers |= source.getMemberBit();
+          source.avoid();
           retry(RoutingMetrics.Retry.NOT_PRIMARY);
         }
       }

@@ -33,6 +33,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
    */
   private static final long PING_INTERVAL_TICKS = Duration.ofMillis(500).toNanos() / TICK_NANOS;
 
+  /** Outlasts the drain of a server that stops. */
+  private static final long AVOIDANCE_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** Awaits one response. */
   interface Receiver {
     /** Reserves memory for a response of {@code byteCount} bytes, or returns why it cannot. */
@@ -72,6 +75,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private int connectionCount;
   private boolean datagramsPrepared;
   private int silentTicks;
+  private long avoidanceEndNanos;
   private long keepAliveEndNanos;
   private boolean isKeepAliveScheduled;
 
@@ -84,6 +88,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     this.node = node;
     this.shard = shard;
     this.pingDelay = pingDelay;
+    this.avoidanceEndNanos = shard.getContext().loop().nanoTime();
   }
 
   /**
@@ -119,6 +124,15 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   /** Returns for how long requests have awaited any response. */
   long getSilentNanos() {
     return silentTicks * TICK_NANOS;
+  }
+
+  /** Makes this executor the last choice for a while, since it may be stopping. */
+  void avoid() {
+    avoidanceEndNanos = shard.getContext().loop().nanoTime() + AVOIDANCE_NANOS;
+  }
+
+  boolean isAvoided() {
+    return shard.getContext().loop().nanoTime() - avoidanceEndNanos < 0;
   }
 
   boolean isWritable() {

@@ -124,14 +124,18 @@ final class ShardClient {
    * prefer the same one, so that one pool of MySQL connections serves the shard.
    */
   @Nullable ServerLink chooseExecutor(int excludedMembers) {
+    ServerLink avoided = null;
     for (int distance = 0; distance < links.size(); distance++) {
       ServerLink link = links.get((number + distance) % links.size());
       link.connectIfIdle();
       if (link.isResponsive() && (excludedMembers & link.getMemberBit()) == 0) {
-        return link;
+        if (!link.isAvoided()) {
+          return link;
+        }
+        avoided = avoided == null ? link : avoided;
       }
     }
-    return null;
+    return avoided;
   }
 
   /** Returns the link to the primary if it is open and answering. */

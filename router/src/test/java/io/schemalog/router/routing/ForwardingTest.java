@@ -104,6 +104,17 @@ class ForwardingTest {
   }
 
   @Test
+  void executorThatIsUnavailableGetsNoFurtherWrite() {
+    var _ = forward(WRITE);
+    executor.respond(
+        new QueryResponse.Unavailable(executor.takeExecute().correlationId(), "stopping"));
+    complete(nextExecutor, false);
+    var _ = forward(WRITE);
+    complete(nextExecutor, false);
+    assertThat(executor.requests).isEmpty();
+  }
+
+  @Test
   void chunksGetCreditWhenConsumedAndAreNotRepeated() {
     Reply reply = forward(READ);
     long correlationId = executor.takeExecute().correlationId();
