@@ -215,6 +215,20 @@ class RoutedMysqlTest {
   }
 
   @Test
+  void triggerThatCouldMisplaceARowNeedsANamedShard() throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE moved (seller_id INT)",
+        "CREATE TRIGGER move_row BEFORE INSERT ON moved FOR EACH ROW SET NEW.seller_id = NEW.seller_id + 2");
+    try (Connection placed = fleet.connect("orders");
+        Connection named = fleet.connect("orders:1")) {
+      assertError(placed, "INSERT INTO moved VALUES (1)", 1235, "trigger");
+      assertThat(fleet.queryDirectly(1, "SELECT * FROM moved")).isEmpty();
+      execute(named, "INSERT INTO moved VALUES (1)");
+      assertThat(fleet.queryDirectly(1, "SELECT * FROM moved")).containsExactly("3");
+    }
+  }
+
+  @Test
   void streamsAResultLargerThanTheRoutersHeap() throws Exception {
     int rowCount = 600;
     String sql =

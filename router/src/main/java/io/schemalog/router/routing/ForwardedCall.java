@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.PlannedTable;
@@ -252,7 +251,7 @@ final class ForwardedCall extends ShardCall {
   }
 
   private boolean isAutocommitWrite() {
-    return transaction == null && query.payload().kind() == StatementPayload.Kind.WRITE;
+    return transaction == null && query.payload().kind().isWrite();
   }
 
   private boolean hasEstablishedBranch() {

@@ -366,13 +366,7 @@ final class ForwardingSession implements SessionHandler {
     Transaction transaction = usesTables ? state.joinTransaction() : null;
     StatementPayload payload =
         new StatementPayload(
-            kind.isWrite()
-                ? StatementPayload.Kind.WRITE
-                : kind == PlanKind.SELECT
-                    ? StatementPayload.Kind.READ
-                    : StatementPayload.Kind.LOCKING_READ,
-            text,
-            connection.getEncodedArguments());
+            getPayloadKind(kind, selected), text, connection.getEncodedArguments());
     ReplayedSettings settings = usesTables ? state.getTransactionSettings() : state.getSettings();
     start(
         new ForwardedQuery(sql, arguments, settings.getEncoding(), payload),
@@ -395,6 +389,17 @@ final class ForwardingSession implements SessionHandler {
             selected, transaction, connection.countsFoundRows(), connection.getShortCommandBytes());
     started.interruption = context.forward(query, options, started);
     queries.setInterruption(started.interruption);
+  }
+
+  private StatementPayload.Kind getPayloadKind(PlanKind kind, Target selected) {
+    if (!kind.isWrite()) {
+      return kind == PlanKind.SELECT
+          ? StatementPayload.Kind.READ
+          : StatementPayload.Kind.LOCKING_READ;
+    }
+    return routing.settings().shardCount() > 1 && !selected.isOneShard()
+        ? StatementPayload.Kind.PLACED_WRITE
+        : StatementPayload.Kind.WRITE;
   }
 
   private void requireWritable(Target selected) {

@@ -240,7 +240,7 @@ class ForwardingTest {
             new ForwardingParser("orders", SqlDialect.DEFAULT, CharacterSet.UTF8MB4, false)
                 .parseStatement(bytes);
     StatementPayload.Kind kind =
-        sql.getKind().isWrite() ? StatementPayload.Kind.WRITE : StatementPayload.Kind.READ;
+        sql.getKind().isWrite() ? StatementPayload.Kind.PLACED_WRITE : StatementPayload.Kind.READ;
     Reply reply = new Reply();
     fixture.router.forward(
         placement,
