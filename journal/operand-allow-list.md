@@ -15,7 +15,7 @@ Deleted: `CoalescedParameters`, `DateText`, numeric prefixes, zero dates, the fl
 
 ## How the list was found
 
-`OperandDifferentialTest` crosses 16 types, 42 constants and 57 forms, as text and prepared, in reads and writes. The first list had one family and canonical strings. With all pairs of constants, 2,774 accepted statements differed from MySQL 8.4.2, in these classes:
+`OperandDifferentialTest` crosses 16 types, 42 constants and 67 forms, as text and prepared, in reads and writes. The first list had one family and canonical strings. With all pairs of constants, 2,774 accepted statements differed from MySQL 8.4.2, in these classes:
 
 | MySQL | Decision |
 |---|---|
@@ -23,9 +23,12 @@ Deleted: `CoalescedParameters`, `DateText`, numeric prefixes, zero dates, the fl
 | Compares a long numeric string as a `DOUBLE` once a list also has a number | Refused |
 | Gives `COALESCE` with a placeholder the digits of a type that it derives | Refused where the result is used as text |
 | Casts `COALESCE(string, ...)` to `DATE` beside a `DATE` column, but not in `BETWEEN` | Refused there if a time of day is possible |
+| Stores a prepared `COALESCE` of a date in a number through its text | Refused, like any other family |
 | Rounds a literal to a `TIME` column's scale, but not an argument | Refused |
 | Compares `TIME` values as text after a first operand that is a string literal | Imitated in three lines, since `'09:00:00' BETWEEN opens AND closes` is ordinary SQL, and canonical text still differs from 100 hours on |
 | Finds no row for a prepared `time_column IN (?, ?)` | MySQL's own fault. It keeps the literal's result. |
+
+With the final list, no accepted statement differs.
 
 ## Wrong guesses
 

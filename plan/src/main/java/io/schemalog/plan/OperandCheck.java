@@ -70,23 +70,32 @@ public final class OperandCheck {
       return;
     }
     checkExpression(value);
-    List<Expression> alternatives = Alternatives.list(value);
+    if (Alternatives.isCoalesce(value)) {
+      checkStoredCoalesce(value, assignment.column());
+    }
+  }
+
+  private void checkStoredCoalesce(Expression coalesce, Expression.Field column) {
+    List<Expression> alternatives = Alternatives.list(coalesce);
+    OperandKind kind = inferKind(coalesce);
+    OperandKind columnKind = inferKind(column);
     if (alternatives.stream().allMatch(constants::isArgument)) {
       // MySQL gives these placeholders the type of the column.
-      checkCoalesce(Stream.concat(alternatives.stream(), Stream.of(assignment.column())).toList());
-    } else if (Alternatives.isCoalesce(value)
-        && inferKind(assignment.column()) == OperandKind.STRING) {
-      checkUseAsText(value);
-      if (inferKind(value).isTyped()
-          && alternatives.stream()
-                  .filter(alternative -> inferKind(alternative).isTyped())
-                  .map(alternative ->
-                      List.of(inferKind(alternative), evaluator.inferScale(alternative)))
-                  .distinct()
-                  .count()
-              > 1) {
+      checkCoalesce(Stream.concat(alternatives.stream(), Stream.of(column)).toList());
+    } else if (kind.isTyped() && columnKind == OperandKind.STRING) {
+      checkUseAsText(coalesce);
+      if (alternatives.stream()
+              .filter(alternative -> inferKind(alternative).isTyped())
+              .map(
+                  alternative -> List.of(inferKind(alternative), evaluator.inferScale(alternative)))
+              .distinct()
+              .count()
+          > 1) {
         throw Refusals.create("storing " + COALESCE + " of different types as a string");
       }
+    } else if (kind.isTyped() && !kind.hasFamilyOf(columnKind)) {
+      throw Refusals.create(
+          "storing %s of %s as %s".formatted(COALESCE, kind.getLabel(), columnKind.getLabel()));
     }
   }
 
@@ -204,7 +213,9 @@ public final class OperandCheck {
     boolean startsWithString = inferKind(first) == OperandKind.STRING;
     boolean hasStringValue = hasKind(values, OperandKind.STRING);
     boolean isColumnWithConstants =
-        first instanceof Expression.Field && values.stream().allMatch(Expression::isConstant);
+        first instanceof Expression.Field field
+            && field.source() != Expression.Source.AGGREGATES
+            && values.stream().allMatch(Expression::isConstant);
     if (startsWithString
         && hasStringValue
         && (call.operator() == Operator.IN || constants.isBinary(first))) {

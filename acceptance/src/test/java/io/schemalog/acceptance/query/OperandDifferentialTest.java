@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Runs IN, BETWEEN and COALESCE with every type and constant, as text and prepared, in reads and in
  * writes. Each statement has the outcome that it has in MySQL 8.4, or is refused. {@code
- * -Dschemalog.pairPercent=100} tries every pair of constants, which takes five minutes.
+ * -Dschemalog.pairPercent=100} tries every pair of constants, which takes several minutes.
  */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 class OperandDifferentialTest {
@@ -96,13 +96,26 @@ class OperandDifferentialTest {
           .lines()
           .toList();
 
-  private static final List<String> ASSIGNMENTS =
-      List.of(
-          "a = COALESCE(#, a)",
-          "a = IFNULL(b, #)",
-          "a = COALESCE(#, b, #)",
-          "label = IFNULL(a, #)",
-          "a = COALESCE(#, #)");
+  private static final List<String> STATEMENTS =
+      """
+      UPDATE item SET a = COALESCE(#, a)
+      UPDATE item SET a = IFNULL(b, #)
+      UPDATE item SET a = COALESCE(#, b, #)
+      UPDATE item SET a = COALESCE(#, #)
+      UPDATE item SET label = IFNULL(a, #)
+      UPDATE item SET number = IFNULL(a, #)
+      UPDATE item SET moment = COALESCE(#, a)
+      INSERT INTO item (id) VALUES (0) ON DUPLICATE KEY UPDATE a = COALESCE(#, a)
+      INSERT INTO item (id, a) VALUES (100, COALESCE(#, 0))
+      INSERT INTO item (id, a) VALUES (100, IFNULL(#, '2020-01-02'))
+      SELECT id, IFNULL(a, #) AS value FROM item
+      SELECT id, a IN (#, #) AS value FROM item
+      SELECT id FROM item ORDER BY IFNULL(a, #), id LIMIT 9
+      SELECT COALESCE(MAX(a), #) AS value FROM item WHERE id = 99
+      SELECT MAX(a) BETWEEN # AND # AS value FROM item
+      """
+          .lines()
+          .toList();
 
   /** Each is tried with every type. */
   private static final List<Object> CONSTANTS =
@@ -207,9 +220,9 @@ class OperandDifferentialTest {
         compare("UPDATE item SET id = id WHERE " + condition, constants, insert);
       }
     }
-    for (String assignment : ASSIGNMENTS) {
-      for (List<Object> constants : chooseConstants("UPDATE item SET " + assignment, random)) {
-        compare("UPDATE item SET " + assignment, constants, insert);
+    for (String statement : STATEMENTS) {
+      for (List<Object> constants : chooseConstants(statement, random)) {
+        compare(statement, constants, insert);
       }
     }
     for (Object constant : CONSTANTS) {
@@ -364,7 +377,7 @@ class OperandDifferentialTest {
       return;
     }
     acceptedCount++;
-    boolean changesRows = !sql.contains("WHERE");
+    boolean changesRows = !sql.startsWith("SELECT") && !sql.contains("WHERE");
     if (changesRows) {
       connection.setAutoCommit(false);
     }
@@ -375,8 +388,8 @@ class OperandDifferentialTest {
             .sortRows();
     if (changesRows) {
       if (actual.equals(expected)) {
-        actual = engine.execute("SELECT a, label FROM item ORDER BY id");
-        expected = reference.execute("SELECT a, label FROM item ORDER BY id");
+        actual = engine.execute("SELECT a, number, moment, label FROM item ORDER BY id");
+        expected = reference.execute("SELECT a, number, moment, label FROM item ORDER BY id");
       }
       connection.rollback();
       connection.setAutoCommit(true);
@@ -386,7 +399,7 @@ class OperandDifferentialTest {
     // A write that fails has no effect, so any error is a refusal.
     if (!actual.equals(expected)
         && !(actual.errorNumber() != 0
-            && (expected.errorNumber() != 0 || sql.startsWith("UPDATE")))) {
+            && (expected.errorNumber() != 0 || !sql.startsWith("SELECT")))) {
       differences.add(
           "%s with %s gave %s instead of %s".formatted(sql, arguments, actual, expected));
     }
