@@ -19,4 +19,4 @@ Later swaps need equal origins, so a rollout aligns the tables that it renames.
 **Old data.** A timeline without evictions is replayed. Replaying the rest of an evicted one would be wrong: shards evict at different changes, so after daily swaps they would disagree on the parity and refuse a live table.
 Such a shard starts anew, at a log entry, since its servers' checkpoints are at different positions. Against it, a complete shard's swap counts only if it is later than that entry.
 
-**Left.** A swap that is unfinished at the upgrade of an evicted shard is not seen. Neither is a repeated swap outside a rollout, of two tables whose origins both differ between the shards.
+**Left.** A swap that is unfinished at the upgrade of an evicted shard is not seen; its rollout aligns the tables when it ends, or they would conflict from then on. Neither is a repeated swap outside a rollout, of two tables whose origins both differ between the shards.

@@ -273,11 +273,12 @@ final class RolloutDriver {
    * Marks the {@code shards} that differ from the others as failed, and returns the first error.
    */
   private Optional<SqlException> findDisagreement(List<ShardProgress> shards) {
-    Map<Integer, SqlException> errors =
-        store
-            .findAgreement(id)
-            .map(agreement -> agreement.findDifferingShards(context, plan, shards))
-            .orElse(Map.of());
+    ShardAgreement agreement = store.findAgreement(id).orElse(null);
+    if (agreement == null) {
+      TableAlignment.alignUpgradedTables(context, id, plan);
+      return Optional.empty();
+    }
+    Map<Integer, SqlException> errors = agreement.findDifferingShards(context, plan, shards);
     List<SqlException> failures = new ArrayList<>();
     for (ShardProgress progress : shards) {
       SqlException error = errors.get(progress.shard());

@@ -6,7 +6,9 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.ControlRequest;
+import java.util.stream.Stream;
 
 /**
  * A shard's table lineages, with the state of their migration from a checkpoint that has none.
@@ -61,6 +63,14 @@ public record ShardLineages(TableLineages tables, Migration migration) {
   }
 
   static ShardLineages decode(ByteReader reader) {
-    return new ShardLineages(TableLineages.decode(reader), Migration.valueOf(reader.readString()));
+    return new ShardLineages(TableLineages.decode(reader), readMigration(reader));
+  }
+
+  private static Migration readMigration(ByteReader reader) {
+    String name = reader.readString();
+    return Stream.of(Migration.values())
+        .filter(migration -> migration.name().equals(name))
+        .findFirst()
+        .orElseThrow(() -> new MalformedDataException("unknown lineage migration state " + name));
   }
 }

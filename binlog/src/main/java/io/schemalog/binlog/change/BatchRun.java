@@ -9,6 +9,7 @@ import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -189,8 +190,15 @@ final class BatchRun {
       throws SQLException, InterruptedException {
     RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
     if (request.requiresExactValues() && Revert.isUndo(change.changeId())) {
+      SchemaHistory history = log.getHistory();
+      List<SchemaChange> remaining =
+          changes.stream()
+              .skip(changes.indexOf(change))
+              .filter(undo -> ChangeValidator.isCurrentUndo(history, undo))
+              .toList();
       new DependentObjects(primary.getSession(), shard.getDatabase())
-          .checkUndo(log.getHistory(), change, changes);
+          .createUndoCheck(history, remaining)
+          .checkChange(change);
     }
     ValueCheck check =
         request.requiresExactValues() && Revert.isUndo(change.changeId())

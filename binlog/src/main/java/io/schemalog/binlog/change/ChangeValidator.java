@@ -110,6 +110,11 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
               undos,
               !requiresExactValues);
     }
+    DependentObjects.UndoCheck dependents =
+        requiresExactValues && !undos.isEmpty()
+            ? new DependentObjects(primary.getSession(), shard.getDatabase())
+                .createUndoCheck(history, undos)
+            : null;
     List<ChangeOutcome> outcomes = new ArrayList<>();
     for (SchemaChange change : changes) {
       try {
@@ -119,9 +124,8 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
             new ValueCheck(history, archive, change).checkRows(primary.getSession());
           }
           failures.checkChange(change);
-          if (requiresExactValues) {
-            new DependentObjects(primary.getSession(), shard.getDatabase())
-                .checkUndo(history, change, undos);
+          if (dependents != null) {
+            dependents.checkChange(change);
           }
         }
         if (!change.ddl().isEmpty()) {

@@ -60,33 +60,38 @@ public record DependentObjects(MysqlSession session, String database) {
         objects, ServerRequirements.findObjectGrants(session, unreadableDatabases));
   }
 
-  /**
-   * Throws an {@link SqlException} if an object can fail after {@code change}, or cannot be seen.
-   *
-   * @param revert the changes that are sent with it, in order
-   */
-  public void checkUndo(SchemaHistory history, SchemaChange change, List<SchemaChange> revert)
+  /** Prepares to check the changes of a revert, which must apply to {@code history} in order. */
+  public UndoCheck createUndoCheck(SchemaHistory history, List<SchemaChange> undos)
       throws SQLException {
-    // A later change can give a name that this one removes to another table.
-    List<SchemaChange> undos =
-        revert.stream()
-            .dropWhile(undo -> !undo.equals(change))
-            .filter(undo -> ChangeValidator.isCurrentUndo(history, undo))
-            .toList();
-    InMemorySchema schema = new InMemorySchema(mapVersions(history, undos));
-    undos.forEach(undo -> schema.applyChanges(undo.tables()));
-    ObjectEffects effects =
-        new ObjectEffects(mapVersions(history, List.of(change)), schema.getTables());
-    ControlResponse.Dependents dependents = listObjects(effects.before().keySet());
-    List<String> found = new ArrayList<>(effects.describeEffects(dependents.objects()));
-    if (effects.removesNames() && !dependents.missingGrants().isEmpty()) {
-      found.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
-    }
-    if (!found.isEmpty()) {
-      throw new SqlException(
-          SqlError.ROLLOUT_STOPPED,
-          "The revert %s; resolve that first, or pass --allow-breaking"
-              .formatted(String.join(", and ", found)));
+    Map<String, TableVersion> before = mapVersions(history, undos);
+    InMemorySchema after = new InMemorySchema(before);
+    undos.forEach(undo -> after.applyChanges(undo.tables()));
+    return new UndoCheck(history, after.getTables(), listObjects(before.keySet()));
+  }
+
+  /**
+   * {@code after} has the tables after all changes, since one can reuse a name that another
+   * removes.
+   */
+  public record UndoCheck(
+      SchemaHistory history,
+      Map<String, TableVersion> after,
+      ControlResponse.Dependents dependents) {
+    /**
+     * Throws an {@link SqlException} if an object can fail after {@code change}, or cannot be seen.
+     */
+    public void checkChange(SchemaChange change) {
+      ObjectEffects effects = new ObjectEffects(mapVersions(history, List.of(change)), after);
+      List<String> found = new ArrayList<>(effects.describeEffects(dependents.objects()));
+      if (effects.removesNames() && !dependents.missingGrants().isEmpty()) {
+        found.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
+      }
+      if (!found.isEmpty()) {
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
+            "The revert %s; resolve that first, or pass --allow-breaking"
+                .formatted(String.join(", and ", found)));
+      }
     }
   }
 

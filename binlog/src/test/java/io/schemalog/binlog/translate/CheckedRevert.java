@@ -71,7 +71,8 @@ record CheckedRevert(FollowedDatabase database, Revert revert, boolean allowBrea
         failures.checkChange(change);
         if (!allowBreaking) {
           new DependentObjects(database.session, "orders")
-              .checkUndo(database.history, change, changes);
+              .createUndoCheck(database.history, changes)
+              .checkChange(change);
         }
       }
     } catch (SqlException refusal) {

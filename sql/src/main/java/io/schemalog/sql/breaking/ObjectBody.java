@@ -2,6 +2,7 @@ package io.schemalog.sql.breaking;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -18,13 +19,16 @@ public final class ObjectBody {
       Set.of("values", "value", "select", "table", "with");
 
   private final List<String> tokens;
+  private final Set<String> distinctTokens;
 
   public ObjectBody(String text) {
     tokens = splitTokens(text);
+    distinctTokens = new HashSet<>(tokens);
   }
 
   public boolean containsName(String name) {
-    return Collections.indexOfSubList(tokens, splitTokens(name)) >= 0;
+    List<String> parts = splitTokens(name);
+    return distinctTokens.containsAll(parts) && Collections.indexOfSubList(tokens, parts) >= 0;
   }
 
   /** Returns whether a statement may assign the columns of {@code table} by their positions. */
