@@ -138,6 +138,8 @@ final class SeveralMachinesTest {
       assertThat(runRestore(host).errors()).contains("add --id");
       runRestore(host, "--id", id).requireSuccess();
     }
+    assertThat(machines.getPath(HOSTS.get(1)).resolve("cluster.yaml"))
+        .hasSameTextualContentAs(machines.getPath(HOSTS.getFirst()).resolve("cluster.yaml"));
     machines.startAndWait();
     assertHasRowsOfBackup();
   }

@@ -38,6 +38,7 @@ final class RestoreIdentity {
   }
 
   private final Manifest manifest;
+  private final String previousId;
   private final Evidence evidence;
   private final SortedSet<String> formerIds = new TreeSet<>();
 
@@ -46,6 +47,7 @@ final class RestoreIdentity {
       Manifest manifest, RestoreIds backupIds, ClusterDirectory target, List<NodeName> servers) {
     this.manifest = manifest;
     RestoreIds targetIds = target.config().restoreIds();
+    previousId = targetIds.current();
     evidence =
         servers.stream()
             .flatMap(server ->
@@ -79,7 +81,12 @@ final class RestoreIdentity {
           "restore %s has already served, so nothing was changed; for another restore, pass a new id on every machine, such as --id %s"
               .formatted(id, createRandomId()));
     }
-    return RestoreIds.of(id, formerIds);
+    // Without data, the previous id may be this restore's own, as in a copied cluster file.
+    return RestoreIds.of(
+        id,
+        evidence == Evidence.NONE
+            ? Stream.concat(formerIds.stream(), Stream.of(previousId)).toList()
+            : formerIds);
   }
 
   /** Machines whose data has taken part in the same restores derive the same id. */
