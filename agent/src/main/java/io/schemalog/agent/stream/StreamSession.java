@@ -1,15 +1,11 @@
 package io.schemalog.agent.stream;
 
-import io.schemalog.agent.log.ClockInterval;
-import io.schemalog.agent.state.AmbiguousTimes;
-import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.control.ReaderRecord;
-import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Clock;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
@@ -17,22 +13,18 @@ import io.schemalog.protocol.stream.StreamMessage.Definitions;
 import io.schemalog.protocol.stream.StreamMessage.FetchDefinitions;
 import io.schemalog.protocol.stream.StreamMessage.Foreign;
 import io.schemalog.protocol.stream.StreamMessage.Locate;
-import io.schemalog.protocol.stream.StreamMessage.Located;
 import io.schemalog.protocol.stream.StreamMessage.Origin;
 import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.ReadClock;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
 import io.schemalog.protocol.transport.Connection;
-import io.schemalog.replication.LogReader;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -95,11 +87,11 @@ final class StreamSession {
       case StreamMessage.AwaitEnd _ when !requested -> awaitEnd();
       case Locate locate when !requested -> {
         requested = true;
-        confirmLeadership(() -> locate(locate.timeMillis(), /* usesCommitTimes= */ false));
+        confirmLeadership(() -> createLookup().locateReaderStart(locate.timeMillis()));
       }
       case StreamMessage.LocateCommit(long timeMillis) when !requested -> {
         requested = true;
-        confirmLeadership(() -> locate(timeMillis, /* usesCommitTimes= */ true));
+        confirmLeadership(() -> createLookup().locateTime(timeMillis));
       }
       case StreamMessage.ConnectorCall call when !requested && connector.tryBeginRequest() ->
           confirmLeadership(() -> connector.handleRequest(call.request()));
@@ -207,119 +199,8 @@ final class StreamSession {
     }
   }
 
-  private void locate(@Nullable Long timeMillis, boolean usesCommitTimes) {
-    record Result(long startIndex, LogMark end) {}
-    LogPosition end = source.getAppliedPosition();
-    LogPosition floor = source.getPruneFloor();
-    LogReader log = context.log().reader();
-    TimeCoverage coverage = source.findTimeCoverage();
-    if (log.readableIndex() < end.index()) {
-      decline("the server is still copying the log");
-    } else if (timeMillis == null) {
-      context
-          .reads()
-          .submit(
-              channel,
-              () -> context.readMark(end, floor),
-              mark -> channel.finish(new Located(end, mark)));
-    } else if (coverage != null && coverage.attachedIndex() == 0) {
-      decline("the shard does not follow MySQL yet");
-    } else {
-      long nowMillis = context.getTimeMillis();
-      // A reader's start is derived from the present clock, so any step since then falsifies it.
-      long lastMillis = usesCommitTimes ? timeMillis : nowMillis + 1;
-      OptionalLong commitIndex =
-          usesCommitTimes || lastMillis < timeMillis
-              ? OptionalLong.empty()
-              : source.findCommitIndex(lastMillis - timeMillis);
-      ClockInterval interval =
-          source
-              .checkClock()
-              .findOverlap(new ClockInterval(timeMillis, Math.max(timeMillis, lastMillis)));
-      if (interval != null && commitIndex.isEmpty()) {
-        context
-            .reads()
-            .submit(
-                channel,
-                () -> AmbiguousTimes.describeInterval(interval, log, floor, end),
-                reason -> channel.finish(new StreamMessage.AmbiguousTime(reason)));
-        return;
-      }
-      context
-          .reads()
-          .submit(
-              channel,
-              () ->
-                  new Result(
-                      Math.min(
-                          end.index(),
-                          commitIndex.orElseGet(() -> log.findLastIndexBefore(timeMillis))),
-                      context.readMark(end, floor)),
-              result -> {
-                if (coverage != null && usesCommitTimes && !isPruned(result.startIndex())) {
-                  skipEarlierCommits(
-                      new CommitScan(log, result.startIndex(), end.index(), timeMillis),
-                      result.end(),
-                      timeMillis <= coverage.throughMillis());
-                } else if (usesCommitTimes
-                    && timeMillis > nowMillis
-                    && result.startIndex() == end.index()) {
-                  // Skipping later entries by their timestamps would be wrong after a clock step.
-                  decline("the start time has not come yet");
-                } else {
-                  finishLocate(result.startIndex(), result.end());
-                }
-              });
-    }
-  }
-
-  /**
-   * {@code isSaved} is whether {@code end} covers all that MySQL committed before the scan's time.
-   */
-  private void skipEarlierCommits(CommitScan scan, LogMark end, boolean isSaved) {
-    silentTicks = 0;
-    context
-        .reads()
-        .submit(
-            channel,
-            scan::scanSlice,
-            isComplete -> {
-              if (!isComplete) {
-                skipEarlierCommits(scan, end, isSaved);
-              } else if (scan.getStartIndex() == end.position().index() && !isSaved) {
-                decline("the shard has not saved MySQL's transactions up to the start time");
-              } else {
-                finishLocate(scan.getStartIndex(), end);
-              }
-            });
-  }
-
-  /** Returns whether the log may lack changes after a time at which {@code index} was its end. */
-  private boolean isPruned(long index) {
-    // The base entry is deleted, so nothing shows that it was logged before the requested time.
-    boolean atBase = index > 0 && index <= context.log().reader().baseIndex();
-    return atBase || index < getOldestCompleteIndex();
-  }
-
-  /** The log lacks what MySQL committed before the first definitions were read. */
-  private long getOldestCompleteIndex() {
-    TimeCoverage coverage = source.findTimeCoverage();
-    return Math.max(
-        source.getPruneFloor().index(), coverage == null ? 0 : coverage.attachedIndex());
-  }
-
-  private void finishLocate(long index, LogMark end) {
-    LogPosition start = context.findPosition(index);
-    if (isPruned(index)) {
-      channel.finish(
-          new Pruned(
-              Objects.requireNonNullElse(
-                  context.findPosition(getOldestCompleteIndex()), source.getPruneFloor())));
-    } else if (start == null) {
-      decline("the server does not store entry " + index);
-    } else {
-      channel.finish(new Located(start, end));
-    }
+  private PositionLookup createLookup() {
+    return new PositionLookup(context, channel, () -> silentTicks = 0);
   }
 
   private void admit(Subscribe request, int applyWaitCount) {
