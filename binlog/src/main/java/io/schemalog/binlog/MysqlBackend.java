@@ -20,6 +20,7 @@ import io.schemalog.binlog.snapshot.AppliedLog;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.SourceClock;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
@@ -110,6 +111,12 @@ final class MysqlBackend implements ShardBackend {
               context.log().reader(),
               spoolDirectory,
               rowLimit);
+      created
+          .getMonitor()
+          .setSourceClock(
+              new SourceClock(
+                  Math.min(applied.getSavedThroughMillis(), context.state().getLatestTimeMillis()),
+                  interval -> context.loop().execute(() -> term.logClockInterval(interval))));
       ChangeExecutor createdExecutor =
           new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
       // As on a stand-in server, since a checkpoint holds the history in one block.

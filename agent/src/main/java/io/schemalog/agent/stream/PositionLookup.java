@@ -12,9 +12,9 @@ import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.replication.LogReader;
 import java.util.Objects;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one request for the end of the log and the position of a time. Created on a confirmed
@@ -52,7 +52,8 @@ final class PositionLookup {
     }
     // The clock is rounded down, and the age must not be.
     long ageMillis = context.getTimeMillis() + 1 - timeMillis;
-    OptionalLong commitIndex = ageMillis < 0 ? OptionalLong.empty() : source.findCommitIndex(ageMillis);
+    OptionalLong commitIndex =
+        ageMillis < 0 ? OptionalLong.empty() : source.findCommitIndex(ageMillis);
     // The time is derived from the present clock, so any step since then falsifies it.
     if (commitIndex.isPresent()
         || !refuseIfAmbiguous(timeMillis, timeMillis + Math.max(0, ageMillis))) {
@@ -118,13 +119,12 @@ final class PositionLookup {
         .reads()
         .submit(
             channel,
-            () -> new Result(Math.min(end.index(), search.getAsLong()), context.readMark(end, floor)),
+            () ->
+                new Result(Math.min(end.index(), search.getAsLong()), context.readMark(end, floor)),
             result -> continuation.accept(result.index(), result.endMark()));
   }
 
-  /**
-   * {@code isSaved} is whether the log covers all that MySQL committed before the scan's time.
-   */
+  /** {@code isSaved} is whether the log covers all that MySQL committed before the scan's time. */
   private void skipEarlierCommits(CommitScan scan, LogMark endMark, boolean isSaved) {
     progressListener.run();
     context
@@ -136,7 +136,8 @@ final class PositionLookup {
               if (!isComplete) {
                 skipEarlierCommits(scan, endMark, isSaved);
               } else if (scan.getStartIndex() == end.index() && !isSaved) {
-                channel.decline("the shard has not saved MySQL's transactions up to the start time");
+                channel.decline(
+                    "the shard has not saved MySQL's transactions up to the start time");
               } else {
                 finishLocate(scan.getStartIndex(), endMark);
               }
