@@ -1,6 +1,6 @@
 # Positions that identify their log, and restore ids
 
-**Problem.** A restore or rollback was inferred: from a term gap of 100,000, file birth times, boot ids and peers' uptimes. Twelve journal entries patch that, and three bugs remained.
+**Problem.** A restore or rollback was inferred: from a term gap of 100,000, file birth times, boot ids and peers' uptimes. More than a dozen journal entries patch that, and three bugs remained.
 A disk snapshot reused a position once in 1,000 times, a router took a replacement for a restore, and a shard that a second restore omitted served its later rows.
 
 ## Unique terms
@@ -17,6 +17,7 @@ so its safety argument is unchanged. The step applies to a new log too, since a 
 which covers two lost disks beside a server that missed their last election.
 
 `DiskRollbackTest` runs 300 seeds twice under all faults and invariants, cuts all power at a random moment, and lets the runs diverge. They share no later term, and do with a planted range of 20.
+At first the runs diverged by skipping a number of one generator, and 9 seeds shared a term. With a generator of its own for each run, none does: the shifted sequences had supplied the same random numbers.
 
 The first version drew the step from the member's generator. In the simulator that is shared, so every scripted scenario got other delays, and two missed a time limit in one seed of 100
 (11 ms against 10, and 12,049 against 12,000). The step now comes from the incarnation, as the former skip did. Those limits are evidently not bounds for every seed.
@@ -27,6 +28,7 @@ The first version drew the step from the member's generator. In the simulator th
 
 A router keeps the latest committed position that it has seen. A server gets another log only by a restart, so each connection is checked once: for free if the server is in that position's term,
 and otherwise by one question. A failover asks nothing. The state keeps the first index of the last 4,096 terms, so pruning does not leave the question open.
+A first version sent a heartbeat after every reply. After a negative one, the router asked again at once, for ever; `RestoredShardTest` hung.
 
 ## Restore ids
 
