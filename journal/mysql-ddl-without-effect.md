@@ -17,6 +17,8 @@ view *now*", which has another answer once the view is dropped or renamed. It al
 | Keep views in the history | Exact, but needs a new stored format, and views from before the first definitions need a grant. |
 | **Read the log** | A declared InnoDB table without an XID was not created. Otherwise the first later `DROP VIEW`, `DROP TABLE` or `ALTER TABLE` of the traced name decides, or else the server's object under that name. |
 
+**Failed first version.** `SHOW CREATE TABLE` of a view needs `SHOW VIEW`, which the unit tests' account has. With the documented grants the leader retried for ever.
+
 **Left.** `DROP TABLE IF EXISTS` and `DROP DATABASE` are logged alike for both kinds. If one of them has removed the name before the leader reads the creation,
 the table counts as created if it declares another engine or a table of its name was written. The history then has it only until that drop.
 

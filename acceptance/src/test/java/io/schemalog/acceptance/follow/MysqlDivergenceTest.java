@@ -107,6 +107,35 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
+  void valueThatALossyConversionHasTruncatedIsDetected() throws Exception {
+    replica.execute(
+        "SET GLOBAL super_read_only = OFF, replica_type_conversions = 'ALL_LOSSY'",
+        "SET sql_log_bin = 0",
+        "ALTER TABLE shop.item MODIFY name VARCHAR(3)");
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'tea')");
+
+    waitUntilRebuildIsRequested(shard.execute("INSERT item VALUES (2, 'coffee')"));
+  }
+
+  @Test
+  void changesOfATableThatIsRenamedBeforeTheirComparisonAreDetected() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    String errant = commitErrantAndInject(otherReplica, "UPDATE shop.item SET name = 'errant'");
+    String skipped = skipOnReplica("TRUNCATE item");
+    shard.execute("RENAME TABLE item TO product");
+    shard.mysql.waitForReplicas();
+
+    shard.run("cluster", "up").requireSuccess();
+
+    waitUntilRebuildIsRequested(errant);
+    waitUntilRebuildIsRequested(skipped);
+  }
+
+  @Test
   void separatelyComputedDefaultIsDetected() throws Exception {
     shard.execute("INSERT item VALUES (1, 'one')");
     shard.startCluster();

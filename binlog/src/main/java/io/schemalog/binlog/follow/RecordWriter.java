@@ -20,6 +20,9 @@ final class RecordWriter {
   /** A later leader repeats the comparisons of this long, if the servers still can send them. */
   private static final Duration SAVE_INTERVAL = Duration.ofMillis(200);
 
+  /** The GTID sets of a fleet that has had many primaries are long. */
+  private static final int MAX_BYTES_PER_SECOND = 4 << 10;
+
   private final ServerRecords records;
   private final Supplier<SystemRecords> applied;
   private final LogAppender appender;
@@ -41,7 +44,7 @@ final class RecordWriter {
   void saveUntilInterrupted() {
     try {
       while (true) {
-        Thread.sleep(SAVE_INTERVAL);
+        Thread.sleep(Math.max(SAVE_INTERVAL.toMillis(), 1_000L * loggedValue.length / MAX_BYTES_PER_SECOND));
         saveRecords();
       }
     } catch (UnfollowableException e) {

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import java.util.function.Consumer;
+
 import io.schemalog.binlog.follow.ContinuityCheck.Continuity;
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
 import io.schemalog.binlog.source.GtidSet;
@@ -31,6 +33,7 @@ final class ServerAuditor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_DOUBLING_COUNT = 10;
+ private static final int MIN_REPORTED_FAILURE_COUNT = 5;
 
   /** The primary and the connection to the server during which results are valid. */
   private record Scope(VerifiedSource source, long connectionNumber) {}
@@ -48,6 +51,9 @@ final class ServerAuditor {
   /** What the server had before the primary did. */
   private volatile GtidSet deferred = GtidSet.EMPTY;
 
+  private volatile @Nullable String problem;
+  private int failureCount;
+
   ServerAuditor(TailerContext context, int server) {
     this.context = context;
     this.records = context.monitor().getRecords();
@@ -55,15 +61,20 @@ final class ServerAuditor {
   }
 
   void auditNewTransactions() {
-    repeatAudit(this::compareContinuously);
+    repeatAudit(this::compareContinuously, failure -> problem = ++failureCount < MIN_REPORTED_FAILURE_COUNT ? null : "its binary log cannot be compared: " + failure);
   }
 
   void auditDeferredTransactions() {
-    repeatAudit(this::compareDeferred);
+    repeatAudit(this::compareDeferred, _ -> {});
+  }
+
+  /** Returns why the comparison, for which saving waits, keeps failing, or null. */
+  @Nullable String findProblem() {
+    return problem;
   }
 
   /** Runs {@code audit} in each scope until the thread is interrupted, and logs its failures. */
-  private void repeatAudit(Audit audit) {
+  private void repeatAudit(Audit audit, Consumer<String> onFailure) {
     String lastFailure = "";
     try {
       while (true) {
@@ -87,6 +98,7 @@ final class ServerAuditor {
                   failure);
             }
             lastFailure = failure;
+            onFailure.accept(failure);
             Thread.sleep(RETRY_DELAY);
           }
         }
@@ -110,6 +122,7 @@ final class ServerAuditor {
     try (MysqlSession session = context.openSession(server)) {
       ContinuityCheck check = new ContinuityCheck(context, server, session);
       if (check.getUuid().equals(scope.source().uuid())) {
+        problem = null;
         markPrimary(check, scope);
         return;
       }
@@ -130,6 +143,8 @@ final class ServerAuditor {
           for (Deadline checkDue = Deadline.after(CHECK_INTERVAL); !checkDue.hasPassed(); ) {
             recordResult(check.getUuid(), comparison.compareNext(), scope);
           }
+          failureCount = 0;
+          problem = null;
         } while (advanceMark(check, source));
       }
     }

@@ -56,6 +56,7 @@ public final class Tailer implements AutoCloseable {
 
   private final TailerContext context;
   private final List<Thread> threads = new ArrayList<>();
+ private final List<ServerAuditor> auditors = new ArrayList<>();
 
   /** {@code applied} and {@code history} must reflect an entry before its proposal completes. */
   public Tailer(
@@ -86,7 +87,8 @@ public final class Tailer implements AutoCloseable {
     addThread("mysql-records-" + shard.shard(), context.recordWriter()::saveUntilInterrupted);
     for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
       ServerAuditor auditor = new ServerAuditor(context, server);
-      String suffix = shard.shard() + "-" + server;
+      auditors.add(auditor);
+ String suffix = shard.shard() + "-" + server;
       addThread("mysql-auditor-" + suffix, auditor::auditNewTransactions);
       addThread("mysql-deferred-auditor-" + suffix, auditor::auditDeferredTransactions);
     }
@@ -168,7 +170,7 @@ public final class Tailer implements AutoCloseable {
         primary == null ? "" : primary.executed().subtract(applied.getSavedSet()).toString(),
         TimeUnit.NANOSECONDS.toMillis(pendingNanos),
         pending == null ? null : pending.ddl(),
-        topology.describeServers(source));
+        topology.describeServers(source, server -> auditors.get(server).findProblem()));
   }
 
   /** The tailer keeps reading a demoted primary, whose transactions its successor has too. */

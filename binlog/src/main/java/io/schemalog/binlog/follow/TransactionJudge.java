@@ -63,7 +63,7 @@ final class TransactionJudge {
   boolean mayChangeRows(TransactionSummary errant) {
     Catalog catalog = context.history().get().catalog();
     LoggedStatement statement = findStatement(errant);
-    return errant.tables().keySet().stream().anyMatch(table -> catalog.find(table) != null)
+    return !errant.tables().isEmpty()
         || (statement != null
             && new UnreplicatedStatement(statement, catalog::find).mayChangeRows());
   }

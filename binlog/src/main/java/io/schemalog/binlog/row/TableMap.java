@@ -102,10 +102,12 @@ public final class TableMap {
   }
 
   private static RowLayout.Field createField(MappedColumn column) {
-    Collation collation = column.type().collation();
+    ColumnType type = column.type();
+    Collation collation = type.collation();
+    String limits = List.of(type.kind(), type.length(), type.scale(), type.unsigned()).toString();
     return collation == null
-        ? new RowLayout.Field(column.name(), List.of(), "")
-        : new RowLayout.Field(column.name(), column.type().labels(), collation.charset());
+        ? new RowLayout.Field(column.name(), limits, List.of(), "")
+        : new RowLayout.Field(column.name(), limits, type.labels(), collation.charset());
   }
 
   List<String> listNames() {

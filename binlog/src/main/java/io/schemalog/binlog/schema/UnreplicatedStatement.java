@@ -50,9 +50,11 @@ public record UnreplicatedStatement(
       case DdlStatement.CreateTable _, DdlStatement.CreateTableLike _ -> false;
       case DdlStatement.AlterTable alter when alter.table().equals(alter.newName()) -> {
         TableDefinition table = findTable(alter.table());
-        yield table != null
-            && alter.clauses().stream().anyMatch(clause -> mayChangeValues(clause, table));
+        yield isTracked(alter.table())
+            && alter.clauses().stream()
+                .anyMatch(clause -> table == null ? mayChangeAnyValues(clause) : mayChangeValues(clause, table));
       }
+      case DdlStatement.TruncateTable truncate -> isTracked(truncate.table());
       case DdlStatement.AlterTable alter -> findTable(alter.table()) != null;
       case DdlStatement.RenameTables rename ->
           rename.steps().stream().anyMatch(step -> findTable(step.from()) != null);
@@ -100,20 +102,36 @@ public record UnreplicatedStatement(
     return tables.apply(statement.getTableNames().mapName(table).name());
   }
 
-  private boolean mayChangeValues(TableClause clause, TableDefinition table) {
+  private boolean isTracked(TableName table) {
+    return statement.getTableNames().normalizeName(table).database() == null;
+  }
+
+  /** For a table that is absent, since a later statement may have renamed it. */
+  private static boolean mayChangeAnyValues(TableClause clause) {
     return switch (clause) {
       case TableClause.AddColumn add ->
           add.column().defaultValue() instanceof DefaultSpec.CurrentTimestamp
               || (add.column().defaultValue() instanceof DefaultSpec.Expression expression
                   && VOLATILE_CALL.matcher(expression.text()).find());
+      case TableClause.SetEngine(String engine) -> !engine.equalsIgnoreCase("InnoDB");
+      case TableClause.DropColumn _,
+          TableClause.RenameColumn _,
+          TableClause.ReplaceRows _,
+          TableClause.ChangeColumn _,
+          TableClause.SetCharacterSet _ -> true;
+      default -> false;
+    };
+  }
+
+  private boolean mayChangeValues(TableClause clause, TableDefinition table) {
+    return switch (clause) {
       case TableClause.DropColumn(String name) -> table.findColumn(name) != null;
       case TableClause.RenameColumn rename -> table.findColumn(rename.oldName()) != null;
       case TableClause.ReplaceRows replace -> replace.canAffect(table);
-      case TableClause.SetEngine(String engine) -> !engine.equalsIgnoreCase("InnoDB");
       case TableClause.ChangeColumn change ->
           table.findColumn(change.oldName()) != null && !isWidening(clause, table);
       case TableClause.SetCharacterSet _ -> !isWidening(clause, table);
-      default -> false;
+ default -> mayChangeAnyValues(clause);
     };
   }
 

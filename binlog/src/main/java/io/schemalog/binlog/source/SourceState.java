@@ -51,7 +51,7 @@ public record SourceState(
                 last.commitMicros(),
                 0,
                 context,
-                new Anchors(transactions, true)))
+                new Anchors(transactions)))
         .orElse(this);
   }
 

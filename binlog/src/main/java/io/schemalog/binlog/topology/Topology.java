@@ -1,5 +1,7 @@
 package io.schemalog.binlog.topology;
 
+import java.util.function.IntFunction;
+
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -249,7 +251,8 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     return stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
   }
 
-  public List<SourceStatus.Server> describeServers(int primary) {
+  /** {@code comparisonProblems} gives, by server, why its binary log cannot be compared. */
+ public List<SourceStatus.Server> describeServers(int primary, IntFunction<@Nullable String> comparisonProblems) {
     List<SourceStatus.Server> descriptions = new ArrayList<>();
     ServerState primaryState = findState(primary);
     for (int server = 0; server < servers.size(); server++) {
@@ -271,6 +274,7 @@ public record Topology(List<Observation> servers, int confirmationCount) {
               state.replicationError() != null
                   ? state.replicationError()
                   : observation.record().findProblem(state);
+ problem = problem != null ? problem : comparisonProblems.apply(server);
         }
         if (primaryState != null) {
           missingCount = countTransactions(primaryState.executed().subtract(state.executed()));
