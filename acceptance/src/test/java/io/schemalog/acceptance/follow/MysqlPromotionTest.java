@@ -26,7 +26,10 @@ final class MysqlPromotionTest extends FollowedShardFixture {
     shard.startCluster();
 
     // Following needs no privilege on views.
-    shard.execute("REVOKE IF EXISTS SHOW VIEW ON *.* FROM schemalog", "CREATE VIEW v AS SELECT 1", "CREATE TABLE IF NOT EXISTS v (n INT)");
+    shard.execute(
+        "REVOKE IF EXISTS SHOW VIEW ON *.* FROM schemalog",
+        "CREATE VIEW v AS SELECT 1",
+        "CREATE TABLE IF NOT EXISTS v (n INT)");
     shard.executeOnReplicas("FLUSH SLOW LOGS");
     insertAndAwaitSaved(1);
     injectErrantTransactions();

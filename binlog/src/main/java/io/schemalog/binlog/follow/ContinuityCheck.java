@@ -58,7 +58,10 @@ final class ContinuityCheck {
 
   Continuity readContinuity() throws IOException, SQLException, UnfollowableException {
     LogMark mark = records.getRecord(uuid).logMark();
-    List<String> status = session.queryRows("SHOW BINARY LOG STATUS").getFirst();
+    List<String> status =
+        session.queryRows("SHOW BINARY LOG STATUS").stream()
+            .findFirst()
+            .orElseThrow(() -> new SQLException("log_bin is OFF"));
     String fileName = status.get(0);
     long offset = Long.parseLong(status.get(1));
     long resetCount = session.queryStatus("Com_reset");

@@ -91,6 +91,11 @@ final class PromotionCheck {
           if (new ContinuityCheck(context, other, session).readContinuity() != Continuity.BROKEN) {
             references.add(other);
           }
+        } catch (SQLException failure) {
+          // A server without a binary log, or without the privileges, must not block a failover.
+          if (topology.servers().get(other).problem() == null) {
+            throw failure;
+          }
         }
       }
     }

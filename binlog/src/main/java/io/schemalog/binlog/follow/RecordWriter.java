@@ -44,7 +44,8 @@ final class RecordWriter {
   void saveUntilInterrupted() {
     try {
       while (true) {
-        Thread.sleep(Math.max(SAVE_INTERVAL.toMillis(), 1_000L * loggedValue.length / MAX_BYTES_PER_SECOND));
+        Thread.sleep(
+            Math.max(SAVE_INTERVAL.toMillis(), 1_000L * loggedValue.length / MAX_BYTES_PER_SECOND));
         saveRecords();
       }
     } catch (UnfollowableException e) {

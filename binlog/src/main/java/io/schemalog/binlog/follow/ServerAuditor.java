@@ -1,7 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import java.util.function.Consumer;
-
 import io.schemalog.binlog.follow.ContinuityCheck.Continuity;
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
 import io.schemalog.binlog.source.GtidSet;
@@ -18,6 +16,7 @@ import io.schemalog.protocol.rpc.Deadline;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ final class ServerAuditor {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_DOUBLING_COUNT = 10;
- private static final int MIN_REPORTED_FAILURE_COUNT = 5;
+  private static final int MIN_REPORTED_FAILURE_COUNT = 5;
 
   /** The primary and the connection to the server during which results are valid. */
   private record Scope(VerifiedSource source, long connectionNumber) {}
@@ -61,7 +60,13 @@ final class ServerAuditor {
   }
 
   void auditNewTransactions() {
-    repeatAudit(this::compareContinuously, failure -> problem = ++failureCount < MIN_REPORTED_FAILURE_COUNT ? null : "its binary log cannot be compared: " + failure);
+    repeatAudit(
+        this::compareContinuously,
+        failure ->
+            problem =
+                ++failureCount < MIN_REPORTED_FAILURE_COUNT
+                    ? null
+                    : "its binary log cannot be compared: " + failure);
   }
 
   void auditDeferredTransactions() {

@@ -56,7 +56,7 @@ public final class Tailer implements AutoCloseable {
 
   private final TailerContext context;
   private final List<Thread> threads = new ArrayList<>();
- private final List<ServerAuditor> auditors = new ArrayList<>();
+  private final List<ServerAuditor> auditors = new ArrayList<>();
 
   /** {@code applied} and {@code history} must reflect an entry before its proposal completes. */
   public Tailer(
@@ -88,7 +88,7 @@ public final class Tailer implements AutoCloseable {
     for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
       ServerAuditor auditor = new ServerAuditor(context, server);
       auditors.add(auditor);
- String suffix = shard.shard() + "-" + server;
+      String suffix = shard.shard() + "-" + server;
       addThread("mysql-auditor-" + suffix, auditor::auditNewTransactions);
       addThread("mysql-deferred-auditor-" + suffix, auditor::auditDeferredTransactions);
     }

@@ -9,8 +9,8 @@ public record RowLayout(List<Field> fields) {
   /**
    * {@code labels} is empty unless the column is an ENUM or SET, and {@code charset} unless it has
    * text. {@code type} is what limits its other values.
- */
- public record Field(String name, String type, List<String> labels, String charset) {
+   */
+  public record Field(String name, String type, List<String> labels, String charset) {
     private boolean canReadTextOf(Field other) {
       return charset.equals(other.charset)
           || (charset.equals("utf8mb4") && CharacterSets.isUtf8Subset(other.charset));
@@ -43,7 +43,7 @@ public record RowLayout(List<Field> fields) {
     return (actual.name().equalsIgnoreCase(expected.name())
             || fields.stream().noneMatch(other -> other.name().equalsIgnoreCase(expected.name())))
         && actual.type().equals(expected.type())
- && actual.canReadTextOf(expected)
+        && actual.canReadTextOf(expected)
         && actual.labels().stream()
             .limit(expected.labels().size())
             .toList()

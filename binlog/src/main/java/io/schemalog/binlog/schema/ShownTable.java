@@ -1,10 +1,8 @@
 package io.schemalog.binlog.schema;
 
-import java.sql.SQLException;
-import io.schemalog.binlog.source.MysqlSession;
-
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.IndexDefinition;
@@ -12,6 +10,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.IndexSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +39,8 @@ record ShownTable(TableDefinition definition, TableTrace trace) {
     TableDefinition view = TableDefinition.of(List.of(), List.of());
     try {
       List<List<String>> rows =
-          SessionServer.queryIfPresent(session, "SHOW CREATE TABLE " + SessionServer.quoteTable(database, name));
+          SessionServer.queryIfPresent(
+              session, "SHOW CREATE TABLE " + SessionServer.quoteTable(database, name));
       if (rows.isEmpty()) {
         return null;
       }
@@ -53,8 +53,12 @@ record ShownTable(TableDefinition definition, TableTrace trace) {
     } catch (SQLException failure) {
       // Only the text of a view needs the privilege SHOW VIEW.
       if (failure.getErrorCode() == ACCESS_DENIED_ERROR
-          && !session.queryRows(
-              "SELECT 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND table_type = 'VIEW'", database, name).isEmpty()) {
+          && !session
+              .queryRows(
+                  "SELECT 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND table_type = 'VIEW'",
+                  database,
+                  name)
+              .isEmpty()) {
         return view;
       }
       throw failure;

@@ -52,7 +52,8 @@ public record UnreplicatedStatement(
         TableDefinition table = findTable(alter.table());
         yield isTracked(alter.table())
             && alter.clauses().stream()
-                .anyMatch(clause -> table == null ? mayChangeAnyValues(clause) : mayChangeValues(clause, table));
+                .anyMatch(clause ->
+                    table == null ? mayChangeAnyValues(clause) : mayChangeValues(clause, table));
       }
       case DdlStatement.TruncateTable truncate -> isTracked(truncate.table());
       case DdlStatement.AlterTable alter -> findTable(alter.table()) != null;
@@ -118,7 +119,8 @@ public record UnreplicatedStatement(
           TableClause.RenameColumn _,
           TableClause.ReplaceRows _,
           TableClause.ChangeColumn _,
-          TableClause.SetCharacterSet _ -> true;
+          TableClause.SetCharacterSet _ ->
+          true;
       default -> false;
     };
   }
@@ -131,7 +133,7 @@ public record UnreplicatedStatement(
       case TableClause.ChangeColumn change ->
           table.findColumn(change.oldName()) != null && !isWidening(clause, table);
       case TableClause.SetCharacterSet _ -> !isWidening(clause, table);
- default -> mayChangeAnyValues(clause);
+      default -> mayChangeAnyValues(clause);
     };
   }
 

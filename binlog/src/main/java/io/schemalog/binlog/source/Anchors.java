@@ -49,7 +49,7 @@ public record Anchors(List<Anchor> transactions) {
           writer.writeBoolean(anchor.hasEffect());
         });
     // Only release 0.4.1 used this flag.
- writer.writeBoolean(true);
+    writer.writeBoolean(true);
   }
 
   /** Returns {@code absent} if {@code reader} is at its end. */
@@ -58,7 +58,8 @@ public record Anchors(List<Anchor> transactions) {
       return absent;
     }
     List<Anchor> transactions =
-        reader.readList(_ -> new Anchor(Gtid.decode(reader), reader.readVarLong(), reader.readBoolean()));
+        reader.readList(
+            _ -> new Anchor(Gtid.decode(reader), reader.readVarLong(), reader.readBoolean()));
     var _ = reader.readBoolean();
     return new Anchors(transactions);
   }

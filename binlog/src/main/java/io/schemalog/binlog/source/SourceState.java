@@ -46,12 +46,7 @@ public record SourceState(
         .max(Comparator.comparingLong(Anchors.Anchor::commitMicros))
         .map(last ->
             new SourceState(
-                executed,
-                last.gtid(),
-                last.commitMicros(),
-                0,
-                context,
-                new Anchors(transactions)))
+                executed, last.gtid(), last.commitMicros(), 0, context, new Anchors(transactions)))
         .orElse(this);
   }
 

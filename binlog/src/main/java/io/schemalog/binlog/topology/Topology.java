@@ -1,7 +1,5 @@
 package io.schemalog.binlog.topology;
 
-import java.util.function.IntFunction;
-
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -14,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -252,7 +251,8 @@ public record Topology(List<Observation> servers, int confirmationCount) {
   }
 
   /** {@code comparisonProblems} gives, by server, why its binary log cannot be compared. */
- public List<SourceStatus.Server> describeServers(int primary, IntFunction<@Nullable String> comparisonProblems) {
+  public List<SourceStatus.Server> describeServers(
+      int primary, IntFunction<@Nullable String> comparisonProblems) {
     List<SourceStatus.Server> descriptions = new ArrayList<>();
     ServerState primaryState = findState(primary);
     for (int server = 0; server < servers.size(); server++) {
@@ -274,7 +274,7 @@ public record Topology(List<Observation> servers, int confirmationCount) {
               state.replicationError() != null
                   ? state.replicationError()
                   : observation.record().findProblem(state);
- problem = problem != null ? problem : comparisonProblems.apply(server);
+          problem = problem != null ? problem : comparisonProblems.apply(server);
         }
         if (primaryState != null) {
           missingCount = countTransactions(primaryState.executed().subtract(state.executed()));
