@@ -160,8 +160,8 @@ final class MysqlFollowTest {
           "ALTER DATABASE shop CHARSET latin1",
           "ALTER TABLE item CONVERT TO CHARSET latin1",
           child);
-      shard.startCluster();
-      Path schema =
+      FollowedShard.grantRollouts(shard.mysql);
+      shard.startCluster(); Path schema =
           Files.writeString(
               directory.resolve("schema.sql"),
               """

@@ -46,6 +46,8 @@ final class RevertFormsTest {
           c TEXT, FULLTEXT (c) WITH PARSER ngram COMMENT 'x' | DROP TABLE t
           c TEXT, FULLTEXT f (c), FULLTEXT g (c) WITH PARSER ngram | ALTER TABLE t DROP INDEX f, DROP INDEX g
           c INT PRIMARY KEY, n INT, FOREIGN KEY (n) REFERENCES t (c) | ALTER TABLE t DROP FOREIGN KEY t_ibfk_1
+          n INT, c CHAR(3) CHARSET gbk DEFAULT '漢', e ENUM('Ж') CHARSET cp1251 | ALTER TABLE t DROP c, DROP e
+          c CHAR(1) CHARSET gb18030 DEFAULT '👍', n INT     | ALTER TABLE t DROP c
           c TEXT, g TEXT AS (CONVERT(c USING 'latin1'))     | ALTER TABLE t DROP g
           c INT, KEY k (c) USING BTREE COMMENT 'USING x' INVISIBLE | ALTER TABLE t DROP KEY k
           c INT, UNIQUE k (c) USING BTREE                   | ALTER TABLE t RENAME KEY k TO m, RENAME TO u
@@ -147,7 +149,17 @@ final class RevertFormsTest {
   }
 
   @Test
-  void keepsALaterClauseOfARenamedColumn(FollowedDatabase database) throws Exception {
+  void refusesToRestoreAnInvisibleImplicitIndexAsAVisibleOne(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (c INT KEY, n INT, CONSTRAINT k FOREIGN KEY (n) REFERENCES t (c))",
+        "ALTER TABLE t ALTER INDEX k INVISIBLE");
+    Revert revert = planRevert("ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES t (c)", database);
+
+    assertThat(runRevert(revert, false, database)).contains("cannot be restored exactly", "INVISIBLE");
+  }
+
+  @Test void keepsALaterClauseOfARenamedColumn(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (n INT)");
     Revert revert =
         planRevert(

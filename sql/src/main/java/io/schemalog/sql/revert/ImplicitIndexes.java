@@ -1,5 +1,6 @@
 package io.schemalog.sql.revert;
 
+import io.schemalog.sql.ddl.render.InexactTextException;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -134,9 +135,8 @@ public final class ImplicitIndexes {
         }
       }
     }
-    throw new RevertConflict(
-        "MySQL created index %s of table %s for a foreign key that no longer exists, and cannot do so again; add the index yourself first"
-            .formatted(index.name(), undo.targetName()));
+    throw new InexactTextException(
+        "MySQL created index %s for a foreign key that no longer exists, and only such a key can create it again".formatted(index.name()));
   }
 
   private static long findLastKeyNumber(State table) {

@@ -53,10 +53,10 @@ record UndoStatements(
     List<IndexDefinition> created = new ArrayList<>(dropped);
     created.removeAll(covered);
     created.addAll(renamed);
-    Map<String, String> keyClauses =
-        created.isEmpty() ? Map.of() : ImplicitIndexes.mapClauses(created, undo, target);
     try {
+    Map<String, String> keyClauses = created.isEmpty() ? Map.of() : ImplicitIndexes.mapClauses(created, undo, target);
       TargetText text = new TextMerge(undo, texts).computeText(removeIndexes(target, covered));
+ created.forEach(text::addDerivedIndex);
       return new UndoStatements(
           listStatements(
               undo,

@@ -41,7 +41,7 @@ public final class TableText {
   /** Throws an {@link io.schemalog.catalog.SqlException} if {@code sql} is unreadable. */
   public TableText(String sql) {
     this.sql = sql;
-    definition = resolveDefinition(sql, DdlRules.OFFLINE);
+    definition = resolveDefinition(sql, ShownTextServer.RULES);
     normalized = ComparedConstants.normalizeSpellings(definition);
     TokenCursor cursor = new TokenCursor(sql);
     cursor.expect("CREATE", "TABLE");

@@ -77,7 +77,12 @@ public final class TargetText implements PartFormatter {
     return redefinedParts.contains(part);
   }
 
-  /** Returns whether a statement has been given one of the lines. */
+  /** Notes that MySQL derives {@code index} from a clause of a statement. */
+  public void addDerivedIndex(IndexDefinition index) {
+    writtenParts.add("index " + index.name());
+  }
+
+  /** Returns whether a statement defines one of the parts. */
   public boolean hasWrittenPart() {
     return !writtenParts.isEmpty();
   }
