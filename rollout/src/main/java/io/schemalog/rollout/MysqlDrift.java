@@ -6,7 +6,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.admin.ControlClient;
-import io.schemalog.sql.ddl.render.TableText;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.ShownDefinitions;
 import io.schemalog.sql.drift.TableDrift;
 import java.util.ArrayList;

@@ -161,7 +161,8 @@ final class MysqlFollowTest {
           "ALTER TABLE item CONVERT TO CHARSET latin1",
           child);
       FollowedShard.grantRollouts(shard.mysql);
-      shard.startCluster(); Path schema =
+      shard.startCluster();
+      Path schema =
           Files.writeString(
               directory.resolve("schema.sql"),
               """

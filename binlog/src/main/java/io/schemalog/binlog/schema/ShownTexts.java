@@ -7,7 +7,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.sql.ddl.render.TableText;
+import io.schemalog.sql.ddl.text.TableText;
 import java.sql.SQLException;
 import java.util.Collection;
 import java.util.List;

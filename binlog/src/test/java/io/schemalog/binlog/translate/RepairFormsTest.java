@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.protocol.control.ControlRequest.TryStatements;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.TableText;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.IntendedSchema;
 import io.schemalog.sql.drift.MysqlTables;
 import io.schemalog.sql.drift.RepairPlanner;

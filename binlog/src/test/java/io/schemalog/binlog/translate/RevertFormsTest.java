@@ -156,10 +156,12 @@ final class RevertFormsTest {
         "ALTER TABLE t ALTER INDEX k INVISIBLE");
     Revert revert = planRevert("ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES t (c)", database);
 
-    assertThat(runRevert(revert, false, database)).contains("cannot be restored exactly", "INVISIBLE");
+    assertThat(runRevert(revert, false, database))
+        .contains("cannot be restored exactly", "INVISIBLE");
   }
 
-  @Test void keepsALaterClauseOfARenamedColumn(FollowedDatabase database) throws Exception {
+  @Test
+  void keepsALaterClauseOfARenamedColumn(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (n INT)");
     Revert revert =
         planRevert(

@@ -13,7 +13,7 @@ import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.render.SqlText;
-import io.schemalog.sql.ddl.render.TableText;
+import io.schemalog.sql.ddl.text.TableText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,6 +1,6 @@
 package io.schemalog.sql.drift;
 
-import io.schemalog.sql.ddl.render.TableText;
+import io.schemalog.sql.ddl.text.TableText;
 import java.util.List;
 
 /**

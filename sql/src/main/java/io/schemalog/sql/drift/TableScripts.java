@@ -2,10 +2,10 @@ package io.schemalog.sql.drift;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.TableChange;
-import io.schemalog.sql.ddl.render.TableText;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.parser.TableName;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,6 +1,5 @@
 package io.schemalog.sql.revert;
 
-import io.schemalog.sql.ddl.render.InexactTextException;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -13,6 +12,7 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.ddl.text.InexactTextException;
 import io.schemalog.sql.revert.TableTimeline.State;
 import io.schemalog.sql.revert.TableTimeline.Step;
 import java.util.HashSet;
@@ -136,7 +136,8 @@ public final class ImplicitIndexes {
       }
     }
     throw new InexactTextException(
-        "MySQL created index %s for a foreign key that no longer exists, and only such a key can create it again".formatted(index.name()));
+        "MySQL created index %s for a foreign key that no longer exists, and only such a key can create it again"
+            .formatted(index.name()));
   }
 
   private static long findLastKeyNumber(State table) {

@@ -7,7 +7,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.TargetText;
+import io.schemalog.sql.ddl.text.TargetText;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;

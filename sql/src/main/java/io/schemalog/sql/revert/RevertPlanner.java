@@ -12,7 +12,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.RenameSequence;
 import io.schemalog.sql.ddl.TableNamespace;
-import io.schemalog.sql.ddl.render.TargetText;
+import io.schemalog.sql.ddl.text.TargetText;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
 import java.util.ArrayList;

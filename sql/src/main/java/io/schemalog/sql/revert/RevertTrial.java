@@ -1,8 +1,8 @@
 package io.schemalog.sql.revert;
 
 import io.schemalog.catalog.SqlException;
-import io.schemalog.sql.ddl.render.TableText;
-import io.schemalog.sql.ddl.render.TargetText;
+import io.schemalog.sql.ddl.text.TableText;
+import io.schemalog.sql.ddl.text.TargetText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.schemalog.sql.revert;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.StatementTexts;
-import io.schemalog.sql.ddl.render.TableText;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.revert.TableTimeline.State;
 import io.schemalog.sql.revert.TableTimeline.Step;
 import java.util.Map;

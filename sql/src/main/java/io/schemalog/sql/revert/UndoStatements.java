@@ -7,10 +7,10 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
-import io.schemalog.sql.ddl.render.InexactTextException;
 import io.schemalog.sql.ddl.render.PartFormatter;
 import io.schemalog.sql.ddl.render.ReusedColumnNames;
-import io.schemalog.sql.ddl.render.TargetText;
+import io.schemalog.sql.ddl.text.InexactTextException;
+import io.schemalog.sql.ddl.text.TargetText;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -54,9 +54,10 @@ record UndoStatements(
     created.removeAll(covered);
     created.addAll(renamed);
     try {
-    Map<String, String> keyClauses = created.isEmpty() ? Map.of() : ImplicitIndexes.mapClauses(created, undo, target);
+      Map<String, String> keyClauses =
+          created.isEmpty() ? Map.of() : ImplicitIndexes.mapClauses(created, undo, target);
       TargetText text = new TextMerge(undo, texts).computeText(removeIndexes(target, covered));
- created.forEach(text::addDerivedIndex);
+      created.forEach(text::addDerivedIndex);
       return new UndoStatements(
           listStatements(
               undo,

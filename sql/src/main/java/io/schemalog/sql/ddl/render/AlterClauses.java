@@ -117,7 +117,7 @@ public final class AlterClauses {
         definition.columns().stream().map(AlterClauses::withExactDefault).toList());
   }
 
-  static Column withExactDefault(Column column) {
+  public static Column withExactDefault(Column column) {
     return column.defaultValue()
             instanceof ColumnDefault.Literal(Float value, boolean isParenthesized)
         ? column.withDefault(

@@ -71,7 +71,7 @@ public final class DefinitionParts {
     return part.startsWith("column ") ? table.findColumn(part.substring("column ".length())) : null;
   }
 
-  static @Nullable IndexDefinition findIndex(TableDefinition table, String part) {
+  public static @Nullable IndexDefinition findIndex(TableDefinition table, String part) {
     return table.indexes().stream()
         .filter(index -> part.equalsIgnoreCase("index " + index.name()))
         .findFirst()
@@ -91,7 +91,7 @@ public final class DefinitionParts {
   }
 
   /** Returns the SQL of the expressions in {@code part}. */
-  static List<String> listExpressions(TableDefinition table, String part) {
+  public static List<String> listExpressions(TableDefinition table, String part) {
     Column column = findColumn(table, part);
     IndexDefinition index = findIndex(table, part);
     if (column != null) {

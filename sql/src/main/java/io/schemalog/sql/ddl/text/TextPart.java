@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
@@ -8,6 +8,9 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.render.AlterClauses;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;

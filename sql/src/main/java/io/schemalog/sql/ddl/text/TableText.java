@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +11,8 @@ import io.schemalog.catalog.identity.ComparedConstants;
 import io.schemalog.sql.ddl.ColumnResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.DefinitionBuilder;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable;
 import io.schemalog.sql.ddl.syntax.ShownLabels;

@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
 /** A statement needs the definition of a part, and MySQL's exact text of it is unknown. */
 public final class InexactTextException extends RuntimeException {

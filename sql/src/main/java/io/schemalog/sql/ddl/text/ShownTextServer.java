@@ -1,6 +1,5 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
-import java.nio.charset.Charset;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.Collation;
@@ -8,6 +7,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.parser.SqlDialect;
+import java.nio.charset.Charset;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.util.List;

@@ -1,8 +1,9 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.render.DefinitionParts;
 import io.schemalog.sql.ddl.syntax.ShownLabels;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.Token;

@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;

@@ -1,4 +1,4 @@
-package io.schemalog.sql.ddl.render;
+package io.schemalog.sql.ddl.text;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,6 +6,8 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.PartFormatter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
