@@ -198,7 +198,7 @@ final class RolloutCommands {
     store.requireNotReverted(id);
     if (usageRequirement == null && store.findUsageRequirement(id).isPresent()) {
       throw new RolloutException(
-          "rollout %s was started with --require-unused-for; use 'rollout resume', which checks it again"
+          "rollout %s was started with --require-unused-for, which this request does not check again; use 'rollout resume'"
               .formatted(id));
     }
     Function<Rollout, RolloutStatus> transition =

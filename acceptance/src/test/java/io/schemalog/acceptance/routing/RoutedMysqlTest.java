@@ -250,15 +250,20 @@ class RoutedMysqlTest {
   }
 
   @Test
-  void killQueryEndsALockWait() throws Exception {
+  void killQueryEndsALockWaitAndKeepsItsTransaction() throws Exception {
     fleet.executeOnShard(0, "INSERT INTO item (seller_id, id) VALUES (50, 1)");
     try (Connection holder = fleet.connectDirectly(0);
         Connection waiter = fleet.connect("orders");
         Connection killer = fleet.connect("orders")) {
       String connectionId = queryRows(waiter, "SELECT CONNECTION_ID()").getFirst();
+      execute(waiter, "BEGIN");
+      execute(waiter, "INSERT INTO local_log (note) VALUES ('before kill')");
       CompletableFuture<Integer> write = startBlockedWrite(holder, waiter, 50);
       execute(killer, "KILL QUERY " + connectionId);
       assertThat(write.get()).isEqualTo(1317);
+      execute(waiter, "COMMIT");
+      assertThat(fleet.queryDirectly(0, "SELECT id FROM local_log WHERE note = 'before kill'"))
+          .hasSize(1);
     }
   }
 

@@ -30,7 +30,13 @@ public final class ResultPackets {
 
   /** Returns whether the complete {@code reply} ends with an error. */
   public static boolean isError(byte[] reply) {
-    return readPayload(reply, findLastPacket(reply)).readInt1() == Marker.ERROR;
+    return readErrorNumber(reply) != 0;
+  }
+
+  /** Returns the number of the error that ends the complete {@code reply}, or 0. */
+  public static int readErrorNumber(byte[] reply) {
+    PacketReader last = readPayload(reply, findLastPacket(reply));
+    return last.readInt1() == Marker.ERROR ? last.readInt2() : 0;
   }
 
   public static byte[] copyLastPacket(byte[] reply) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.PlannedTable;
@@ -13,6 +14,7 @@ import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.ShardKeyLimits;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,9 @@ final class ForwardedCall extends ShardCall {
 
   /** The ticks between two attempts while a change of a sharded table is unsaved. */
   private static final int MISMATCH_RETRY_TICKS = 2;
+
+  /** A deadlock, and a lock wait under {@code innodb_rollback_on_timeout}. */
+  private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1213, 1205);
 
   private final ForwardedQuery query;
   private final TablePlanner planner;
@@ -127,6 +132,10 @@ final class ForwardedCall extends ShardCall {
   @Override
   void handleResponse(ServerLink source, QueryResponse response) {
     switch (response) {
+      case QueryResponse.LastChunk last when endsTransactionUnexpectedly(last) ->
+          fail(
+              RoutingErrors.createExecutorLost(
+                  shard.getNumber(), "The transaction was rolled back"));
       case QueryResponse.LastChunk last -> {
         updateTransaction(source, last);
         cancel();
@@ -153,6 +162,16 @@ final class ForwardedCall extends ShardCall {
       }
       default -> handleCommonResponse(response);
     }
+  }
+
+  /**
+   * After any other error that ends a transaction, a direct connection would be closed. A client
+   * that kept this one would run the rest of its transaction in autocommit.
+   */
+  private boolean endsTransactionUnexpectedly(QueryResponse.LastChunk last) {
+    return !last.isTransactionOpen()
+        && hasEstablishedBranch()
+        && (hasChunks || !ROLLBACK_ERRORS.contains(ResultPackets.readErrorNumber(last.content())));
   }
 
   private void updateTransaction(ServerLink source, QueryResponse.LastChunk last) {

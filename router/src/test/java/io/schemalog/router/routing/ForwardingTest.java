@@ -12,6 +12,8 @@ import io.schemalog.catalog.placement.ShardFunction;
 import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.CharacterSet;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -227,6 +229,27 @@ class ForwardingTest {
         .isEqualTo(SqlError.NO_PRIMARY);
     assertThat(transaction.isEnded()).isTrue();
     assertThat(countExecutes()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1213, 1053})
+  void onlyAnErrorThatMeansARollbackEndsATransactionUnchanged(int errorNumber) {
+    Transaction transaction = fixture.router.beginForwardedTransaction();
+    var _ = forward(WRITE, Target.DEFAULT, transaction);
+    complete(executor, true);
+    Reply reply = forward(WRITE, Target.DEFAULT, transaction);
+    PacketWriter error =
+        new PacketWriter().beginPacket().writeInt1(Marker.ERROR).writeInt2(errorNumber);
+    error.endPacket();
+    executor.respond(
+        new QueryResponse.LastChunk(
+            executor.takeExecute().correlationId(), error.toByteArray(), false));
+
+    assertThat(transaction.isEnded()).isTrue();
+    assertThat(reply.isComplete).isEqualTo(errorNumber == 1213);
+    if (!reply.isComplete) {
+      assertThat(reply.getError()).isEqualTo(SqlError.NO_PRIMARY);
+    }
   }
 
   private Reply forward(String sql) {
