@@ -57,6 +57,8 @@ trying it first, and a write in transit at the close is as unknown as one that r
 
 ## Speed so far
 
+Commit 7727232f is the baseline of this path: the first on which real drivers read and write through the guard.
+
 Not tuned. With sysbench's point selects on four cores of a machine at load 60, a router used 81 to 84 µs of CPU for a prepared query and 99 to 158 for a text one.
 Parsing and binding were 50 of 112 Java samples of the latter, since only prepared statements keep their analysis. A cache by text without literals is the next step.
 
