@@ -17,4 +17,6 @@ Java does not know a server's `SYSTEM` time zone, so the server converts each li
 
 **A wrong guess.** Reverts were to stay in UTC, since their text is. But `TIMESTAMP` to `DATETIME` at +09:00, reverted in UTC, shifts every value. A revert now runs in its rollout's zone, and its `TIMESTAMP` defaults get the offset `+00:00`.
 
+**A regression,** found by reading: `schema diff --file` still read files in UTC, so a rolled-out `TIMESTAMP` default showed as drift. It now uses the same settings.
+
 **A trap.** The script reader forgot an assignment of a default value. `SET explicit_defaults_for_timestamp = 1` matters on a server that has 0, so a literal is now kept, and a restored `@saved` value is not.

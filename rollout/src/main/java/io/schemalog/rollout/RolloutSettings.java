@@ -165,14 +165,11 @@ record RolloutSettings(List<Group> groups, NavigableMap<Integer, Map<String, Str
   }
 
   private static Group createGroup(ControlResponse.Settings response) {
-    NavigableMap<LocalDateTime, Integer> offsets = new TreeMap<>();
-    response
-        .offsetSeconds()
-        .forEach((time, offset) -> offsets.put(LocalDateTime.parse(time), offset));
+
     String collation = response.databaseCollation();
     return new Group(
         new ArrayList<>(),
         collation.isEmpty() ? Collation.SERVER_DEFAULT : new Collation(collation),
-        new MysqlSettings(response.variables(), offsets));
+        MysqlSettings.parse(response.variables(), response.offsetSeconds()));
   }
 }

@@ -121,6 +121,21 @@ final class MysqlServerCheckTest {
         .contains("timestamp NULL DEFAULT '2020-01-01 03:00:00'");
   }
 
+  @ParameterizedTest
+  @CsvSource({"plain_file, id", "checked_file, 'id CHECK (id NOT LIKE 1)'"})
+  void diffReadsAFileAsItsRolloutDid(String table, String key, @TempDir Path directory)
+      throws Exception {
+    String sql =
+        "CREATE TABLE %s (%s, due TIMESTAMP NULL DEFAULT '2020-01-01 03:00:00');"
+            .formatted(table, key.replaceFirst("id", "id INT KEY"));
+    Path file = Files.writeString(directory.resolve("migration.sql"), sql);
+    runRollout(sql).requireSuccess();
+
+    assertThat(shard.run("schema", "diff", "--file", file.toString()).requireSuccess())
+        .contains("item")
+        .doesNotContain(table);
+  }
+
   @Test
   void repairFillsRowsInTheServersTimeZone(@TempDir Path directory) throws Exception {
     shard.execute("CREATE TABLE repaired (id INT KEY)", "INSERT repaired VALUES (1)");

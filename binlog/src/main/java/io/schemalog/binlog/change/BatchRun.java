@@ -219,7 +219,8 @@ final class BatchRun {
       if (Revert.isUndo(change.changeId()) && ImplicitIndexes.skipsForeignKeyChecks(change.ddl())) {
         primary.getSession().execute("SET foreign_key_checks = OFF");
       }
-      primary.executeWithVariables(formatStatement(change), request.sessionVariables());
+      new DdlSession(primary.getSession())
+          .executeWithVariables(formatStatement(change), request.sessionVariables());
     } catch (SQLException failure) {
       switch (watchdog.getKillReason()) {
         case TIMEOUT -> throw ValueCheck.createTimeoutError();

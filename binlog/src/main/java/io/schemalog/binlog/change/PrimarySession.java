@@ -1,7 +1,5 @@
 package io.schemalog.binlog.change;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.schema.TableInspector;
@@ -15,15 +13,11 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -88,32 +82,6 @@ final class PrimarySession implements AutoCloseable {
 
   void useDatabase() throws SQLException {
     session.execute("USE " + SqlText.quoteIdentifier(shard.getDatabase()));
-  }
-
-  /** Executes {@code ddl} with the session {@code variables}, and then restores their values. */
-  void executeWithVariables(String ddl, Map<String, String> variables) throws SQLException {
-    Map<String, String> replaced = new TreeMap<>();
-    for (String name : MysqlSettings.VARIABLE_NAMES) {
-      if (variables.containsKey(name)) {
-        replaced.put(name, session.queryValue("SELECT @@SESSION." + name));
-      }
-    }
-    // Setting some variables takes a privilege, even if the value stays.
-    replaced
-        .entrySet()
-        .removeIf(old -> old.getValue().equalsIgnoreCase(variables.get(old.getKey())));
-    setVariables(replaced.keySet(), variables);
-    session.execute(ddl);
-    setVariables(replaced.keySet(), replaced);
-  }
-
-  private void setVariables(Set<String> names, Map<String, String> values) throws SQLException {
-    for (String name : names) {
-      String value = requireNonNull(values.get(name));
-      session.execute(
-          "SET SESSION %s = %s"
-              .formatted(name, value.matches("[01]") ? value : SqlText.quoteString(value)));
-    }
   }
 
   /** Waits until the shard's log has all that the primary has executed before this call. */

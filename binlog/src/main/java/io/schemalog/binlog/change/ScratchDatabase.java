@@ -107,33 +107,38 @@ public record ScratchDatabase(MysqlSession session, String database) {
         "SET sql_mode = ALLOW_INVALID_DATES, foreign_key_checks = OFF, innodb_strict_mode = OFF, sql_require_primary_key = OFF, sql_generate_invisible_primary_key = OFF, restrict_fk_on_non_standard_key = OFF");
     for (Map.Entry<String, String> original : originals.entrySet()) {
       String subject = "an empty copy of table " + original.getKey();
-      executeStatement(rewriter.rewriteStatement(original.getValue()), subject);
+      executeStatement(rewriter.rewriteStatement(original.getValue()), Map.of(), subject);
       for (String sql :
           AlterClauses.listDropDefaults(
               original.getKey(), new TableText(original.getValue()).getDefinition().columns())) {
-        executeStatement(sql, subject);
+        executeStatement(sql, Map.of(), subject);
       }
     }
     session.execute(
         "SET sql_mode = '%s', innodb_strict_mode = DEFAULT, sql_require_primary_key = DEFAULT, sql_generate_invisible_primary_key = DEFAULT, restrict_fk_on_non_standard_key = DEFAULT"
             .formatted(sqlMode));
-    for (String sql : request.statements()) {
+    for (int index = 0; index < request.statements().size(); index++) {
+      String sql = request.statements().get(index);
       String rewritten = rewriter.rewriteStatement(sql);
       session.execute(
           "SET foreign_key_checks = "
               + (request.copiesTables()
                   && !ScratchStatements.hasForeignParent(rewritten)
                   && !ImplicitIndexes.skipsForeignKeyChecks(sql)));
-      executeStatement(rewritten, sql.replaceAll("\\s+", " "));
+      executeStatement(
+          rewritten,
+          request.variables().isEmpty() ? Map.of() : request.variables().get(index),
+          sql.replaceAll("\\s+", " "));
     }
     Map<String, String> texts = new ShownTexts(session, NAME).readTexts(request.tables());
     texts.replaceAll((_, sql) -> rewriter.restoreParents(sql));
     return texts;
   }
 
-  private void executeStatement(String sql, String subject) throws SQLException {
+  private void executeStatement(String sql, Map<String, String> variables, String subject)
+      throws SQLException {
     try {
-      session.execute(sql);
+      new DdlSession(session).executeWithVariables(sql, variables);
     } catch (SQLException failure) {
       if (BatchRun.isTransient(failure)
           || BatchRun.PRIVILEGE_ERRORS.contains(failure.getErrorCode())) {

@@ -3,21 +3,30 @@ package io.schemalog.cli.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.rollout.MysqlInspection;
 import io.schemalog.rollout.NameFolding;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.render.SqlText;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.script.MigrationScript;
+import io.schemalog.sql.script.ScriptStatement;
 import java.io.UncheckedIOException;
+import java.time.LocalDateTime;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The shards that follow MySQL now. The history of any other may differ from its database. */
 record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> statuses) {
@@ -75,6 +84,37 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
         .findFirst()
         .map(name -> DdlRules.forMysql(new Collation(name)))
         .orElse(DdlRules.OFFLINE);
+  }
+
+  /** Returns the rules under which a rollout would read {@code scripts} on the lowest shard. */
+  DdlRules fetchScriptRules(ControlClient control, List<MigrationScript> scripts) {
+    if (statuses.isEmpty()) {
+      return createRules();
+    }
+    List<String> localTimes =
+        scripts.stream()
+            .flatMap(script -> script.getTableDdl().stream())
+            .flatMap(FollowedShards::streamLocalTimes)
+            .distinct()
+            .map(LocalDateTime::toString)
+            .toList();
+    ControlResponse.Settings settings =
+        control.callPrimary(
+            statuses.firstKey(),
+            new ControlRequest.GetSettings(localTimes),
+            ControlResponse.Settings.class);
+    return DdlRules.forMysql(
+        createRules().databaseCollation(),
+        MysqlSettings.parse(settings.variables(), settings.offsetSeconds()));
+  }
+
+  private static Stream<LocalDateTime> streamLocalTimes(ScriptStatement statement) {
+    try {
+      return MysqlSettings.streamLocalTimes(DdlParser.parseStatement(statement.sql()));
+    } catch (SqlException _) {
+      // The replay reports it, with its file and line.
+      return Stream.empty();
+    }
   }
 
   /**

@@ -200,7 +200,8 @@ final class MysqlSchemas implements MysqlTables {
             List.of(table),
             /* copiesTables= */ false,
             /* allowsZeroDates= */ true,
-            collation == null ? null : collation.name()));
+            collation == null ? null : collation.name(),
+            script.variables()));
   }
 
   @Override

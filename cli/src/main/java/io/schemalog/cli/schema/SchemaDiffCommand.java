@@ -1,5 +1,6 @@
 package io.schemalog.cli.schema;
 
+import io.schemalog.catalog.SqlException;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
@@ -16,6 +17,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.drift.IntendedSchema;
 import io.schemalog.sql.drift.TableScripts;
 import io.schemalog.sql.replay.SchemaReplay;
+import io.schemalog.sql.script.MigrationScript;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -68,9 +71,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
           followed == null ? DdlRules.forCluster(config.shardCount()) : followed.createRules();
       TableScripts scripts = new TableScripts();
       IntendedSchema intended =
-          files.isEmpty()
-              ? null
-              : replayFiles(rules, scripts, followed != null && followed.foldsNames(control));
+          files.isEmpty() ? null : replayFiles(control, followed, rules, scripts);
       // A rollout that ends during the survey has changed only some of the shards in it.
       Map<String, String> rolloutIds =
           printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
@@ -111,17 +112,33 @@ final class SchemaDiffCommand implements Callable<Integer> {
     }
   }
 
-  private IntendedSchema replayFiles(DdlRules rules, TableScripts scripts, boolean foldsNames) {
+  private IntendedSchema replayFiles(
+      ControlClient control,
+      @Nullable FollowedShards followed,
+      DdlRules rules,
+      TableScripts scripts) {
+    List<MigrationScript> parsed =
+        files.stream()
+            .map(file -> SchemaReplayCommand.processFile(file, script -> script))
+            .toList();
     IntendedSchema intended = new IntendedSchema();
     SchemaReplay replay =
         new SchemaReplay(
-            rules,
+            followed == null ? rules : followed.fetchScriptRules(control, parsed),
             (sql, changes) -> {
               intended.applyChanges(changes);
               scripts.addStatement(sql, changes);
             },
-            foldsNames ? NameFolding::foldStatement : UnaryOperator.identity());
-    files.forEach(file -> SchemaReplayCommand.replayFile(replay, file));
+            followed != null && followed.foldsNames(control)
+                ? NameFolding::foldStatement
+                : UnaryOperator.identity());
+    for (int index = 0; index < files.size(); index++) {
+      try {
+        replay.applyScript(parsed.get(index), scripts::setSettings);
+      } catch (SqlException e) {
+        throw new CommandException(ExitStatus.FAILURE, files.get(index) + ": " + e.getMessage());
+      }
+    }
     if (intended.getTableNames().isEmpty()) {
       throw new CommandException(
           ExitStatus.FAILURE, "--file " + files.getLast() + " defines no table");

@@ -447,20 +447,34 @@ public sealed interface ControlRequest {
    * @param copiesTables whether they start from empty copies of the tables that they involve. If
    *     not, they start from nothing, with {@code foreign_key_checks=0}.
    * @param collation that of a new table that declares none
+   * @param variables empty, or the session variables of each statement
    */
   record TryStatements(
       List<String> statements,
       List<String> tables,
       boolean copiesTables,
       boolean allowsZeroDates,
-      @Nullable String collation)
+      @Nullable String collation,
+      List<Map<String, String>> variables)
       implements TextRequest {
+    public TryStatements(
+        List<String> statements,
+        List<String> tables,
+        boolean copiesTables,
+        boolean allowsZeroDates,
+        @Nullable String collation) {
+      this(statements, tables, copiesTables, allowsZeroDates, collation, List.of());
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeStrings(statements);
       writer.writeStrings(tables);
       writer.writeBoolean(copiesTables);
       writer.writeBoolean(allowsZeroDates);
       writer.writeNullableString(collation);
+      writer.writeList(
+          variables,
+          (values, _) -> writer.writeMap(values, (value, _) -> writer.writeString(value)));
     }
 
     private static TryStatements decode(ByteReader reader) {
@@ -469,7 +483,8 @@ public sealed interface ControlRequest {
           reader.readStrings(),
           reader.readBoolean(),
           reader.readBoolean(),
-          reader.readNullableString());
+          reader.readNullableString(),
+          reader.readList(_ -> reader.readMap(ByteReader::readString)));
     }
   }
 

@@ -65,6 +65,14 @@ public record MysqlSettings(
                   "CREATE TABLE t (my_row_id BIGINT UNSIGNED NOT NULL AUTO_INCREMENT INVISIBLE PRIMARY KEY)"))
           .clauses();
 
+  /** {@code offsetSeconds} has the text of each local time as its key. */
+  public static MysqlSettings parse(
+      Map<String, String> variables, Map<String, Integer> offsetSeconds) {
+    NavigableMap<LocalDateTime, Integer> offsets = new TreeMap<>();
+    offsetSeconds.forEach((time, offset) -> offsets.put(LocalDateTime.parse(time), offset));
+    return new MysqlSettings(variables, offsets);
+  }
+
   /** Returns these settings after a script's {@code assignments}, which override the server's. */
   public MysqlSettings withAssignments(Map<String, String> assignments) {
     if (assignments.isEmpty()) {

@@ -2,6 +2,7 @@ package io.schemalog.sql.drift;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.TableChange;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
@@ -23,8 +24,14 @@ import org.jspecify.annotations.Nullable;
  * can execute only them. Confined to one thread.
  */
 public final class TableScripts {
-  /** {@code collation} is the one with which the first of the {@code statements} made a table. */
-  public record Script(List<String> statements, @Nullable Collation collation) {
+  /**
+   * The statements of one table.
+   *
+   * @param collation the one with which the first statement made a table
+   * @param variables the session variables of each statement
+   */
+  public record Script(
+      List<String> statements, @Nullable Collation collation, List<Map<String, String>> variables) {
     /** Returns the table's storage options if the text alone shows them, or else null. */
     public @Nullable String findStorageOptions() {
       if (statements.stream().noneMatch(TableScripts::hasStorageOption)) {
@@ -35,10 +42,24 @@ public final class TableScripts {
   }
 
   /** {@code sources} are the earlier statements that gave this one its tables. */
-  private record Statement(String sql, Set<Integer> sources, @Nullable Collation collation) {}
+  private record Statement(
+      String sql,
+      Set<Integer> sources,
+      @Nullable Collation collation,
+      Map<String, String> variables) {}
 
   private final List<Statement> statements = new ArrayList<>();
   private final Map<String, Integer> lastIndexes = new HashMap<>();
+
+  private Map<String, String> variables = Map.of();
+
+  /** Sets the settings of the statements that are added next. */
+  public void setSettings(MysqlSettings settings) {
+    Map<String, String> values = new HashMap<>(settings.variables());
+    // A dump can have defaults that the server's mode no longer accepts.
+    values.remove("sql_mode");
+    variables = values.equals(variables) ? variables : values;
+  }
 
   /** Adds the next statement, which has {@code changes}. */
   public void addStatement(String sql, List<TableChange> changes) {
@@ -66,7 +87,7 @@ public final class TableScripts {
     changes.stream()
         .filter(TableChange.Drop.class::isInstance)
         .forEach(change -> lastIndexes.remove(change.name()));
-    statements.add(new Statement(sql, sources, collation));
+    statements.add(new Statement(sql, sources, collation, variables));
   }
 
   /** {@code table} must exist after the last statement. */
@@ -78,7 +99,9 @@ public final class TableScripts {
       pending.addAll(selected.getLast().sources());
     }
     return new Script(
-        selected.reversed().stream().map(Statement::sql).toList(), selected.getLast().collation());
+        selected.reversed().stream().map(Statement::sql).toList(),
+        selected.getLast().collation(),
+        selected.reversed().stream().map(Statement::variables).toList());
   }
 
   private static boolean hasStorageOption(String sql) {
