@@ -33,6 +33,29 @@ A task's first write deletes the generations after its offset, and makes the nex
 - A table that the connector has not sent whole is hashed from a snapshot whose rows are discarded. The sums are additive, so the shard's changes continue during that scan.
 - A copy with more rows than the original also fails the task. A sum shows equality, not inclusion.
 - A cut-over that 0.4.1 had not finished counting fails the task after the upgrade, since nothing else records that it was partial.
+- A statement that changes rows without events, such as `DROP PARTITION`, takes the fallback too. Before, its only remedy turned off every check of the table.
+
+## What went wrong
+
+- The first version let a shard's later rows pass between a statement's save and the start of its resend. A mirror then briefly had a new row beside unfilled old ones. The resend now starts first.
+- Rereading rows writes no record, so the task slept 20 ms after each 256 KB. It now sleeps 1 ms while it makes progress.
+
+## Measurements
+
+One shard, 300,000 inserts of five columns, `JsonConverter`, on four cores of a machine that other work saturated. Three alternating runs each:
+
+| Connector | Rows/s | Worker CPU, µs a row |
+|---|---|---|
+| 0.4.1 without transactions | 23,600, 30,200, 20,900 | 48, 36, 46 |
+| With hashes, without transactions | 24,900, 31,500, 20,600 | 47, 37, 52 |
+| With hashes and transactions | 25,000, 24,500, 19,700 | 52, 54, 61 |
+
+The hashes are within the noise. Transactions cost 5 to 17 µs a row.
+
+One run with 5,000 tables of 20 columns on each of two shards, without Kafka: the first snapshot took 21 s, a restart 0.4 s, 5,000 `ALTER`s 48 s, and the import from the history 3.6 s. The field registry had 2.3 MB.
+
+With pt-online-schema-change under concurrent writes, and a killed worker between two runs, no row was resent after adding a filled column, widening one, dropping one or converting the character set.
+A nullable column with a default resent the table. A new unique key that dropped rows failed the task.
 
 ## Cost
 

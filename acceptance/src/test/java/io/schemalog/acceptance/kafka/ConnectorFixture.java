@@ -7,6 +7,7 @@ import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.kafka.registry.LeaderClient;
+import io.schemalog.kafka.registry.Registry;
 import io.schemalog.kafka.shard.RecordWriter;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.SourceSettings;
@@ -201,6 +202,13 @@ final class ConnectorFixture implements RecordWriter, AutoCloseable {
     long snapshotRowCount = events.stream().filter(event -> event.startsWith("SNAPSHOT")).count();
     events.clear();
     return snapshotRowCount;
+  }
+
+  /** Returns the number of records in the registry {@code name} of shard 0. */
+  static int countRecords(TestCluster cluster, String name) {
+    try (var loop = NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "count")) {
+      return new Registry(new LeaderClient(loop, 0), name).readAfter(0).join().values().size();
+    }
   }
 
   boolean isReaderRecorded() {

@@ -146,10 +146,10 @@ final class ReplacementTest {
     connector.committedOffsets.clear();
     connector.start = new StartPoint.Time(Instant.now());
     connector.startTasks();
-    connector.execute("UPDATE $ SET b = 1");
-    // The first save follows the scan.
+    // Without a row, only the scan causes a save.
     connector.pollUntil(() ->
         connector.writtenOffsets.values().stream().anyMatch(offset -> offset.generation() > 0));
+    connector.execute("UPDATE $ SET b = 1");
     connector.startTasks();
 
     connector.execute(CREATE_COPY + FILL_COPY + "UPDATE _$_new SET b = 1;" + CUT_OVER);

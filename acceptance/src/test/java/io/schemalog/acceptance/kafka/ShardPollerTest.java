@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.SourceSettings;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.transport.Connection;
@@ -89,6 +90,20 @@ final class ShardPollerTest {
     connector.execute("INSERT INTO $ VALUES (4)");
     connector.pollUntil(() -> connector.events.contains("INSERT 4"));
     assertThat(connector.writtenOffsets.get(0).topics().selection()).isEqualTo(stale);
+  }
+
+  @Test
+  void generationIsDeletedOnlyAfterALaterOneIsCommitted() throws Exception {
+    String registry = SourceSettings.getStateRegistryName(connector.topicPrefix, "source");
+    connector.execute("ALTER TABLE $ ADD a INT; ALTER TABLE $ ADD b INT; ALTER TABLE $ ADD c INT");
+    connector.catchUp();
+    // Each generation has a header and the table's state.
+    assertThat(ConnectorFixture.countRecords(CLUSTER, registry)).isEqualTo(8);
+
+    connector.commitOffsets();
+    connector.execute("ALTER TABLE $ ADD d INT");
+    connector.catchUp();
+    assertThat(ConnectorFixture.countRecords(CLUSTER, registry)).isEqualTo(4);
   }
 
   private void restartAt(ShardOffset offset) {
