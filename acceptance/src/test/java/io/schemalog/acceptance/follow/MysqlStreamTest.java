@@ -13,6 +13,7 @@ import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -193,7 +194,7 @@ final class MysqlStreamTest {
     shard.execute(
         "CREATE TABLE drifted (id INT PRIMARY KEY, a INT)", "CREATE TABLE steady LIKE drifted");
     shard.waitUntilSaved();
-    shard.execute("SET sql_log_bin = 0", "ALTER TABLE drifted RENAME COLUMN a TO b");
+    executeUnlogged("ALTER TABLE shop.drifted RENAME COLUMN a TO b");
     shard.execute("BEGIN", "INSERT drifted VALUES (1, 1)", "INSERT steady VALUES (1, 1)", "COMMIT");
     shard.waitUntilSaved();
 
@@ -205,6 +206,23 @@ final class MysqlStreamTest {
         .contains("table `drifted` is refused: DDL that MySQL has not logged");
     assertThat(readRows("snapshot", "drifted").getFirst().get("after"))
         .hasToString("{\"id\":1,\"b\":1}");
+  }
+
+  @Test
+  void tableThatWasCreatedWithoutAnEventIsRefusedUntilItsDefinitionIsKnown() throws Exception {
+    executeUnlogged("CREATE TABLE shop.hidden (n INT)");
+    shard.execute("INSERT hidden VALUES (1)");
+    shard.waitUntilSaved();
+    assertThat(
+            shard
+                .run("stream", "--from", "snapshot", "--until", "now", "--tables", "hidden")
+                .errors())
+        .contains("table `hidden` is refused", "unknown definition");
+    assertThat(readRows("snapshot", "hidden", "--accept-unlogged", "hidden")).isEmpty();
+
+    shard.execute("INSERT hidden VALUES (2)");
+    shard.waitUntilSaved();
+    assertThat(readRows("snapshot", "hidden")).hasSize(2);
   }
 
   @Test
@@ -314,6 +332,17 @@ final class MysqlStreamTest {
                     event instanceof ChangeEvent.RowChanged row && row.table().equals("swap_50")))
         .map(event -> ((ChangeEvent.RowChanged) event).after().toMap())
         .containsExactly(Map.of("b", 1L, "a", 2L));
+  }
+
+  /** Executes {@code sql} on each server separately, as in a rolling change. */
+  private static void executeUnlogged(String sql) throws SQLException {
+    shard.mysql.waitForReplicas();
+    shard.executeOnReplicas(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        sql,
+        "SET GLOBAL super_read_only = ON");
+    shard.execute("SET sql_log_bin = 0", sql);
   }
 
   private static List<JsonNode> readRows(String start, String tables, String... options) {

@@ -9,6 +9,7 @@ import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.protocol.stream.TableFilter;
@@ -208,6 +209,10 @@ final class MysqlSnapshot implements AutoCloseable {
     }
 
     private Chunk readChunk() throws SQLException {
+      if (UnknownDefinitions.isPlaceholder(requireNonNull(cut).tables().get(table))) {
+        // No rows of such a table are streamed, so only a reader that accepts that gets here.
+        return new Chunk(List.of(), GtidSet.EMPTY, 0, true);
+      }
       Chunk chunk;
       try {
         chunk = scan.readChunk();
