@@ -71,8 +71,8 @@ public record ScratchDatabase(MysqlSession session, String database) {
   }
 
   /** Drops the database that a failed session has left. */
-  void dropAbandoned() throws SQLException {
-    if (!session
+  public void dropAbandoned() throws SQLException {
+ if (!database.equalsIgnoreCase(NAME) && !session
         .queryRows("SELECT 1 FROM information_schema.schemata WHERE schema_name = ?", NAME)
         .isEmpty()) {
       lockAndDrop();

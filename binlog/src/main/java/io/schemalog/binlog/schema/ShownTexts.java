@@ -1,5 +1,6 @@
 package io.schemalog.binlog.schema;
 
+import io.schemalog.sql.ddl.syntax.ShownLabels;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -18,11 +19,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@code SHOW CREATE TABLE} in {@code database}, without the {@code AUTO_INCREMENT} value and
- * with all digits of each FLOAT default. The session's time zone must be UTC.
+ * with all digits of each FLOAT default and all characters of each default label. The session's time zone must be UTC.
  */
 public record ShownTexts(MysqlSession session, String database) {
   /** A request for this many tables ends well within its timeout. */
-  private static final int MAX_HASHED_TABLES = 500;
+  private static final int MAX_HASHED_TABLES = 200;
 
   private static final int NO_SUCH_TABLE_ERROR = 1146;
   private static final Pattern COUNTER =
@@ -78,10 +79,10 @@ public record ShownTexts(MysqlSession session, String database) {
   private @Nullable String readText(String table) throws SQLException {
     String shown = showTable(table);
     String sql = shown == null ? null : COUNTER.matcher(shown).replaceFirst("$1");
-    return sql != null && sql.contains("` float ") ? addFloatDigits(table, sql) : sql;
+    return sql != null && (sql.contains("` float ") || sql.contains(" DEFAULT 0x")) ? completeDefaults(table, sql) : sql;
   }
 
-  private String addFloatDigits(String table, String sql) throws SQLException {
+  private String completeDefaults(String table, String sql) throws SQLException {
     TableText text;
     try {
       text = new TableText(sql);
@@ -93,9 +94,13 @@ public record ShownTexts(MysqlSession session, String database) {
     for (Column column :
         FirstDefinitions.readFloatDefaults(session, quoteTable(table), text.getDefinition())
             .columns()) {
-      if (column.defaultValue() instanceof ColumnDefault.Literal(Float value, boolean _)
+      String line = requireNonNull(text.findPart("column " + column.name())).sql();
+      String type = column.type().toSql();
+      if (!column.type().labels().isEmpty()) {
+        // The parser has taken the characters of a label from the default, which has them in hex.
+        exactSql = exactSql.replace(line, line.replace(ShownLabels.formatLabel(type), type));
+      } else if (column.defaultValue() instanceof ColumnDefault.Literal(Float value, boolean _)
           && !text.getDefinition().columns().contains(column)) {
-        String line = requireNonNull(text.findPart("column " + column.name())).sql();
         exactSql =
             exactSql.replace(
                 line, line.replaceFirst(" DEFAULT '[^']*'", " DEFAULT '" + value + "'"));

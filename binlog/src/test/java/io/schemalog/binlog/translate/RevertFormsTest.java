@@ -131,6 +131,7 @@ final class RevertFormsTest {
           n INT, KEY k (n) USING BTREE | RENAME COLUMN n TO m; RENAME KEY k TO j; MODIFY m BIGINT STORAGE DISK
           n TEXT, g INT AS (n NOT LIKE 'a%'), CHECK (n NOT REGEXP 'b') | DROP g, DROP CHECK t_chk_1
           n FLOAT DEFAULT 1.2345678, e ENUM('a', '👍'), g TEXT AS (CONCAT(n, '👍')), m INT | DROP g, DROP e, MODIFY n DOUBLE
+          e ENUM('a', '👍') DEFAULT '👍', s SET('👍') DEFAULT '👍' | DROP s
           n CHAR(9), m CHAR(9) COLLATE latin1_bin | CONVERT TO CHARSET utf8mb3
           """)
   void restoresEachLineOfAFollowedTable(String elements, String clauses, FollowedDatabase database)

@@ -112,4 +112,22 @@ final class ScratchDatabaseTest {
                 .get("u"))
         .contains("REFERENCES `t` (`k`)");
   }
+
+  @Test
+  void followedDatabaseOfThatNameIsNeverDropped(FollowedDatabase database) throws Exception {
+    database.execute("CREATE DATABASE schemalog_scratch");
+    try (MysqlSession session = new MysqlSession(database.mysql)) {
+      ScratchDatabase scratch = new ScratchDatabase(session, ScratchDatabase.NAME);
+
+      scratch.dropAbandoned();
+      assertThatThrownBy(() ->
+              scratch.tryStatements(
+                  new TryStatements(List.of("CREATE TABLE t (n INT)"), List.of("t"), false, true, null)))
+          .hasMessageContaining("must not be named");
+
+      assertThat(database.session.queryRows("SHOW DATABASES LIKE 'schemalog%'")).hasSize(1);
+    } finally {
+      database.execute("DROP DATABASE IF EXISTS schemalog_scratch");
+    }
+  }
 }

@@ -1,5 +1,8 @@
 package io.schemalog.sql.ddl.text;
 
+import io.schemalog.catalog.IndexDefinition.KeyPart;
+import io.schemalog.catalog.IndexDefinition;
+import java.util.Iterator;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
@@ -34,8 +37,7 @@ public final class InexactText {
     List<Column> columns = new ArrayList<>(shown.columns());
     columns.replaceAll(column -> {
       Column exact = recorded.findColumn(column.name());
-      return exact != null && isKnown.test("column " + column.name()) && isShownAs(exact, column)
-          ? exact.withId(column.id())
+      return exact != null && isKnown.test("column " + column.name()) ? addCharacters(column, exact)
           : column;
     });
     List<Constraint> constraints = new ArrayList<>(shown.constraints());
@@ -44,12 +46,36 @@ public final class InexactText {
       constraints.replaceAll(check ->
           DefinitionParts.formatName(check).equals(part) && isKnown.test(part) ? exact : check);
     }
-    return shown.withColumns(columns).withConstraints(constraints);
+    List<IndexDefinition> indexes = new ArrayList<>(shown.indexes());
+    indexes.replaceAll(index -> {
+      String part = "index " + index.name();
+      Iterator<String> exact = DefinitionParts.listExpressions(recorded, part).iterator();
+      return !isKnown.test(part)
+          ? index
+          : index.withParts(
+              index.parts().stream()
+                  .map(key ->
+                      key.expression() != null && exact.hasNext()
+                          ? new KeyPart(0, 0, key.descending(), exact.next())
+                          : key)
+                  .toList());
+    });
+    return shown.withColumns(columns).withIndexes(indexes).withConstraints(constraints);
   }
 
-  private static boolean isShownAs(Column exact, Column shown) {
-    return ShownLabels.formatLabel(exact.type().toSql()).equals(shown.type().toSql())
-        && exact.nullable() == shown.nullable();
+  private static Column addCharacters(Column shown, Column exact) {
+    Column column = shown;
+    if (ShownLabels.formatLabel(exact.type().toSql())
+        .equals(ShownLabels.formatLabel(shown.type().toSql()))) {
+      column = column.withType(shown.type().withLabels(exact.type().labels()));
+    }
+    if (shown.generation() != null && exact.generation() != null) {
+      column = column.withGeneration(exact.generation());
+    } else if (!StoredExpression.listSql(shown).isEmpty()
+        && !StoredExpression.listSql(exact).isEmpty()) {
+      column = column.withDefault(exact.defaultValue());
+    }
+    return column;
   }
 
   /** Returns why the SQL of {@code part} of {@code table} may lack a character, or null. */
