@@ -72,9 +72,10 @@ public record ScratchDatabase(MysqlSession session, String database) {
 
   /** Drops the database that a failed session has left. */
   public void dropAbandoned() throws SQLException {
- if (!database.equalsIgnoreCase(NAME) && !session
-        .queryRows("SELECT 1 FROM information_schema.schemata WHERE schema_name = ?", NAME)
-        .isEmpty()) {
+    if (!database.equalsIgnoreCase(NAME)
+        && !session
+            .queryRows("SELECT 1 FROM information_schema.schemata WHERE schema_name = ?", NAME)
+            .isEmpty()) {
       lockAndDrop();
     }
   }

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.schema;
 
-import io.schemalog.sql.ddl.syntax.ShownLabels;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.ddl.syntax.ShownLabels;
 import io.schemalog.sql.ddl.text.TableText;
 import java.sql.SQLException;
 import java.util.Collection;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads {@code SHOW CREATE TABLE} in {@code database}, without the {@code AUTO_INCREMENT} value and
- * with all digits of each FLOAT default and all characters of each default label. The session's time zone must be UTC.
+ * with all digits of each FLOAT default and all characters of each default label. The session's
+ * time zone must be UTC.
  */
 public record ShownTexts(MysqlSession session, String database) {
   /** A request for this many tables ends well within its timeout. */
@@ -79,7 +80,9 @@ public record ShownTexts(MysqlSession session, String database) {
   private @Nullable String readText(String table) throws SQLException {
     String shown = showTable(table);
     String sql = shown == null ? null : COUNTER.matcher(shown).replaceFirst("$1");
-    return sql != null && (sql.contains("` float ") || sql.contains(" DEFAULT 0x")) ? completeDefaults(table, sql) : sql;
+    return sql != null && (sql.contains("` float ") || sql.contains(" DEFAULT 0x"))
+        ? completeDefaults(table, sql)
+        : sql;
   }
 
   private String completeDefaults(String table, String sql) throws SQLException {

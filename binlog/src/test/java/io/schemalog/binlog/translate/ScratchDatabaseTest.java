@@ -122,7 +122,8 @@ final class ScratchDatabaseTest {
       scratch.dropAbandoned();
       assertThatThrownBy(() ->
               scratch.tryStatements(
-                  new TryStatements(List.of("CREATE TABLE t (n INT)"), List.of("t"), false, true, null)))
+                  new TryStatements(
+                      List.of("CREATE TABLE t (n INT)"), List.of("t"), false, true, null)))
           .hasMessageContaining("must not be named");
 
       assertThat(database.session.queryRows("SHOW DATABASES LIKE 'schemalog%'")).hasSize(1);

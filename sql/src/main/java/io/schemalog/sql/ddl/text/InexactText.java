@@ -1,16 +1,16 @@
 package io.schemalog.sql.ddl.text;
 
-import io.schemalog.catalog.IndexDefinition.KeyPart;
-import io.schemalog.catalog.IndexDefinition;
-import java.util.Iterator;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.IndexDefinition;
+import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.render.DefinitionParts;
 import io.schemalog.sql.ddl.syntax.ShownLabels;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.Token;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,8 @@ public final class InexactText {
     List<Column> columns = new ArrayList<>(shown.columns());
     columns.replaceAll(column -> {
       Column exact = recorded.findColumn(column.name());
-      return exact != null && isKnown.test("column " + column.name()) ? addCharacters(column, exact)
+      return exact != null && isKnown.test("column " + column.name())
+          ? addCharacters(column, exact)
           : column;
     });
     List<Constraint> constraints = new ArrayList<>(shown.constraints());
