@@ -49,6 +49,9 @@ A backlog of 300,000 rows in 3,000 transactions and 3,000 of one row, on four co
 Release 0.4.1 compares a backlog too, so this does not show the cost in steady state, which is not measured. From a commit to the output of `stream` took 296 ms in both,
 which is probably that command's flush interval.
 
+Two runs of four minutes under writes made 49 and 45 random operations: switchovers, crashes of the primary with and without the cluster, restarts, purges, `FLUSH` on replicas,
+DDL and handovers. No shard stopped, no server was marked, and the stream had the primary's rows.
+
 **Left.** A transaction that is purged before its comparison confirms saving, since nothing else could end that wait; the server is then marked. A dump's content is trusted.
 
 **Tests.** `MysqlPromotionTest`, `MysqlReplicaTest`, `MysqlDivergenceTest`, `MysqlForkTest`, `MysqlResumeTest`.

@@ -75,7 +75,8 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     setIgnoredTables("");
 
     shard.waitUntilSaved();
-    assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
   }
 
   @Test

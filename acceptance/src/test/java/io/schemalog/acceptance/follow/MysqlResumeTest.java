@@ -259,7 +259,11 @@ final class MysqlResumeTest extends FollowedShardFixture {
 
   private ChangeStreamReader openReader(boolean untilNow) throws Exception {
     return ChangeStreamReader.open(
-        shard.cluster, new ReaderOptions("reader").from(StartPoint.EARLIEST).untilNow(untilNow));
+        shard.cluster,
+        new ReaderOptions("reader")
+            .from(StartPoint.EARLIEST)
+            .acceptUnloggedChanges(List.of("document"))
+            .untilNow(untilNow));
   }
 
   private static void commitNumberedRow(LocalMysql server, int number) throws SQLException {
