@@ -109,24 +109,4 @@ public record ServerRecord(
                 reader.readVarLong(),
                 reader.readVarLong())));
   }
-
-  /** Release 0.4.1 recorded only what it distrusted among {@code saved}. */
-  static ServerRecord decodeLegacy(ByteReader reader, GtidSet saved) {
-    GtidSet unverified = GtidSet.parse(reader.readString());
-    GtidSet filtered = GtidSet.parse(reader.readString());
-    GtidSet observed = reader.readNullable(_ -> GtidSet.parse(reader.readString()));
-    LogMark mark =
-        reader.readNullable(
-            _ -> new LogMark(reader.readString(), reader.readVarLong(), 0, reader.readVarLong()));
-    // The count of the applier's starts, and the transactions before the first observation.
-    var _ = reader.readLong();
-    var _ = reader.readString();
-    GtidSet divergent = GtidSet.parse(reader.readString());
-    GtidSet trusted = observed == null ? saved : saved.intersect(observed);
-    return new ServerRecord(
-        trusted.subtract(unverified).subtract(filtered).addAll(divergent),
-        filtered,
-        divergent,
-        mark);
-  }
 }

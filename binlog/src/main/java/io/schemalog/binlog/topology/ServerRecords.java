@@ -73,10 +73,13 @@ public final class ServerRecords {
   private void loadLegacyRecords(@Nullable SystemRecord logged) {
     if (logged != null) {
       ByteReader reader = new ByteReader(logged.value());
+      Map<String, LegacyServerRecord> legacy = new TreeMap<>();
       for (int count = reader.readLength(); count > 0; count--) {
-        records.put(reader.readString(), ServerRecord.decodeLegacy(reader, baseline));
+        legacy.put(reader.readString(), LegacyServerRecord.decode(reader));
       }
       readErrantSets(reader);
+      legacy.forEach(
+          (uuid, record) -> records.put(uuid, record.convert(baseline, getErrantSet(uuid))));
     }
   }
 
