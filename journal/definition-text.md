@@ -40,8 +40,14 @@ Wrong guesses:
 
 - `CREATE TABLE` from the text gives an equal copy. A nullable column without a default comes back with `DEFAULT NULL`, which refused good reverts in 5 of 13 seeded runs. The copy now drops those defaults.
 - The trial finds every error that needs no row. Error 1674, for a default such as `UUID()`, occurs only with the binary log on, so that rule stays.
+- The trial replaces the whole rule for self-referencing keys. An empty copy accepts such a key beside a change of its collation, and a table with rows can give error 1452. A known issue that began to pass showed this, and that part of the rule is back.
 - The trial makes the scans unnecessary. It says nothing about rows, and a revert that fails at shard 200 is worse than one that is refused. They stay.
 
 A revert that only drops and renames skips the trial unless a key, a partition or an invalid date is involved. The revert of an added column therefore works before anyone has run the new grants.
 
 Rollouts of earlier releases have no text. Their patches could have been kept for them, but were the source of the wrong results, so such a revert is refused if it needs a former definition.
+
+## Seeded reverts
+
+75 runs of 25 rounds, on seeds that the tests do not use, restored 1,440 rollouts exactly. They found that the offline resolver refuses a non-ASCII default in a character set such as gbk, so `TableText` now resolves as the follower does,
+and that the trial did not compare an index that a temporary key creates. One needless refusal remains: a copy converts the 0 that a generated column compares with a `DATETIME` and then fails, where the table itself does not.

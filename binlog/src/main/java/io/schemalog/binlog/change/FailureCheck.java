@@ -170,6 +170,7 @@ public final class FailureCheck {
       checkUniqueness(rows, index);
     }
     List<Constraint> added = Revert.listAddedConstraints(rows.source(), rows.target());
+    added.forEach(constraint -> requireUnconvertedSelfReference(rows, constraint));
     for (Constraint constraint : rows.target().constraints()) {
       String sql = constraint.sql();
       if (!added.contains(constraint)
@@ -185,6 +186,29 @@ public final class FailureCheck {
             case ENGINE -> List.of();
           },
           "A row violates the restored " + DefinitionParts.formatName(constraint));
+    }
+  }
+
+  /**
+   * While MySQL copies the rows, it searches the old index with the new collation. Whether that
+   * fails depends on pages that neither a query nor an empty copy shows.
+   */
+  private static void requireUnconvertedSelfReference(RestoredRows rows, Constraint constraint) {
+    if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
+      return;
+    }
+    ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
+    for (String name : key.parentColumns()) {
+      Column current = rows.source().findColumn(name);
+      Column restored = rows.target().findColumn(name);
+      if (key.parent().equals(new TableName(null, rows.table()))
+          && current != null
+          && restored != null
+          && !Objects.equals(current.type().collation(), restored.type().collation())) {
+        throw createError(
+            "MySQL may fail to restore the self-referencing foreign key %s together with the collation of column %s; restore that collation yourself first"
+                .formatted(constraint.name(), name));
+      }
     }
   }
 

@@ -162,6 +162,19 @@ final class RevertFormsTest {
   }
 
   @Test
+  void refusesASelfReferenceThatOnlyAnEmptyCopyConverts(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (c VARCHAR(9) KEY, up VARCHAR(9), CONSTRAINT k FOREIGN KEY (up) REFERENCES t (c)) CHARSET latin1",
+        "INSERT t VALUES ('é', NULL), ('x', 'é')");
+    RecordedRollout rollout = new RecordedRollout(database);
+    rollout.execute("ALTER TABLE t DROP FOREIGN KEY k");
+    rollout.execute("ALTER TABLE t CONVERT TO CHARSET utf8mb4");
+
+    assertThat(runRevert(rollout.planRevert(), false, database)).contains("self-referencing");
+  }
+
+  @Test
   void keepsALaterClauseOfARenamedColumn(FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (n INT)");
     Revert revert =
