@@ -3,11 +3,20 @@ package io.schemalog.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.kafka.record.RecordOptions;
+import io.schemalog.kafka.sink.TableRules;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigValue;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -76,6 +85,34 @@ final class ConnectorSettingsTest {
         .forEach(name -> properties.put(name, "x"));
 
     assertThat(PropertyCheck.findErrors(properties)).isEmpty();
+  }
+
+  @Test
+  void eachAcceptPropertyAppliesToItsOwnTables(@TempDir Path directory) throws IOException {
+    Files.writeString(
+        ClusterDirectory.getClusterFile(directory),
+        "version: 1\ncluster_id: a\nnodes: {router0: 'a:1', shard0-a: 'b:1', shard0-b: 'c:1', shard0-c: 'd:1'}\n");
+    Path secret = ClusterDirectory.getSecretFile(directory, Credential.STREAM);
+    Files.createDirectories(secret.getParent());
+    Files.writeString(secret, "secret");
+    var properties =
+        Map.of(
+            "cluster.directory", directory.toString(),
+            "topic.prefix", "market",
+            "accept.key.changes", "key*",
+            "accept.ddl.changes", "ddl*",
+            "accept.type.changes", "type*",
+            "accept.partial.copies", "partial*");
+    TableRules rules =
+        new ConnectorSettings(properties)
+            .createSourceSettings(new RecordOptions("market", "orders", true, false, _ -> false))
+            .rules();
+
+    List<String> tables = List.of("key1", "ddl1", "type1", "partial1");
+    assertThat(tables).filteredOn(rules.acceptsKeyChange()).containsExactly("key1");
+    assertThat(tables).filteredOn(rules.acceptsDdlChange()).containsExactly("ddl1");
+    assertThat(tables).filteredOn(rules.acceptsTypeChange()).containsExactly("type1");
+    assertThat(tables).filteredOn(rules.acceptsPartialCopy()).containsExactly("partial1");
   }
 
   @Test

@@ -103,6 +103,9 @@ class ConcurrentDdlTest {
           COMMENT '', ADD c INT                          | blue COMMENT 'other'   | FAILED
           MODIFY b INT AFTER id, ADD c INT               | blue ADD d INT AFTER id | FAILED
           MODIFY b INT AFTER id, ADD c INT               | blue MODIFY b INT FIRST | FAILED
+          MODIFY b INT; ALTER TABLE blue MODIFY b BIGINT | blue ADD d INT         | FAILED
+          MODIFY b INT; ALTER TABLE blue MODIFY b BIGINT | green ADD d INT        | DONE
+          MODIFY b INT; ALTER TABLE blue DROP b          | blue ADD d INT         | FAILED
           MODIFY b INT; ALTER TABLE blue DROP b          | green ADD d INT        | DONE
           """)
   void auditCoversClausesWithoutEffect(String clauses, String otherDdl, RolloutStatus expected) {

@@ -170,6 +170,7 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   @ValueSource(
       strings = {
         "DROP total, ADD total INT",
+        "DROP previous, RENAME COLUMN total TO previous, ADD total INT",
         "CHANGE total previous INT AFTER name, CHANGE previous total INT AFTER previous"
       })
   void skippedReplacementOfAColumnIsDetected(String clauses) throws Exception {

@@ -75,6 +75,21 @@ final class OffsetMigrationTest {
     assertThat(resumeAt(connector.committedOffsets.get(0))).containsExactly("SNAPSHOT 1");
   }
 
+  @Test
+  void switchToNewNamesSendsARenamedKeyThatIsAccepted() throws Exception {
+    connector.execute("CREATE TABLE $ (id INT PRIMARY KEY); INSERT INTO $ VALUES (1)");
+    String sql = "--sql=ALTER TABLE " + connector.table + " RENAME COLUMN id TO code";
+    CLUSTER
+        .runCommand("rollout", "start", "--keep-old-names", "--duration=0s", "--wait", sql)
+        .requireSuccess();
+    connector.startTasks();
+    connector.catchUp();
+
+    connector.takesNewNames = true;
+    connector.acceptances.add("key");
+    assertThat(resumeAt(connector.committedOffsets.get(0))).containsExactly("SNAPSHOT 1");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void onlyTheNamesThatWereRemovedAfterTheReadersStartHaveHadRecords(boolean startsAtTime)

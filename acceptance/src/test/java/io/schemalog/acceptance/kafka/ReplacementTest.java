@@ -197,6 +197,56 @@ final class ReplacementTest {
         .containsExactly("INSERT 4", "DELETE 4", "DDL", "INSERT 5", "DDL", "INSERT 6");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE $ RENAME COLUMN id TO code",
+        CREATE_COPY + FILL_COPY + "ALTER TABLE _$_new RENAME COLUMN id TO code;" + CUT_OVER,
+        "DELETE FROM $; DROP TABLE $; CREATE TABLE $ (id BIGINT PRIMARY KEY, a INT, b INT)"
+      })
+  void changeOfTheRecordKeyFailsUnlessAccepted(String statements) throws Exception {
+    connector.execute(statements + "; INSERT INTO $ VALUES (4, 0, 0)");
+    assertThat(connector.waitUntilFailed())
+        .contains("changes the record keys", "accept.key.changes");
+    connector.restartAccepting("ddl", "type", "partial");
+    assertThat(connector.waitUntilFailed()).contains("changes the record keys");
+    assertThat(connector.events).doesNotContain("INSERT 4");
+
+    connector.restartAccepting("key");
+    connector.catchUp();
+    assertThat(connector.events).containsAnyOf("INSERT 4", "SNAPSHOT 4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE $ DROP b; ALTER TABLE $ ADD b DECIMAL(12,4)",
+        "DELETE FROM $; DROP TABLE $; CREATE TABLE $ (id INT PRIMARY KEY, a INT, b DECIMAL(12,4))"
+      })
+  void nameThatReturnsWithAFinerTypeFails(String statements) throws Exception {
+    connector.execute(statements);
+
+    assertThat(connector.waitUntilFailed()).contains("accept.type.changes");
+  }
+
+  /** The events are three rows, a cut-over with a complete copy, and then its rows. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 3, 5})
+  void onlyThePartialCopyFailsAfterARestartAtAnEarlierOffset(int eventIndex) throws Exception {
+    connector.commitsOffsets = false;
+    connector.eventOffsets.clear();
+    connector.execute("INSERT INTO $ (id) VALUES (3), (4); DELETE FROM $ WHERE id = 1");
+    connector.execute(CREATE_COPY + "INSERT INTO _$_new (id) VALUES (2), (3), (4);" + CUT_OVER);
+    connector.catchUp();
+    connector.execute(CREATE_COPY + "INSERT INTO _$_new (id) VALUES (3), (4);" + CUT_OVER);
+    String expected = "3 rows sent, 2 in the table";
+    assertThat(connector.waitUntilFailed()).contains(expected);
+
+    connector.committedOffsets.put(0, connector.eventOffsets.get(eventIndex).toMap());
+    connector.startTasks();
+    assertThat(connector.waitUntilFailed()).contains(expected);
+  }
+
   @Test
   void acceptedSwapSendsItsRows() throws Exception {
     connector.execute(

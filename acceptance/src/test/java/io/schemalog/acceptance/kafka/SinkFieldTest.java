@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.stream.StartPoint;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -37,6 +38,30 @@ final class SinkFieldTest {
 
     assertThat(connector.waitUntilFailed())
         .contains("is a decimal(12,4)", "as a decimal(10,2)", "accept.type.changes");
+    assertThat(connector.events).doesNotContain("INSERT " + KEYS[1][0]);
+  }
+
+  @Test
+  void checkThatStartsInAnOutageOfTheRegistrysShardIsNotSkipped() throws Exception {
+    startWithTable("a INT");
+    connector.execute(0, "ALTER TABLE $ ADD amount DECIMAL(10,2)");
+    insertRow(0, 0, "1, 1.25");
+    connector.catchUp();
+    connector.stopTasks();
+    connector.execute(1, "ALTER TABLE $ ADD amount DECIMAL(12,4)");
+    insertRow(1, 0, "1, 1.2345");
+
+    NodeName.serversOf(0).forEach(CLUSTER.getNodes()::kill);
+    try {
+      connector.startTasks();
+      int[] pollCount = {0};
+      connector.pollUntil(() -> ++pollCount[0] >= 100);
+    } finally {
+      CLUSTER.getNodes().startAll();
+      CLUSTER.waitUntilServing();
+    }
+
+    assertThat(connector.waitUntilFailed()).contains("accept.type.changes");
     assertThat(connector.events).doesNotContain("INSERT " + KEYS[1][0]);
   }
 

@@ -47,6 +47,9 @@ final class SeededRevertTest {
 
   private static final int ROUND_COUNT = 25;
 
+  /** The trial has refused an inexact plan. Every plan for the fixed seeds must be exact. */
+  private static final String INEXACT_OUTCOME = "would be inexact";
+
   /** By seed, the one statement after which MySQL 8.4.2 corrupts a table or crashes. */
   private static final Map<Integer, String> CRASHING_STATEMENTS =
       Map.of(
@@ -76,6 +79,9 @@ final class SeededRevertTest {
         allowBreaking,
         database);
     assertThat(outcomeCounts.get("restored")).isGreaterThan(ROUND_COUNT);
+    if (firstSeed == 0 && Integer.getInteger("binlog.seeds") == null) {
+      assertThat(outcomeCounts).doesNotContainKey(INEXACT_OUTCOME);
+    }
   }
 
   @ParameterizedTest
@@ -94,7 +100,7 @@ final class SeededRevertTest {
       int seed, boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database)
       throws Exception {
     runSeeds(seed, 1, usesUncommonText, allowBreaking, database);
-    assertThat(outcomeCounts).containsKey("restored");
+    assertThat(outcomeCounts).containsKey("restored").doesNotContainKey(INEXACT_OUTCOME);
   }
 
   @Test
@@ -184,7 +190,7 @@ final class SeededRevertTest {
 
       checked.executeChanges();
       assertThat(readDefinitions(database)).as(refusal).isNotEqualTo(original);
-      return "would be inexact";
+      return INEXACT_OUTCOME;
     } else if (refusal != null) {
       return refusal.endsWith("--allow-breaking") ? "would discard values" : "would fail";
     }
