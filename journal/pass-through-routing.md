@@ -42,3 +42,11 @@ statements (seeds 1 and 5) showed no difference. A written case did:
 - **Wrong guess:** that MySQL compares a quoted integer with a `BIGINT` column exactly. It does for `=`. In `k IN ('9007199254740993', 3)` it
   compares as `DOUBLE`, and also matched 9007199254740992, on another shard. Values from 2^53 now confine nothing in a list with a string or a `DOUBLE`.
 - Found by reading: the lexer took `1e3FROM` for one word, so `SELECT 1e3FROM t` had no table.
+
+## Triggers and cascades
+
+The text does not show them, so the executor reads them with the cluster's account when it pins a table for a placed write, and refuses those that
+could change a sharding column or use other shards' rows. A new trigger or referring foreign key invalidates the pin, so the check costs nothing per
+statement. **Wrong guess:** that a cascade cannot misplace a row, since it stays on one server. A tester's foreign key from a sharding column to
+another unique column did, with `ON UPDATE CASCADE`. Cascades are followed through any number of tables, but a key that is added later below the
+first level, or that names a renamed sharding column, is not noticed.

@@ -229,6 +229,22 @@ class RoutedMysqlTest {
   }
 
   @Test
+  void cascadeThatCouldMisplaceARowNeedsANamedShard() throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE owner (seller_id INT PRIMARY KEY, code INT UNIQUE)",
+        "CREATE TABLE owned (seller_id INT, FOREIGN KEY (seller_id) REFERENCES owner (seller_id) ON UPDATE CASCADE ON DELETE CASCADE)");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO owner VALUES (2, 2)");
+      fleet.executeDirectly(
+          "CREATE TABLE coded (seller_id INT, FOREIGN KEY (seller_id) REFERENCES owner (code) ON UPDATE CASCADE)");
+      execute(connection, "INSERT INTO coded VALUES (2)");
+      assertError(
+          connection, "UPDATE owner SET code = 3 WHERE seller_id = 2", 1235, "table 'coded'");
+      assertThat(fleet.queryDirectly(0, "SELECT * FROM coded")).containsExactly("2");
+    }
+  }
+
+  @Test
   void streamsAResultLargerThanTheRoutersHeap() throws Exception {
     int rowCount = 600;
     String sql =

@@ -23,7 +23,7 @@ public record Pin(String statementName, Fingerprint fingerprint, boolean isTrans
     READ,
     /** It takes the lock of a write, whose later upgrade would deadlock with waiting DDL. */
     WRITE,
-    /** As {@link #WRITE}, and no trigger of the table escapes the placement. */
+    /** As {@link #WRITE}, and no trigger or cascade of the table escapes the placement. */
     PLACED_WRITE
   }
 

@@ -225,7 +225,7 @@ public final class PooledConnection {
       channel.sendQuery("DEALLOCATE PREPARE " + name, _ -> {});
     }
     if (definition != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
-      checkTriggers(key, definition, listener);
+      checkSideEffects(key, definition, listener);
     } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
       listener.onPinned(definition);
     } else {
@@ -233,9 +233,9 @@ public final class PooledConnection {
     }
   }
 
-  /** Creating or dropping a trigger invalidates the pin, which therefore covers this check too. */
-  private void checkTriggers(Pin.Key key, TableDefinition definition, PinListener listener) {
-    pool.triggers.checkTriggers(
+  /** A new trigger or referring foreign key invalidates the pin, which so covers this check. */
+  private void checkSideEffects(Pin.Key key, TableDefinition definition, PinListener listener) {
+    pool.sideEffects.checkSideEffects(
         key.table(),
         definition,
         failure -> {

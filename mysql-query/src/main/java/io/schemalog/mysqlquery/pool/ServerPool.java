@@ -49,7 +49,7 @@ public final class ServerPool {
   private record Waiter(
       ConnectionSettings settings, List<String> tables, long deadlineNanos, Borrower borrower) {}
 
-  final TriggerInspector triggers;
+  final SideEffectInspector sideEffects;
   private final Address address;
   private final String database;
   private final EventLoop loop;
@@ -74,7 +74,7 @@ public final class ServerPool {
       Address address, MysqlSources sources, EventLoop loop, MysqlDialer dialer, Duration timeout) {
     this.address = address;
     this.database = sources.database();
-    this.triggers = new TriggerInspector(address, sources, dialer);
+    this.sideEffects = new SideEffectInspector(address, sources, dialer);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -130,7 +130,7 @@ public final class ServerPool {
 
   /** Closes all connections, and fails their statements and the waiting ones with {@code cause}. */
   public void disconnect(IOException cause) {
-    triggers.disconnect(cause);
+    sideEffects.disconnect(cause);
     connections.forEach(connection -> connection.getChannel().close(cause));
     List.copyOf(waiters).forEach(waiter -> failWaiter(waiter, cause));
   }

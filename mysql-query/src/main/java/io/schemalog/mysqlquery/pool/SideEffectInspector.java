@@ -25,10 +25,10 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a table's triggers keep to the placement. It uses the cluster's own account, since
+ * Checks that a table's triggers and cascades keep to the placement. It uses the cluster's own account, since
  * MySQL hides triggers from an application's. Owned by the event loop.
  */
-final class TriggerInspector {
+final class SideEffectInspector {
   private static final Pattern GRANT =
       Pattern.compile("GRANT .*\\b(TRIGGER|ALL PRIVILEGES)\\b.* ON \\*\\.\\* TO .*");
   private static final Pattern REVOKE = Pattern.compile("REVOKE .*\\bTRIGGER\\b.* ON .*");
@@ -44,7 +44,7 @@ final class TriggerInspector {
   private final List<Waiter> waiters = new ArrayList<>();
   private @Nullable MysqlChannel channel;
 
-  TriggerInspector(Address address, MysqlSources sources, MysqlDialer dialer) {
+  SideEffectInspector(Address address, MysqlSources sources, MysqlDialer dialer) {
     this.address = address;
     this.sources = sources;
     this.dialer = dialer;
@@ -53,7 +53,7 @@ final class TriggerInspector {
   /**
    * Calls {@code onChecked} in a later task, with null if writes to {@code table} may be placed.
    */
-  void checkTriggers(
+  void checkSideEffects(
       String table, TableDefinition definition, Consumer<@Nullable Exception> onChecked) {
     Consumer<MysqlChannel> onOpen = open -> sendCheck(open, table, definition, onChecked);
     if (channel != null && channel.isOpen()) {
@@ -111,7 +111,18 @@ final class TriggerInspector {
                     table,
                     "its triggers are not visible; GRANT TRIGGER ON *.* to " + sources.user());
           }
-          onChecked.accept(failure != null ? failure : findEscape(table, definition, triggers));
+          failure = failure != null ? failure : findEscape(table, definition, triggers);
+          if (failure != null) {
+            onChecked.accept(failure);
+            return;
+          }
+          new CascadeCheck(
+                  open,
+                  sources.database(),
+                  sources.placement(),
+                  escape -> onChecked.accept(escape == null ? null : createRefusal(table, escape)),
+                  onChecked::accept)
+              .checkChildren(table);
         });
     open.flush();
   }
@@ -163,7 +174,7 @@ final class TriggerInspector {
   }
 
   /** Returns a literal that means {@code name} in every {@code sql_mode}. */
-  private static String formatName(String name) {
+  static String formatName(String name) {
     return "_utf8mb4 x'" + HexFormat.of().formatHex(name.getBytes(UTF_8)) + "'";
   }
 }
