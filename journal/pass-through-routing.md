@@ -50,3 +50,16 @@ could change a sharding column or use other shards' rows. A new trigger or refer
 statement. **Wrong guess:** that a cascade cannot misplace a row, since it stays on one server. A tester's foreign key from a sharding column to
 another unique column did, with `ON UPDATE CASCADE`. Cascades are followed through any number of tables, but a key that is added later below the
 first level, or that names a renamed sharding column, is not noticed.
+
+## DDL on the sharding column
+
+A tester found that routers missed rows after three changes. Each time the code took the column as it is now for the one by which the rows were placed.
+
+| Change | Rows found | Fix |
+|---|---|---|
+| Another collation, under `hash` | 4 of 8 | The rule states the collation, and any other is refused. |
+| `INT` to `VARCHAR`, under `hash` | 3 of 8 | A rule without a collation takes only integers. |
+| The column is dropped, and another renamed to its name | 0 of 8 | The rule must give the column's first name. |
+
+Recording the type in the history would spare the key, but would change every stored definition's format, and a resynchronization would lose it.
+A column that is dropped and added again has new values, as after a direct `UPDATE`, which no router can see.

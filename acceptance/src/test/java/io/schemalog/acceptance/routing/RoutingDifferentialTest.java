@@ -53,7 +53,7 @@ final class RoutingDifferentialTest {
           List.of(
               createEntry("copied", new PlacementRule.Reference()),
               createEntry("fixed", new PlacementRule.OnShard(1)),
-              createEntry("hashed", new PlacementRule.ByColumn("k", new ShardFunction.Hash())),
+              createEntry("hashed", new PlacementRule.ByColumn("k", new ShardFunction.Hash(null))),
               createEntry(
                   "ranged",
                   new PlacementRule.ByColumn(

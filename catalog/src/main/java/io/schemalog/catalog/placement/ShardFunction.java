@@ -1,13 +1,13 @@
 package io.schemalog.catalog.placement;
 
-import static java.util.Objects.requireNonNull;
-
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind.Family;
 import io.schemalog.catalog.row.ShardHash;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Maps the value of a sharding column to a shard. */
 public sealed interface ShardFunction {
@@ -74,8 +74,13 @@ public sealed interface ShardFunction {
     }
   }
 
-  /** The function of the stand-in servers, which is equal for values that compare as equal. */
-  record Hash() implements ShardFunction {
+  /**
+   * The function of the stand-in servers, which is equal for values that compare as equal. It gives
+   * other shards under another type, so the rule states the one by which the rows were placed.
+   *
+   * @param collation that of a text column, {@code binary} for bytes, or null for an integer
+   */
+  record Hash(@Nullable Collation collation) implements ShardFunction {
     @Override
     public String getName() {
       return "hash";
@@ -84,8 +89,9 @@ public sealed interface ShardFunction {
     @Override
     public boolean accepts(ColumnType type) {
       return switch (type.family()) {
-        case INTEGER, BYTES -> true;
-        case STRING -> requireNonNull(type.collation()).isComparable();
+        case INTEGER -> collation == null;
+        case BYTES -> Collation.BINARY.equals(collation);
+        case STRING -> collation != null && collation.equals(type.collation());
         default -> false;
       };
     }

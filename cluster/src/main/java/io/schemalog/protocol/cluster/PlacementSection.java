@@ -4,6 +4,7 @@ import static io.schemalog.protocol.cluster.YamlDocument.getInteger;
 import static io.schemalog.protocol.cluster.YamlDocument.getText;
 import static io.schemalog.protocol.cluster.YamlDocument.quote;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.catalog.placement.ShardFunction;
@@ -11,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -57,7 +59,9 @@ final class PlacementSection {
           case ShardFunction.Range(List<BigDecimal> bounds) -> ", bounds: " + bounds;
           case ShardFunction.Bits(int shift, int width) ->
               ", shift: " + shift + ", width: " + width;
-          case ShardFunction.Modulo _, ShardFunction.Hash _ -> "";
+          case ShardFunction.Hash hash ->
+              hash.collation() == null ? "" : ", collation: " + hash.collation().name();
+          case ShardFunction.Modulo _ -> "";
         };
   }
 
@@ -96,7 +100,8 @@ final class PlacementSection {
     String name = getText(takeField("function"));
     return switch (name) {
       case "modulo" -> new ShardFunction.Modulo();
-      case "hash" -> new ShardFunction.Hash();
+      case "hash" ->
+          new ShardFunction.Hash(fields.containsKey("collation") ? parseCollation() : null);
       case "range" -> new ShardFunction.Range(parseBounds());
       case "bits" -> {
         int width = getInteger(takeField("width"), "width", 1, MAX_SHARD_BITS);
@@ -111,6 +116,15 @@ final class PlacementSection {
           throw new IllegalArgumentException(
               "unknown function '" + name + "'; expected modulo, range, bits or hash");
     };
+  }
+
+  private Collation parseCollation() {
+    Collation collation = new Collation(getText(takeField("collation")).toLowerCase(Locale.ROOT));
+    if (!collation.equals(Collation.BINARY) && !collation.isComparable()) {
+      throw new IllegalArgumentException(
+          "hash does not support the collation '" + collation.name() + "'");
+    }
+    return collation;
   }
 
   private List<BigDecimal> parseBounds() {

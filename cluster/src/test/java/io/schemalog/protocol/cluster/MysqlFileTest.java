@@ -26,7 +26,7 @@ final class MysqlFileTest {
         - {tables: ["django_*"], shard: 1}
         - {tables: [parcel], column: depot_id, function: range, bounds: [100]}
         - {tables: [post], column: id, function: bits, shift: 46, width: 16}
-        - {tables: [login], column: email, function: hash}
+        - {tables: [login], column: email, function: hash, collation: utf8mb4_bin}
         - {tables: ["*"], column: seller_id, function: modulo}
       accounts:
         - {name: shop, password_file: ./mysql.secret}
@@ -77,6 +77,7 @@ final class MysqlFileTest {
     assertRefused("[100]", "[1e3]", "line 10: the bound '1e3' is not a decimal integer");
     assertRefused("shift: 46", "shift: 49", "line 11: shift is '49'");
     assertRefused(", function: hash", "", "line 12: the placement rule lacks 'function'");
+    assertRefused("utf8mb4_bin", "sjis_bin", "line 12: hash does not support the collation");
     assertRefused("modulo", "mod", "line 13: unknown function 'mod'");
     assertRefused("./mysql.secret", "absent", "line 15: cannot read the password_file");
     assertRefused("name: shop", "user: shop", "line 15: an account has exactly the keys");

@@ -27,7 +27,8 @@ final class CascadeCheck {
         AND k.table_schema = %1$s AND r.referenced_table_name = %2$s
         AND k.referenced_table_name = %2$s
         AND (r.update_rule IN ('CASCADE', 'SET NULL') OR r.delete_rule IN ('CASCADE', 'SET NULL'))
-      LIMIT 100000""";
+      LIMIT 100000\
+      """;
 
   private final MysqlChannel channel;
   private final String database;

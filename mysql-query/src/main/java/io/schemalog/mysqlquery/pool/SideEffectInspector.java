@@ -25,8 +25,8 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks that a table's triggers and cascades keep to the placement. It uses the cluster's own account, since
- * MySQL hides triggers from an application's. Owned by the event loop.
+ * Checks that a table's triggers and cascades keep to the placement. It uses the cluster's own
+ * account, since MySQL hides triggers from an application's. Owned by the event loop.
  */
 final class SideEffectInspector {
   private static final Pattern GRANT =

@@ -2,6 +2,7 @@ package io.schemalog.sql.routing;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.SqlError;
@@ -9,13 +10,13 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind.Family;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.catalog.placement.ShardFunction;
 import io.schemalog.catalog.value.ValueCoercion;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,8 @@ record ShardingKey(String table, Column column, ShardFunction function, int shar
   /**
    * Finds the rule's column by its identity, so that a rename does not change the placement.
    *
-   * @throws SqlException 1235 unless exactly one column has had the name, and fits the function
+   * @throws SqlException 1235 unless exactly one column has had the name, had it first, and fits
+   *     the function
    */
   static ShardingKey find(
       String table, TableDefinition definition, PlacementRule.ByColumn rule, int shardCount) {
@@ -51,26 +53,36 @@ record ShardingKey(String table, Column column, ShardFunction function, int shar
                           .formatted(columns.stream().map(Column::name).toList())));
     }
     Column column = columns.getFirst();
-    if (!rule.function().accepts(column.type())) {
+    String firstName = Lineages.listNames(column).getFirst();
+    if (!firstName.equalsIgnoreCase(rule.column())) {
+      // The column by which the rows were placed may have been dropped.
       throw new SqlException(
           SqlError.NOT_SUPPORTED,
-          "The placement function %s does not apply to the type or collation of '%s.%s'"
-              .formatted(rule.function().getName(), table, column.name()));
+          "The placement rule of table '%s' names the column '%s', which was first named '%s'; if it places the rows, give that name in the rule"
+              .formatted(table, rule.column(), firstName));
+    }
+    if (!rule.function().accepts(column.type())) {
+      Collation collation = column.type().collation();
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "The placement function %s does not fit '%s.%s', which is %s%s. Functions take integers; hash also takes text and bytes, if its rule has the collation by which the rows were placed, or 'binary'"
+              .formatted(
+                  rule.function().getName(),
+                  table,
+                  column.name(),
+                  column.type().kind(),
+                  collation == null ? "" : " in " + collation.name()));
     }
     return new ShardingKey(table, column, rule.function(), shardCount);
   }
 
   private static boolean hasHadName(Column column, String name) {
-    return column.name().equalsIgnoreCase(name)
-        || column.lineage().formerNames().stream()
-            .anyMatch(formerName -> formerName.text().equalsIgnoreCase(name));
+    return Lineages.listNames(column).stream().anyMatch(name::equalsIgnoreCase);
   }
 
   /** Returns whether rows of two tables are on one shard if their keys compare as equal. */
   boolean isColocatedWith(ShardingKey other) {
-    return function.equals(other.function)
-        && getType().family() == other.getType().family()
-        && Objects.equals(getType().collation(), other.getType().collation());
+    return function.equals(other.function) && getType().family() == other.getType().family();
   }
 
   /**
