@@ -15,21 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Follows the foreign key actions from one table, to find one that escapes the placement. */
 final class CascadeCheck {
-  /** One row for each column of a foreign key with an action, that refers to one table. */
-  private static final String CHILDREN_QUERY =
-      """
-      SELECT k.table_name AS child, k.constraint_name AS name, k.column_name AS child_column,
-        k.referenced_column_name AS parent_column, r.update_rule = 'CASCADE' AS copies_value,
-        'SET NULL' IN (r.update_rule, r.delete_rule) AS sets_null
-      FROM information_schema.referential_constraints AS r
-        JOIN information_schema.key_column_usage AS k USING (table_name, constraint_name)
-      WHERE r.constraint_schema = %1$s AND r.unique_constraint_schema = %1$s
-        AND k.table_schema = %1$s AND r.referenced_table_name = %2$s
-        AND k.referenced_table_name = %2$s
-        AND (r.update_rule IN ('CASCADE', 'SET NULL') OR r.delete_rule IN ('CASCADE', 'SET NULL'))
-      LIMIT 100000\
-      """;
-
   private final MysqlChannel channel;
   private final String database;
   private final Placement placement;
@@ -54,9 +39,22 @@ final class CascadeCheck {
 
   void checkChildren(String parent) {
     reachedTables.add(parent);
+    // One row for each column of each foreign key that has an action and refers to the parent.
     channel.sendQuery(
-        CHILDREN_QUERY.formatted(
-            SideEffectInspector.formatName(database), SideEffectInspector.formatName(parent)),
+        """
+        SELECT k.table_name AS child, k.constraint_name AS name, k.column_name AS child_column,
+          k.referenced_column_name AS parent_column, r.update_rule = 'CASCADE' AS copies_value,
+          'SET NULL' IN (r.update_rule, r.delete_rule) AS sets_null
+        FROM information_schema.referential_constraints AS r
+          JOIN information_schema.key_column_usage AS k USING (table_name, constraint_name)
+        WHERE r.constraint_schema = %1$s AND r.unique_constraint_schema = %1$s
+          AND k.table_schema = %1$s AND r.referenced_table_name = %2$s
+          AND k.referenced_table_name = %2$s
+          AND (r.update_rule IN ('CASCADE', 'SET NULL') OR r.delete_rule IN ('CASCADE', 'SET NULL'))
+        LIMIT 100000\
+        """
+            .formatted(
+                SideEffectInspector.formatName(database), SideEffectInspector.formatName(parent)),
         reply -> {
           IOException failure = reply.findFailure();
           if (failure == null) {
