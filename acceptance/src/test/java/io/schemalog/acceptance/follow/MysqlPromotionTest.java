@@ -60,6 +60,54 @@ final class MysqlPromotionTest extends FollowedShardFixture {
   }
 
   @Test
+  void purgeAroundARestartIsNoRestoreUnlessItHidesATransaction() throws Exception {
+    shard.startCluster();
+    insertAndAwaitSaved(1);
+    purgeBinaryLog(primary);
+    primary.restart();
+    insertAndAwaitSaved(2);
+    waitUntilCompared();
+    restartAndPurgeUnobserved(primary);
+    insertAndAwaitSaved(3);
+
+    switchPrimary(replica);
+    insertAndAwaitSaved(4);
+    waitUntilCompared();
+    restartAndPurgeUnobserved(primary);
+    switchPrimary(primary);
+    insertAndAwaitSaved(5);
+
+    // This server has the sets and files of the one above, and other rows.
+    GtidSet dumped = ReplicaSet.queryExecutedSet(primary);
+    String reused = shard.execute("INSERT item (id) VALUES (6)");
+    shard.waitUntilSaved();
+    waitUntilCompared();
+    restartAndPurgeUnobserved(
+        primary,
+        "RESET BINARY LOGS AND GTIDS TO 100",
+        "SET GLOBAL gtid_purged = '" + dumped + "'",
+        "SET gtid_next = '" + reused + "'",
+        "INSERT shop.item (id) VALUES (106)");
+    assertThat(shard.waitUntilStopped()).contains("a fork cannot be excluded");
+  }
+
+  /** A locked account keeps the leader out from the restart until after the purge. */
+  private static void restartAndPurgeUnobserved(LocalMysql server, String... statements)
+      throws Exception {
+    server.execute(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "ALTER USER schemalog ACCOUNT LOCK");
+    server.restart();
+    server.execute(statements);
+    purgeBinaryLog(server);
+    server.execute(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "ALTER USER schemalog ACCOUNT UNLOCK");
+  }
+
+  @Test
   void transactionsThatRunningAppliersHaveSkippedInAdvanceAreForks() throws Exception {
     shard.startCluster();
     String first = predictGtid();

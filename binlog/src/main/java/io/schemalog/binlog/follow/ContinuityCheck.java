@@ -25,7 +25,7 @@ final class ContinuityCheck {
     UNOBSERVED,
     /** It has only grown, and been purged. */
     INTACT,
-    /** A restart has ended the marked file, which is purged. Only later files can differ. */
+    /** The server has restarted, and purged the marked file. Only what it retains can differ. */
     RESTARTED,
     /** The server may have been restored. */
     BROKEN
@@ -150,10 +150,29 @@ final class ContinuityCheck {
                 && resetCount == mark.resetCount()))) {
       return Continuity.INTACT;
     }
+    if (distance > 0 && hasPurgedOnlyObservedTransactions()) {
+      return Continuity.RESTARTED;
+    }
     // A server that has reused GTIDs after a restore has rotated its log once more, to purge them.
     return (distance == 1 && readHeader(files.getFirstName()).isFirstAfterStart())
         ? Continuity.RESTARTED
         : Continuity.BROKEN;
+  }
+
+  /**
+   * Returns whether this leader polled the server until it ended, and the server retains all that
+   * it has logged since its start. A reused GTID would then be among those.
+   */
+  private boolean hasPurgedOnlyObservedTransactions() throws SQLException {
+    if (!context
+        .progress()
+        .isMarkedConnection(server, context.monitor().getPreviousConnection(server))) {
+      return false;
+    }
+    long loggedCount =
+        session.queryStatus("Binlog_cache_use") + session.queryStatus("Binlog_stmt_cache_use");
+    GtidSet logged = session.queryExecutedAndOwnedSet();
+    return loggedCount <= logged.subtract(session.queryPurgedSet()).countTransactions();
   }
 
   private BinlogDump.FileHeader readHeader(String fileName)

@@ -48,7 +48,7 @@ final class TailerProgress {
    * Returns whether the server's binary log was last marked during that connection of its poller.
    */
   boolean isMarkedConnection(int server, long connectionNumber) {
-    return markedConnections.getOrDefault(server, 0L) == connectionNumber;
+    return markedConnections.getOrDefault(server, -1L) == connectionNumber;
   }
 
   boolean isHistoryFull() {

@@ -53,6 +53,13 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return intervals.isEmpty();
   }
 
+  public long countTransactions() {
+    return intervals.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(interval -> interval.last() - interval.first() + 1)
+        .sum();
+  }
+
   public boolean contains(Gtid gtid) {
     for (Interval interval : intervals.getOrDefault(gtid.source(), List.of())) {
       if (interval.first() <= gtid.number() && gtid.number() <= interval.last()) {

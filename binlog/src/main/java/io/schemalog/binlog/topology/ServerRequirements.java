@@ -64,7 +64,7 @@ public final class ServerRequirements {
           "Replicate_Wild_Ignore_Table",
           "Replicate_Rewrite_DB");
 
-  static final String FILTER_PREFIX = "remove the filter ";
+  private static final String FILTER_PREFIX = "remove the filter ";
 
   private ServerRequirements() {}
 

@@ -277,7 +277,7 @@ public record Topology(List<Observation> servers, int confirmationCount) {
           problem = problem != null ? problem : comparisonProblems.apply(server);
         }
         if (primaryState != null) {
-          missingCount = countTransactions(primaryState.executed().subtract(state.executed()));
+          missingCount = primaryState.executed().subtract(state.executed()).countTransactions();
         }
       }
       descriptions.add(
@@ -338,12 +338,5 @@ public record Topology(List<Observation> servers, int confirmationCount) {
                 && other.state() != null
                 && state.uuid().equals(other.state().sourceUuid()))
         .toList();
-  }
-
-  private static long countTransactions(GtidSet set) {
-    return set.intervals().values().stream()
-        .flatMap(List::stream)
-        .mapToLong(interval -> interval.last() - interval.first() + 1)
-        .sum();
   }
 }

@@ -93,6 +93,11 @@ public final class TopologyMonitor implements AutoCloseable {
     sourceClock = clock;
   }
 
+  /** Returns the last connection on which {@code server} answered before its latest one, or 0. */
+  public long getPreviousConnection(int server) {
+    return pollers.get(server).previousConnection;
+  }
+
   public int getSource() {
     return source;
   }
@@ -154,6 +159,8 @@ public final class TopologyMonitor implements AutoCloseable {
     private final Thread thread;
     private final Semaphore requests = new Semaphore(0);
     private long connectionNumber;
+    private long answeredConnection;
+    private volatile long previousConnection;
 
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
@@ -233,6 +240,10 @@ public final class TopologyMonitor implements AutoCloseable {
             return;
           }
           pollDue = Deadline.after(MAX_POLL_INTERVAL);
+          if (previous == null) {
+            previousConnection = answeredConnection;
+            answeredConnection = connectionNumber;
+          }
           recordWrites(previous == null ? state : previous, state);
 
           publish(
