@@ -345,6 +345,10 @@ final class RolloutDriver {
         if (epoch > FIRST_EPOCH) {
           task.recover(known);
         }
+        if (epoch > FIRST_EPOCH || !plan.spec().pace().duration().isZero()) {
+          // The check at the admission can be days old.
+          task.checkDependents();
+        }
         task.apply(alignment);
       });
     } catch (SqlException e) {

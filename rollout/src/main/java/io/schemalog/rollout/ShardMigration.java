@@ -85,6 +85,14 @@ final class ShardMigration implements ShardTask {
   }
 
   @Override
+  public void checkDependents() {
+    List<Step> remaining = listRemaining(script.steps());
+    if (context.followsMysql() && !allowBreaking && !remaining.isEmpty()) {
+      DependentsCheck.checkSteps(context, shard, changeIdPrefix, remaining);
+    }
+  }
+
+  @Override
   public void apply(ColumnAlignment alignment) {
     applyAligned(_ -> alignment);
   }

@@ -182,6 +182,29 @@ final class MysqlServerCheckTest {
   }
 
   @Test
+  void resumedRolloutChecksTheObjectsCreatedMeanwhile() throws Exception {
+    shard.execute("CREATE TABLE coupon (id INT KEY, code TEXT, FULLTEXT (code))");
+    shard.waitUntilSaved();
+    CommandResult failed = runRollout("ALTER TABLE coupon ADD note TEXT, ALGORITHM=INSTANT");
+    assertThat(failed.errors()).contains("INSTANT");
+    String id = failed.output().strip();
+    shard.execute(
+        "ALTER TABLE coupon DROP INDEX code",
+ "ALTER TABLE coupon FORCE",
+        "CREATE TRIGGER issue_coupon AFTER INSERT ON item FOR EACH ROW INSERT coupon VALUES (1, '')");
+    try {
+      shard.waitUntilSaved();
+      assertThat(shard.run("rollout", "resume", id, "--wait").errors())
+          .contains("column positions of table coupon, which the trigger issue_coupon uses");
+      assertThat(queryRows("SHOW COLUMNS FROM shop.coupon")).hasSize(2);
+    } finally {
+      shard.execute("DROP TRIGGER issue_coupon");
+    }
+    shard.run("rollout", "resume", id, "--wait").requireSuccess();
+    assertThat(queryRows("SHOW COLUMNS FROM shop.coupon")).hasSize(3);
+  }
+
+  @Test
   void revertThatRemovesANameNeedsToSeeAllObjects() throws Exception {
     shard.execute("CREATE TABLE invoice (id INT KEY)");
     shard.waitUntilSaved();
