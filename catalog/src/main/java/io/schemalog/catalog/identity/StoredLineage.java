@@ -17,14 +17,16 @@ import org.jspecify.annotations.Nullable;
  * @param rollout the rollout that created or last aligned it
  * @param renamedMillis 0, or the time of its last rename
  * @param knownSinceMillis 0, or the time of the upgrade before which its renames are unknown
+ * @param replacedKey 0, or the root key of the table that its first rename replaced
  */
 record StoredLineage(
     List<String> formerNames,
     int generation,
     @Nullable Rollout rollout,
     long renamedMillis,
-    long knownSinceMillis) {
-  static final StoredLineage NEW = new StoredLineage(List.of(), 0, null, 0, 0);
+    long knownSinceMillis,
+    long replacedKey) {
+  static final StoredLineage NEW = new StoredLineage(List.of(), 0, null, 0, 0, 0);
 
   private static final int MAX_FORMER_NAME_COUNT = 8;
   private static final long FNV_OFFSET = 0xcbf29ce484222325L;
@@ -67,26 +69,31 @@ record StoredLineage(
     if (names.size() > MAX_FORMER_NAME_COUNT) {
       names.remove(1);
     }
-    return new StoredLineage(List.copyOf(names), generation, rollout, timeMillis, knownSinceMillis);
+    return new StoredLineage(List.copyOf(names), generation, rollout, timeMillis, knownSinceMillis, replacedKey);
   }
 
   StoredLineage withRollout(Rollout newRollout) {
-    return new StoredLineage(formerNames, generation, newRollout, renamedMillis, knownSinceMillis);
+    return new StoredLineage(formerNames, generation, newRollout, renamedMillis, knownSinceMillis, replacedKey);
+  }
+
+  StoredLineage withReplacedKey(long key) {
+    return new StoredLineage(formerNames, generation, rollout, renamedMillis, knownSinceMillis, key);
   }
 
   TableIdentity.Origin computeOrigin(String currentName) {
     String firstName = getFirstName(currentName);
     long nameKey = computeHash(FNV_OFFSET + generation, firstName);
+    long rootKey = replacedKey == 0 ? nameKey : replacedKey;
     if (rollout == null) {
-      return new TableIdentity.Origin(0, List.of(nameKey));
+      return new TableIdentity.Origin(0, List.of(nameKey), rootKey);
     } else if (rollout.alignedName == null) {
       return new TableIdentity.Origin(
           computeHash(computeHash(FNV_OFFSET + rollout.ordinal, rollout.id), firstName),
-          List.of(nameKey));
+          List.of(nameKey), rootKey);
     }
     return new TableIdentity.Origin(
         computeHash(computeHash(FNV_OFFSET - 1, rollout.id), rollout.alignedName),
-        Stream.concat(Stream.of(nameKey), rollout.nameKeys.stream()).distinct().toList());
+        Stream.concat(Stream.of(nameKey), rollout.nameKeys.stream()).distinct().toList(), rootKey);
   }
 
   void encode(ByteWriter writer) {
@@ -95,6 +102,7 @@ record StoredLineage(
     writer.writeNullable(rollout, Rollout::encode);
     writer.writeVarLong(renamedMillis);
     writer.writeVarLong(knownSinceMillis);
+    writer.writeLong(replacedKey);
   }
 
   static StoredLineage decode(ByteReader reader) {
@@ -103,7 +111,8 @@ record StoredLineage(
         reader.readVarInt(),
         reader.readNullable(Rollout::decode),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readLong());
   }
 
   /** FNV-1a, after a round that spreads {@code seed}. */

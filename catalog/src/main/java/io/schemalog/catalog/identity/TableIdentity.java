@@ -27,11 +27,21 @@ public record TableIdentity(
    * @param rolloutKey 0, or a hash of the rollout that created or aligned it, and of its name then
    * @param nameKeys a hash of its first name and that name's generation, then those that the other
    *     shards had for it at the last alignment
+   * @param rootKey the {@code rootKey} of the table that its first rename replaced, as the cut-over
+   *     of an online copy does, or else the first of {@code nameKeys}
    */
-  public record Origin(long rolloutKey, List<Long> nameKeys) {
+  public record Origin(long rolloutKey, List<Long> nameKeys, long rootKey) {
     /** Returns whether one rollout has created or aligned both tables. */
     public boolean hasRolloutOf(Origin other) {
       return rolloutKey != 0 && rolloutKey == other.rolloutKey;
+    }
+
+    /**
+     * Returns whether one rollout has created both tables or confirmed that they are one. An
+     * alignment of different first names only assumes that, and adds their {@code nameKeys}.
+     */
+    public boolean isConfirmedAs(Origin other) {
+      return hasRolloutOf(other) && nameKeys.size() == 1 && other.nameKeys.size() == 1;
     }
 
     /** Returns whether both tables have the same first name and generation. */
@@ -39,20 +49,25 @@ public record TableIdentity(
       return !Collections.disjoint(nameKeys, other.nameKeys);
     }
 
+    private boolean isRelatedTo(Origin other) {
+      return hasRolloutOf(other) || hasNameOf(other) || rootKey == other.rootKey;
+    }
+
     public void encode(ByteWriter writer) {
       writer.writeLong(rolloutKey);
       writer.writeList(nameKeys, (key, output) -> output.writeLong(key));
+      writer.writeLong(rootKey);
     }
 
     public static Origin decode(ByteReader reader) {
-      return new Origin(reader.readLong(), reader.readList(ByteReader::readLong));
+      return new Origin(reader.readLong(), reader.readList(ByteReader::readLong), reader.readLong());
     }
   }
 
   /** {@code nameHash} is that of its current name. */
   public record Partner(int nameHash, Origin origin) {}
 
-  /** Returns whether only one of the two shards has exchanged this name with another table. */
+  /** Returns whether only one of the two shards has, or may have, exchanged this name with another table. */
   public boolean conflictsWith(TableIdentity other) {
     return hasExchanged(other) || other.hasExchanged(this);
   }
@@ -67,8 +82,20 @@ public record TableIdentity(
     }
     // Origins can differ before a swap, as after an online copy on one shard. The names still show
     // that the other shard has never exchanged the two tables.
-    return partners.stream().anyMatch(partner -> partner.origin.hasNameOf(other.origin))
-        || partners.stream().noneMatch(partner -> other.relatedNames.contains(partner.nameHash));
+    if (partners.stream().anyMatch(partner -> partner.origin.hasNameOf(other.origin))
+        || partners.stream().noneMatch(partner -> other.relatedNames.contains(partner.nameHash))) {
+      return true;
+    } else if (origin.rootKey == other.origin.rootKey) {
+      return false;
+    }
+    // If both shards have exchanged tables of unrelated origins, no fact shows which is which.
+    return partners.stream().anyMatch(partner -> partner.origin.rootKey == other.origin.rootKey)
+        || (!other.partners.isEmpty() && partners.stream().noneMatch(other::hasPartnerLike));
+  }
+
+  private boolean hasPartnerLike(Partner other) {
+    return partners.stream()
+        .anyMatch(partner -> partner.nameHash == other.nameHash && partner.origin.isRelatedTo(other.origin));
   }
 
   public void encode(ByteWriter writer) {

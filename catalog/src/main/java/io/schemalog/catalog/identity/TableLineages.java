@@ -71,7 +71,7 @@ public final class TableLineages {
     return new TableLineages(
         HashTreePMap.empty(),
         HashTreePMap.empty(),
-        new StoredLineage(List.of(), 0, null, 0, Math.max(1, timeMillis)),
+        new StoredLineage(List.of(), 0, null, 0, Math.max(1, timeMillis), 0),
         StoredLineage.NEW);
   }
 
@@ -102,6 +102,8 @@ public final class TableLineages {
                     ? !(step.existed && step.exists && !sourceNames.contains(step.name))
                     : !step.name.equals(step.sourceName))
             .toList();
+    Set<@Nullable String> archivedNames = new HashSet<>();
+    replacements.stream().filter(step -> !step.existed).forEach(step -> archivedNames.add(step.sourceName));
     TableLineages next = this;
     for (Step step : replacements) {
       next =
@@ -109,11 +111,13 @@ public final class TableLineages {
               step.name,
               step.sourceName == null
                   ? defaultLineage
-                  : getLineage(step.sourceName).withFormerName(step.sourceName, timeMillis));
+                  : computeRenamedLineage(step.sourceName, step.name, archivedNames.contains(step.name), timeMillis));
     }
     for (Step step : replacements) {
       if (step.exists && step.sourceName == null) {
         next = next.withNewTable(step.name, rolloutId);
+      } else if (step.sourceName != null) {
+        next = next.withoutReplacementOf(step.name);
       }
     }
     return next;
@@ -175,6 +179,29 @@ public final class TableLineages {
     return successors.getOrDefault(name, TreePSet.empty());
   }
 
+  /** {@code isCutOver} says whether the same change moves table {@code target} to a free name. */
+  private StoredLineage computeRenamedLineage(
+      String source, String target, boolean isCutOver, long timeMillis) {
+    StoredLineage lineage = getLineage(source);
+    if (isCutOver && lineage.formerNames().isEmpty()) {
+      lineage = lineage.withReplacedKey(getLineage(target).computeOrigin(target).rootKey());
+    }
+    return lineage.withFormerName(source, timeMillis);
+  }
+
+  /** A cut-over was half of a swap if the replaced {@code table} takes its replacement's name. */
+  private TableLineages withoutReplacementOf(String table) {
+    long rootKey = getLineage(table).computeOrigin(table).rootKey();
+    TableLineages next = this;
+    for (String successor : getSuccessors(table)) {
+      StoredLineage other = getLineage(successor);
+      if (!successor.equals(table) && other.replacedKey() == rootKey && other.getFirstName(successor).equals(table)) {
+        next = next.with(successor, other.withReplacedKey(0));
+      }
+    }
+    return next;
+  }
+
   private TableLineages withNewTable(String name, @Nullable String rolloutId) {
     int generation = 0;
     int ordinal = 0;
@@ -196,6 +223,7 @@ public final class TableLineages {
             rolloutId == null
                 ? null
                 : new StoredLineage.Rollout(rolloutId, null, ordinal, List.of()),
+            0,
             0,
             0);
     StoredLineage shared = created.equals(lastCreated) ? lastCreated : created;

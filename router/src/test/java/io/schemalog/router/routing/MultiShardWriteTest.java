@@ -170,9 +170,9 @@ class MultiShardWriteTest {
 
   private static TableIdentity createIdentity(long rolloutKey, long... partnerKeys) {
     return new TableIdentity(
-        new TableIdentity.Origin(rolloutKey, List.of()),
+        new TableIdentity.Origin(rolloutKey, List.of(), rolloutKey),
         Arrays.stream(partnerKeys)
-            .mapToObj(key -> new TableIdentity.Partner(0, new TableIdentity.Origin(key, List.of())))
+            .mapToObj(key -> new TableIdentity.Partner(0, new TableIdentity.Origin(key, List.of(), key)))
             .toList(),
         List.of(),
         0,

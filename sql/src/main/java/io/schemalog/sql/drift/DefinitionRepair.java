@@ -3,6 +3,7 @@ package io.schemalog.sql.drift;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.Lineages;
@@ -14,6 +15,7 @@ import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one table its intended definition on all shards. Confined to one thread. */
@@ -33,9 +36,10 @@ final class DefinitionRepair {
    *
    * @param current the shards' definitions at that point of the script, on which the lineage of a
    *     renamed column depends
+   * @param hasCommonRollout whether a rollout shows that the table is the majority's
    */
   private record Source(
-      @Nullable TableDefinition definition, boolean isSameTable, Set<TableDefinition> current) {}
+      @Nullable TableDefinition definition, boolean isSameTable, boolean hasCommonRollout, Set<TableDefinition> current) {}
 
   private final String table;
   private final NavigableMap<Integer, Shard> shards;
@@ -83,7 +87,7 @@ final class DefinitionRepair {
     if (schema != null) {
 
       shards.forEach(
-          (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
+          (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false, false));
       return;
     }
     TableDrift drift =
@@ -110,11 +114,12 @@ final class DefinitionRepair {
             majorityDefinitions.iterator().next(),
             !origin.hasGap()
                 && !shard.origins().getOrigin(table).hasGap()
-                && shard.origins().getOrigin(table).hasCommonPast(origin)));
+                && shard.origins().getOrigin(table).hasCommonPast(origin),
+ shard.origins().getOrigin(table).hasCommonRollout(origin)));
   }
 
   private void repairShard(
-      int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable) {
+      int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable, boolean hasCommonRollout) {
     TableDefinition actual = shard.tables().get(table);
     try {
       if (intended == null) {
@@ -126,6 +131,7 @@ final class DefinitionRepair {
               new Source(
                   actual == null ? null : followParentRenames(actual, intended),
                   isSameTable,
+                  isSameTable && hasCommonRollout,
                   Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
       List<String> statements =
@@ -212,6 +218,16 @@ final class DefinitionRepair {
     TableRepair repair =
         TableRepair.compute(
             table, actual, intended, columnNames, List.copyOf(source.current()), rules);
+    if (actual != null && schema == null) {
+      requireEqualGenerations(actual, intended, columnNames);
+    }
+    if (actual != null && !repair.losses().isEmpty()) {
+      if (schema == null) {
+        requireUnrelatedNames(actual, intended, columnNames, source.hasCommonRollout());
+      } else {
+        requireStableResult(schema, repair.result());
+      }
+    }
     var _ = script.checkLosses(repair.losses());
     for (TableDefinition other : results) {
       // Equal structures can still differ in their aliases, or in what their names mean.
@@ -223,6 +239,75 @@ final class DefinitionRepair {
     }
     results.add(repair.result());
     return repair;
+  }
+
+  /**
+   * Throws if the match of a column is a later use of its name, and the repair renames it or adds a renamed
+   * column. The latter can be the earlier use, since a rename back removes a name from a lineage.
+   */
+  private static void requireEqualGenerations(
+      TableDefinition actual, TableDefinition intended, Map<String, String> columnNames) {
+    boolean addsRenamedColumn =
+        intended.columns().stream()
+            .map(Lineages::listNames)
+            .anyMatch(names -> names.size() > 1 && !columnNames.containsValue(names.getLast()));
+    columnNames.forEach((name, target) -> {
+      ColumnLineage.Name first = Lineages.getFirstName(requireNonNull(actual.findColumn(name)));
+      ColumnLineage.Name other = Lineages.getFirstName(requireNonNull(intended.findColumn(target)));
+      if ((addsRenamedColumn || !name.equals(target)) && first.text().equals(other.text()) && first.generation() < other.generation()) {
+        throw new UnrepairableException(
+            "other shards have used the name of column `%s` again; rename or drop it yourself".formatted(name));
+      }
+    });
+  }
+
+  /**
+   * Throws if a column that the repair drops or adds has had a name of one that stays. Shards that
+   * add a column separately can give it the same id and lineage, so either could be the match.
+   * The first column to have its first name is exempt, if its match in the same table has its id.
+   */
+  private static void requireUnrelatedNames(
+      TableDefinition actual, TableDefinition intended, Map<String, String> columnNames, boolean hasCommonRollout) {
+    List<List<String>> unmatched =
+        Stream.concat(
+                actual.columns().stream()
+                    .map(Lineages::listNames)
+                    .filter(names -> !columnNames.containsKey(names.getLast())),
+                intended.columns().stream()
+                    .map(Lineages::listNames)
+                    .filter(names -> !columnNames.containsValue(names.getLast())))
+            .toList();
+    for (String kept : columnNames.keySet()) {
+      Column column = requireNonNull(actual.findColumn(kept));
+      Column match = requireNonNull(intended.findColumn(requireNonNull(columnNames.get(kept))));
+      if (hasCommonRollout && column.id() == match.id() && Lineages.getFirstName(column).generation() == 0) {
+        continue;
+      }
+      List<String> keptNames = Lineages.listNames(column);
+      for (List<String> names : unmatched) {
+        if (!Collections.disjoint(keptNames, names)) {
+          throw new UnrepairableException(
+              "columns `%s` and `%s` have had the same name, so the repair could discard the wrong values; rename or drop the column yourself"
+                  .formatted(kept, names.getLast()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Throws if the next repair would change {@code result} again. A column that one statement drops
+   * and adds keeps its lineage, so it can still look like the column that the file drops.
+   */
+  private void requireStableResult(IntendedSchema file, TableDefinition result) {
+    Map<String, String> names = file.matchColumns(table, result);
+    for (Column column : result.columns()) {
+      String name = Lineages.listNames(column).getLast();
+      if (!name.equals(names.get(name))) {
+        throw new UnrepairableException(
+            "the next repair would not identify column `%s`; run the file's remaining statements yourself"
+                .formatted(name));
+      }
+    }
   }
 
   private Map<String, String> matchColumns(TableDefinition actual, boolean isSameTable) {

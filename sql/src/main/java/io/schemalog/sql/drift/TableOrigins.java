@@ -63,9 +63,16 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
                   && lineage.hasNameOf(other.lineage)));
     }
 
+    boolean isConfirmedAs(Origin other) {
+      return lineage != null && other.lineage != null && lineage.isConfirmedAs(other.lineage);
+    }
+
     boolean hasCommonPast(Origin other) {
-      return (creation != null && creation.equals(other.creation))
-          || startsWithin(other)
+      return (creation != null && creation.equals(other.creation)) || hasCommonRollout(other);
+    }
+
+    boolean hasCommonRollout(Origin other) {
+      return startsWithin(other)
           || other.startsWithin(this)
           || (lineage != null
               && other.lineage != null
@@ -96,6 +103,7 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     // Only rollouts justify a rename: equal DDL on single shards can be a coincidence.
     for (BiPredicate<Origin, Origin> isSame :
         List.<BiPredicate<Origin, Origin>>of(
+            Origin::isConfirmedAs,
             (first, second) -> first.startsWithin(second) && second.startsWithin(first),
             (first, second) -> first.startsWithin(second) || second.startsWithin(first),
             Origin::hasLineageOf)) {
@@ -129,10 +137,14 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
 
   /**
    * Returns whether {@code table} is not {@code other}, because this shard has dropped that one
-   * under a name that {@code table} has never had, so that it is no replacement either.
+   * under a name that {@code table} has never had, and a rollout has created {@code table}, so that
+   * it is no replacement either.
    */
   private boolean rulesOut(String table, Origin other) {
-    return !getOrigin(table).names().contains(other.names().getLast())
+    Event creation = getOrigin(table).creation();
+    return creation != null
+        && creation.rolloutId() != null
+        && !getOrigin(table).names().contains(other.names().getLast())
         && dropped.stream()
             .anyMatch(
                 origin -> origin.names().equals(other.names()) && origin.hasCommonPast(other));

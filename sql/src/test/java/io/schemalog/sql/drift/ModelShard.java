@@ -117,6 +117,11 @@ final class ModelShard {
         });
   }
 
+  /** Does what rollout {@code rolloutId} does for {@code ALTER TABLE t RENAME TO t}. */
+  void confirmName(String table, String rolloutId) {
+    lineages = lineages.align(table, rolloutId, List.of());
+  }
+
   /** Makes {@link #describe} omit all changes so far. */
   void evictHistory() {
     evictedIndex = history.knownIndex();

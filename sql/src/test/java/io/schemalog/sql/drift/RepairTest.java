@@ -29,6 +29,22 @@ class RepairTest {
         .doesNotContain("orders:1");
   }
 
+  @Test
+  void swapIsNoDriftOnceTheNamesAreConfirmed() {
+    String swap = "RENAME TABLE t TO x, u TO t, x TO u";
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    cluster.runDirectly(List.of(0), swap);
+    for (String table : List.of("t", "u")) {
+      cluster.shards.forEach(shard -> shard.confirmName(table, "confirmation"));
+    }
+    assertThat(planRepair(null, false)).isEmpty();
+
+    cluster.runDirectly(List.of(1), swap);
+    assertThat(planRepair(null, false))
+        .contains("`orders:1`", "RENAME TABLE")
+        .doesNotContain("orders:0");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
