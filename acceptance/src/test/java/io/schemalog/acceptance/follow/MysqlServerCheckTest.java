@@ -190,7 +190,7 @@ final class MysqlServerCheckTest {
     String id = failed.output().strip();
     shard.execute(
         "ALTER TABLE coupon DROP INDEX code",
- "ALTER TABLE coupon FORCE",
+        "ALTER TABLE coupon FORCE",
         "CREATE TRIGGER issue_coupon AFTER INSERT ON item FOR EACH ROW INSERT coupon VALUES (1, '')");
     try {
       shard.waitUntilSaved();

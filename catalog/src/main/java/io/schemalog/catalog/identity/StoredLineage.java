@@ -69,15 +69,18 @@ record StoredLineage(
     if (names.size() > MAX_FORMER_NAME_COUNT) {
       names.remove(1);
     }
-    return new StoredLineage(List.copyOf(names), generation, rollout, timeMillis, knownSinceMillis, replacedKey);
+    return new StoredLineage(
+        List.copyOf(names), generation, rollout, timeMillis, knownSinceMillis, replacedKey);
   }
 
   StoredLineage withRollout(Rollout newRollout) {
-    return new StoredLineage(formerNames, generation, newRollout, renamedMillis, knownSinceMillis, replacedKey);
+    return new StoredLineage(
+        formerNames, generation, newRollout, renamedMillis, knownSinceMillis, replacedKey);
   }
 
   StoredLineage withReplacedKey(long key) {
-    return new StoredLineage(formerNames, generation, rollout, renamedMillis, knownSinceMillis, key);
+    return new StoredLineage(
+        formerNames, generation, rollout, renamedMillis, knownSinceMillis, key);
   }
 
   TableIdentity.Origin computeOrigin(String currentName) {
@@ -89,11 +92,13 @@ record StoredLineage(
     } else if (rollout.alignedName == null) {
       return new TableIdentity.Origin(
           computeHash(computeHash(FNV_OFFSET + rollout.ordinal, rollout.id), firstName),
-          List.of(nameKey), rootKey);
+          List.of(nameKey),
+          rootKey);
     }
     return new TableIdentity.Origin(
         computeHash(computeHash(FNV_OFFSET - 1, rollout.id), rollout.alignedName),
-        Stream.concat(Stream.of(nameKey), rollout.nameKeys.stream()).distinct().toList(), rootKey);
+        Stream.concat(Stream.of(nameKey), rollout.nameKeys.stream()).distinct().toList(),
+        rootKey);
   }
 
   void encode(ByteWriter writer) {

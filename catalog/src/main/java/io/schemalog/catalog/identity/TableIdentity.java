@@ -60,14 +60,18 @@ public record TableIdentity(
     }
 
     public static Origin decode(ByteReader reader) {
-      return new Origin(reader.readLong(), reader.readList(ByteReader::readLong), reader.readLong());
+      return new Origin(
+          reader.readLong(), reader.readList(ByteReader::readLong), reader.readLong());
     }
   }
 
   /** {@code nameHash} is that of its current name. */
   public record Partner(int nameHash, Origin origin) {}
 
-  /** Returns whether only one of the two shards has, or may have, exchanged this name with another table. */
+  /**
+   * Returns whether only one of the two shards has, or may have, exchanged this name with another
+   * table.
+   */
   public boolean conflictsWith(TableIdentity other) {
     return hasExchanged(other) || other.hasExchanged(this);
   }
@@ -95,7 +99,8 @@ public record TableIdentity(
 
   private boolean hasPartnerLike(Partner other) {
     return partners.stream()
-        .anyMatch(partner -> partner.nameHash == other.nameHash && partner.origin.isRelatedTo(other.origin));
+        .anyMatch(partner ->
+            partner.nameHash == other.nameHash && partner.origin.isRelatedTo(other.origin));
   }
 
   public void encode(ByteWriter writer) {

@@ -103,7 +103,9 @@ public final class TableLineages {
                     : !step.name.equals(step.sourceName))
             .toList();
     Set<@Nullable String> archivedNames = new HashSet<>();
-    replacements.stream().filter(step -> !step.existed).forEach(step -> archivedNames.add(step.sourceName));
+    replacements.stream()
+        .filter(step -> !step.existed)
+        .forEach(step -> archivedNames.add(step.sourceName));
     TableLineages next = this;
     for (Step step : replacements) {
       next =
@@ -111,7 +113,8 @@ public final class TableLineages {
               step.name,
               step.sourceName == null
                   ? defaultLineage
-                  : computeRenamedLineage(step.sourceName, step.name, archivedNames.contains(step.name), timeMillis));
+                  : computeRenamedLineage(
+                      step.sourceName, step.name, archivedNames.contains(step.name), timeMillis));
     }
     for (Step step : replacements) {
       if (step.exists && step.sourceName == null) {
@@ -195,7 +198,9 @@ public final class TableLineages {
     TableLineages next = this;
     for (String successor : getSuccessors(table)) {
       StoredLineage other = getLineage(successor);
-      if (!successor.equals(table) && other.replacedKey() == rootKey && other.getFirstName(successor).equals(table)) {
+      if (!successor.equals(table)
+          && other.replacedKey() == rootKey
+          && other.getFirstName(successor).equals(table)) {
         next = next.with(successor, other.withReplacedKey(0));
       }
     }

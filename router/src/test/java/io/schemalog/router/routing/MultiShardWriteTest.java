@@ -172,7 +172,8 @@ class MultiShardWriteTest {
     return new TableIdentity(
         new TableIdentity.Origin(rolloutKey, List.of(), rolloutKey),
         Arrays.stream(partnerKeys)
-            .mapToObj(key -> new TableIdentity.Partner(0, new TableIdentity.Origin(key, List.of(), key)))
+            .mapToObj(
+                key -> new TableIdentity.Partner(0, new TableIdentity.Origin(key, List.of(), key)))
             .toList(),
         List.of(),
         0,

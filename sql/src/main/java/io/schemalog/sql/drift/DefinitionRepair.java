@@ -39,7 +39,10 @@ final class DefinitionRepair {
    * @param hasCommonRollout whether a rollout shows that the table is the majority's
    */
   private record Source(
-      @Nullable TableDefinition definition, boolean isSameTable, boolean hasCommonRollout, Set<TableDefinition> current) {}
+      @Nullable TableDefinition definition,
+      boolean isSameTable,
+      boolean hasCommonRollout,
+      Set<TableDefinition> current) {}
 
   private final String table;
   private final NavigableMap<Integer, Shard> shards;
@@ -86,8 +89,8 @@ final class DefinitionRepair {
   void repairShards() {
     if (schema != null) {
 
-      shards.forEach(
-          (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false, false));
+      shards.forEach((number, shard) ->
+          repairShard(number, shard, schema.findDefinition(table), false, false));
       return;
     }
     TableDrift drift =
@@ -115,11 +118,15 @@ final class DefinitionRepair {
             !origin.hasGap()
                 && !shard.origins().getOrigin(table).hasGap()
                 && shard.origins().getOrigin(table).hasCommonPast(origin),
- shard.origins().getOrigin(table).hasCommonRollout(origin)));
+            shard.origins().getOrigin(table).hasCommonRollout(origin)));
   }
 
   private void repairShard(
-      int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable, boolean hasCommonRollout) {
+      int number,
+      Shard shard,
+      @Nullable TableDefinition intended,
+      boolean isSameTable,
+      boolean hasCommonRollout) {
     TableDefinition actual = shard.tables().get(table);
     try {
       if (intended == null) {
@@ -242,8 +249,9 @@ final class DefinitionRepair {
   }
 
   /**
-   * Throws if the match of a column is a later use of its name, and the repair renames it or adds a renamed
-   * column. The latter can be the earlier use, since a rename back removes a name from a lineage.
+   * Throws if the match of a column is a later use of its name, and the repair renames it or adds a
+   * renamed column. The latter can be the earlier use, since a rename back removes a name from a
+   * lineage.
    */
   private static void requireEqualGenerations(
       TableDefinition actual, TableDefinition intended, Map<String, String> columnNames) {
@@ -254,20 +262,26 @@ final class DefinitionRepair {
     columnNames.forEach((name, target) -> {
       ColumnLineage.Name first = Lineages.getFirstName(requireNonNull(actual.findColumn(name)));
       ColumnLineage.Name other = Lineages.getFirstName(requireNonNull(intended.findColumn(target)));
-      if ((addsRenamedColumn || !name.equals(target)) && first.text().equals(other.text()) && first.generation() < other.generation()) {
+      if ((addsRenamedColumn || !name.equals(target))
+          && first.text().equals(other.text())
+          && first.generation() < other.generation()) {
         throw new UnrepairableException(
-            "other shards have used the name of column `%s` again; rename or drop it yourself".formatted(name));
+            "other shards have used the name of column `%s` again; rename or drop it yourself"
+                .formatted(name));
       }
     });
   }
 
   /**
    * Throws if a column that the repair drops or adds has had a name of one that stays. Shards that
-   * add a column separately can give it the same id and lineage, so either could be the match.
-   * The first column to have its first name is exempt, if its match in the same table has its id.
+   * add a column separately can give it the same id and lineage, so either could be the match. The
+   * first column to have its first name is exempt, if its match in the same table has its id.
    */
   private static void requireUnrelatedNames(
-      TableDefinition actual, TableDefinition intended, Map<String, String> columnNames, boolean hasCommonRollout) {
+      TableDefinition actual,
+      TableDefinition intended,
+      Map<String, String> columnNames,
+      boolean hasCommonRollout) {
     List<List<String>> unmatched =
         Stream.concat(
                 actual.columns().stream()
@@ -280,7 +294,9 @@ final class DefinitionRepair {
     for (String kept : columnNames.keySet()) {
       Column column = requireNonNull(actual.findColumn(kept));
       Column match = requireNonNull(intended.findColumn(requireNonNull(columnNames.get(kept))));
-      if (hasCommonRollout && column.id() == match.id() && Lineages.getFirstName(column).generation() == 0) {
+      if (hasCommonRollout
+          && column.id() == match.id()
+          && Lineages.getFirstName(column).generation() == 0) {
         continue;
       }
       List<String> keptNames = Lineages.listNames(column);
