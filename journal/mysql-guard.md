@@ -40,3 +40,12 @@ Commit 94b91330 is the first executor. It chooses the simplest form that is righ
 
 **Wrong guess:** that the definition in a refusal can be planned on. It has no lineage, so after a swap of names the placement would follow the
 wrong column. A router uses it only where no sharding column decides the shard.
+
+## What a tester found
+
+Four fault runs recorded 226,630 operations through routers, with no lost or repeated write and no stale primary read. Two guesses were wrong:
+
+- **That `Seconds_Behind_Source` bounds a replica's age.** It was 0 on a rebuilt, empty replica, which then failed 1,329 of 7,284 reads and missed rows in 3.
+  A replica now serves only if it has executed what the primary had at most `max_replica_lag` ago.
+- **That 16 statements a table protect 128 connections.** Twelve blocked tables took them all. A table now gets a sixth of the free connections.
+  That still ends at a few dozen blocked tables, and transactions that block after their first statement are not limited.

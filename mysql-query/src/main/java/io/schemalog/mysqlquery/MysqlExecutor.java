@@ -24,7 +24,6 @@ public final class MysqlExecutor implements StatementExecutor {
 
   final EventLoop loop;
   final ShardServers servers;
-  final Duration maxReplicaLag;
   private final Set<RouterSession> sessions = new HashSet<>();
 
   /** When each table last gave a result that could not be held until its sentinel's reply. */
@@ -41,9 +40,7 @@ public final class MysqlExecutor implements StatementExecutor {
       int shard,
       Settings settings) {
     this.loop = loop;
-    this.servers =
-        new ShardServers(loop, dialer, sources, shard, settings.get(Settings.QUERY_TIMEOUT));
-    this.maxReplicaLag = settings.get(Settings.MAX_REPLICA_LAG);
+    this.servers = new ShardServers(loop, dialer, sources, shard, settings);
   }
 
   @Override

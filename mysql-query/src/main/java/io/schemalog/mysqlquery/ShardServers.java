@@ -5,6 +5,7 @@ import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,13 +31,15 @@ final class ShardServers {
       MysqlDialer dialer,
       Supplier<MysqlSources> sources,
       int shard,
-      Duration timeout) {
+      Settings settings) {
     this.loop = loop;
     this.dialer = dialer;
     this.sources = sources;
     this.shard = shard;
-    this.timeout = timeout;
-    this.monitor = new ShardMonitor(loop, dialer, timeout, this::disconnect);
+    this.timeout = settings.get(Settings.QUERY_TIMEOUT);
+    this.monitor =
+        new ShardMonitor(
+            loop, dialer, timeout, settings.get(Settings.MAX_REPLICA_LAG), this::disconnect);
   }
 
   ServerPool getPool(Address address) {

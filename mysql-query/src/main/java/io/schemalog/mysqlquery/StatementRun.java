@@ -84,7 +84,7 @@ final class StatementRun implements ServerPool.Borrower {
   void start(@Nullable Transaction open) {
     if (open == null) {
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
-        replicas.addAll(monitor.listReplicas(executor.maxReplicaLag));
+        replicas.addAll(monitor.listReplicas());
       }
       tryNextServer();
       return;

@@ -21,8 +21,10 @@ import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -185,6 +187,29 @@ final class MysqlExecutorTest {
     }
     assertThat(fixture.execute(new Request("SELECT name FROM blocked", blocked)).getValues())
         .isEmpty();
+  }
+
+  @Test
+  void manyLockedTablesLeaveConnectionsForOthers() throws Exception {
+    PlannedTable free = fixture.createTable("unlocked", COLUMNS);
+    List<PlannedTable> tables = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      tables.add(fixture.createTable("locked" + index, COLUMNS));
+    }
+    List<Call> calls = new ArrayList<>();
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      session.execute(
+          tables.stream()
+              .map(table -> "orders." + table.name() + " WRITE")
+              .collect(Collectors.joining(", ", "LOCK TABLES ", "")));
+      for (PlannedTable table : tables) {
+        for (int count = 0; count < 16; count++) {
+          calls.add(fixture.send(new Request("SELECT name FROM " + table.name(), table)));
+        }
+      }
+      assertSucceeds(new Request("SELECT name FROM unlocked", free));
+    }
+    assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(0, 9004));
   }
 
   @Test

@@ -67,12 +67,14 @@ class StreamCommandTest {
   @Test
   void startsAtAFutureTime() throws Exception {
     execute("CREATE TABLE timed (id INT PRIMARY KEY)");
-    String[] options = {
-      "--from=" + Instant.now().plusSeconds(55), "--checkpoint=" + directory.resolve("timed.json")
-    };
-    assertThat(read("timed", options)).isEmpty();
     insertRows("timed", 0, 1, "");
+    Instant start = Instant.now().plusSeconds(5);
+    String[] options = {"--from=" + start, "--checkpoint=" + directory.resolve("timed.json")};
     assertThat(read("timed", options)).isEmpty();
+    // The shard's clock may be up to a second ahead.
+    assertThat(Instant.now()).as("the reader waits").isAfter(start.minusSeconds(1));
+    insertRows("timed", 1, 2, "");
+    assertThat(read("timed", options)).hasSize(1);
   }
 
   @Test

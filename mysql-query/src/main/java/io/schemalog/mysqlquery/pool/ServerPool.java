@@ -31,6 +31,9 @@ public final class ServerPool {
   /** A table whose statements wait for a metadata lock leaves the other connections free. */
   static final int MAX_STATEMENTS_PER_TABLE = 16;
 
+  /** A table gets only this share of the free connections, so many blocked tables leave some. */
+  private static final int TABLE_SHARE_DIVISOR = 6;
+
   /** Logins cost more than statements, so a burst shares the connections that exist. */
   private static final int MAX_OPENING_COUNT = 4;
 
@@ -120,8 +123,8 @@ public final class ServerPool {
           new SqlException(
               SqlError.OVERLOADED,
               hasFullTable(waiter)
-                  ? "%d other statements on %s were running or waiting for a lock on %s for %s; retry"
-                      .formatted(MAX_STATEMENTS_PER_TABLE, waiter.tables, address, timeout)
+                  ? "Other statements on %s were running or waiting for a lock on %s for %s; retry"
+                      .formatted(waiter.tables, address, timeout)
                   : "All %d connections to %s were busy for %s; retry"
                       .formatted(connections.size(), address, timeout)));
     }
@@ -225,8 +228,10 @@ public final class ServerPool {
   }
 
   private boolean hasFullTable(Waiter waiter) {
+    int freeCount = MAX_CONNECTION_COUNT - connections.size() + idleConnections.size();
+    int limit = Math.clamp(freeCount / TABLE_SHARE_DIVISOR, 1, MAX_STATEMENTS_PER_TABLE);
     for (String table : waiter.tables) {
-      if (statementCountsByTable.getOrDefault(table, 0) >= MAX_STATEMENTS_PER_TABLE) {
+      if (statementCountsByTable.getOrDefault(table, 0) >= limit) {
         return true;
       }
     }

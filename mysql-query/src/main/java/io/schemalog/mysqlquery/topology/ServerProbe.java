@@ -68,10 +68,6 @@ final class ServerProbe {
     return problem;
   }
 
-  boolean hasBeenPolled() {
-    return hasBeenPolled;
-  }
-
   /** Returns whether a poll has been unanswered for {@code timeout}. */
   boolean isSilentFor(Duration timeout) {
     return isPolling && loop.nanoTime() - pollStartNanos > timeout.toNanos();

@@ -2,6 +2,8 @@ package io.schemalog.mysqlquery.topology;
 
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -13,11 +15,14 @@ import java.util.stream.Stream;
 record ServerReport(Map<String, String> variables, List<Map<String, String>> channels) {
   static final String VARIABLES_QUERY =
       """
-      SELECT @@server_uuid AS uuid, @@read_only AS read_only,
+      SELECT @@server_uuid AS uuid, @@read_only AS read_only, @@GLOBAL.gtid_executed AS executed,
         @@sync_binlog = 1 AND @@innodb_flush_log_at_trx_commit = 1
           AND @@replica_skip_errors = 'OFF' AND @@replica_exec_mode = 'STRICT' AS applies_safely,
         @@sync_relay_log = 1 AND NOT @@relay_log_recovery AS keeps_relay_log\
       """;
+
+  private static final Pattern LAST_NUMBER =
+      Pattern.compile("([0-9a-f-]{36}):(?:\\d++[:-](?=\\d))*+(\\d+)");
 
   String getUuid() {
     return variables.getOrDefault("uuid", "");
@@ -49,15 +54,20 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
                 field -> field.getKey().startsWith("Replicate_") && !field.getValue().isEmpty());
   }
 
-  /** Returns the age of the replica's rows, or {@code Long.MAX_VALUE} if it is not known. */
-  long getLagSeconds() {
-    return channels.stream()
-        .mapToLong(channel ->
-            channel.containsKey("Seconds_Behind_Source")
-                ? Long.parseLong(channel.get("Seconds_Behind_Source"))
-                : Long.MAX_VALUE)
-        .max()
-        .orElse(Long.MAX_VALUE);
+  /** Returns the number of the last untagged transaction of each origin that it has executed. */
+  Map<String, Long> listLastTransactions() {
+    return LAST_NUMBER
+        .matcher(variables.getOrDefault("executed", ""))
+        .results()
+        .collect(Collectors.toMap(match -> match.group(1), match -> Long.valueOf(match.group(2))));
+  }
+
+  /** Returns whether this replica has executed another server's {@link #listLastTransactions}. */
+  boolean hasExecuted(Map<String, Long> lastTransactions) {
+    String executed =
+        channels.isEmpty() ? "" : channels.getFirst().getOrDefault("Executed_Gtid_Set", "");
+    return lastTransactions.entrySet().stream()
+        .allMatch(last -> containsGtid(executed, last.getKey(), last.getValue()));
   }
 
   /** Returns whether the transaction {@code uuid:number} survives a crash of this server. */

@@ -5,9 +5,12 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -21,6 +24,7 @@ public final class ShardMonitor {
   /** A server whose poll is older gets no new statement. */
   private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
 
+  private static final int PROGRESS_SAMPLE_COUNT = 20;
   private static final long MAX_POLL_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   /** A server that may run a statement. */
@@ -39,10 +43,19 @@ public final class ShardMonitor {
     void onConfirmation(boolean isConfirmed);
   }
 
+  /** What the primary had executed at {@code nanos}. */
+  private record Progress(long nanos, Map<String, Long> lastTransactions) {}
+
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private final Duration timeout;
   private final BiConsumer<Address, IOException> onServerSilent;
+  private final Duration maxReplicaLag;
+
+  /** Within the last {@code maxReplicaLag}, oldest first. */
+  private final Deque<Progress> primaryProgress = new ArrayDeque<>();
+
+  private List<Server> replicas = List.of();
   private List<ServerProbe> probes = List.of();
   private List<Confirmation> confirmations = new ArrayList<>();
   private int confirmationCount;
@@ -56,10 +69,12 @@ public final class ShardMonitor {
       EventLoop loop,
       MysqlDialer dialer,
       Duration timeout,
+      Duration maxReplicaLag,
       BiConsumer<Address, IOException> onServerSilent) {
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
+    this.maxReplicaLag = maxReplicaLag;
     this.onServerSilent = onServerSilent;
   }
 
@@ -83,6 +98,8 @@ public final class ShardMonitor {
       probe.startPoll();
     }
     primary = selectPrimary();
+    recordProgress();
+    replicas = selectReplicas();
     settleConfirmations();
   }
 
@@ -91,25 +108,11 @@ public final class ShardMonitor {
     return primary;
   }
 
-  /** Returns the replicas that lag by at most {@code maxLag}, beginning with another each time. */
-  public List<Server> listReplicas(Duration maxLag) {
-    List<Server> replicas = new ArrayList<>();
-    for (ServerProbe probe : probes) {
-      ServerReport report = findFreshReport(probe);
-      if (report != null
-          && report.appliesEverything()
-          && report.getLagSeconds() <= maxLag.toSeconds()
-          && (primary == null || report.receivesFrom(primary.uuid))) {
-        replicas.add(new Server(probe.address, report.getUuid()));
-      }
-    }
-    Collections.rotate(replicas, replicaRotation++);
-    return replicas;
-  }
-
-  /** Returns whether some server has neither answered nor failed yet. */
-  public boolean isStarting() {
-    return probes.stream().anyMatch(probe -> !probe.hasBeenPolled());
+  /** Returns the replicas that may serve reads, beginning with another each time. */
+  public List<Server> listReplicas() {
+    List<Server> rotated = new ArrayList<>(replicas);
+    Collections.rotate(rotated, replicaRotation++);
+    return rotated;
   }
 
   /** Explains a null from {@link #findPrimary}. */
@@ -229,6 +232,38 @@ public final class ShardMonitor {
     }
     List<Server> candidates = followed.isEmpty() ? standalone : followed;
     return candidates.size() == 1 ? candidates.getFirst() : null;
+  }
+
+  private void recordProgress() {
+    long now = loop.nanoTime();
+    primaryProgress.removeIf(progress -> now - progress.nanos > maxReplicaLag.toNanos());
+    if (!primaryProgress.isEmpty()
+        && now - primaryProgress.getLast().nanos
+            < maxReplicaLag.toNanos() / PROGRESS_SAMPLE_COUNT) {
+      return;
+    }
+    for (ServerProbe probe : probes) {
+      ServerReport report = findFreshReport(probe);
+      if (report != null && primary != null && probe.address.equals(primary.address)) {
+        primaryProgress.add(new Progress(now, report.listLastTransactions()));
+      }
+    }
+  }
+
+  /** MySQL's own figure for the lag is 0 on an empty replica whose applier has not begun. */
+  private List<Server> selectReplicas() {
+    List<Server> selected = new ArrayList<>();
+    for (ServerProbe probe : probes) {
+      ServerReport report = findFreshReport(probe);
+      if (report != null
+          && !primaryProgress.isEmpty()
+          && report.appliesEverything()
+          && report.hasExecuted(primaryProgress.getFirst().lastTransactions)
+          && (primary == null || report.receivesFrom(primary.uuid))) {
+        selected.add(new Server(probe.address, report.getUuid()));
+      }
+    }
+    return selected;
   }
 
   private long countReplicas(String uuid) {
