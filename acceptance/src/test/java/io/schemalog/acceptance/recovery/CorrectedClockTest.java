@@ -43,6 +43,8 @@ final class CorrectedClockTest {
   void timesOfTwoWrongClocksAreRefusedAlsoAfterARestart() throws Exception {
     Instant beforeError = Instant.now();
     machines.execute("INSERT INTO item VALUES (1, 0)");
+    // A step makes all times since the shard last read its clock ambiguous, and a lookup reads it.
+    runCommand(SHOW_COMMAND + beforeError).requireSuccess();
     setClockOffsets(HOSTS.subList(1, 3), Duration.ofHours(2));
     waitUntilPresentIsRefused(Duration.ZERO);
     Instant duringError = Instant.now();
