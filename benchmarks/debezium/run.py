@@ -110,11 +110,10 @@ def compare(directory, options):
     ):
         connections = [mysql, connect_to_cluster(cluster)]
         create_history(connections, debezium, state, options.tables)
-        cluster.run_command("stream", "--until", "now", "--exec", "wc -l", "--checkpoint", state / "checkpoint")
-        position = json.loads((state / "checkpoint").read_text())["shards"]["0"]
+        cluster.run_command("stream", "--until", "now", "--ack-on-write", "--checkpoint", state / "checkpoint")
         execute_on_all(connections, create_backlog(options.rows))
         copy = directory / "copy"
-        stream = cluster.create_command("stream", "--from", position)
+        stream = cluster.create_command("stream", "--ack-on-write", "--checkpoint", copy / "checkpoint")
         consumers = {
             "Debezium": ([*debezium, copy], [mysql_server.pid]),
             "Schemalog": (stream, cluster.get_server_pids()),

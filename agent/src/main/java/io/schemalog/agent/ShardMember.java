@@ -79,7 +79,6 @@ final class ShardMember {
     Disk disk = new LocalDisk(directory.getDataDirectory(name));
     ShardCountMarker marker = new ShardCountMarker(directory, disk);
     marker.checkShardCount();
-    RestoreIdMarker.checkId(disk, directory.config().restoreIds().current());
     this.replica =
         new ReplicaHost(
             loop, directory.config(), name, disk, executors.getSyncExecutor(), background);
@@ -155,15 +154,13 @@ final class ShardMember {
           close();
           stopped.complete(null);
         };
-    Runnable resign =
-        () -> {
-          if (context.log().role() == Role.PRIMARY) {
-            machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
-          } else {
-            close.run();
-          }
-        };
-    loop.execute(() -> backend.drainStatements(resign));
+    loop.execute(() -> {
+      if (context.log().role() == Role.PRIMARY) {
+        machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
+      } else {
+        close.run();
+      }
+    });
     return stopped;
   }
 

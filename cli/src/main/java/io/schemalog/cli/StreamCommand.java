@@ -9,11 +9,9 @@ import io.schemalog.cli.stream.StandardOutputSink;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
-import io.schemalog.stream.AmbiguousTimeException;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
-import io.schemalog.stream.CheckpointLock;
 import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.ReaderOptions;
@@ -98,12 +96,6 @@ final class StreamCommand implements Callable<Integer> {
   private List<String> unloggedTables = List.of();
 
   @Option(
-      names = "--accept-added-tables",
-      description =
-          "Resumes a checkpoint under a wider --tables, without the added tables' earlier rows.")
-  private boolean acceptsAddedTables;
-
-  @Option(
       names = "--checkpoint",
       paramLabel = "FILE",
       description = "Saves progress here. If the file exists, it wins over --from.")
@@ -118,11 +110,17 @@ final class StreamCommand implements Callable<Integer> {
   private @Nullable String command;
 
   @Option(
+      names = "--ack-on-write",
+      description =
+          "Lets the checkpoint cover events once they are in a pipe, where a consumer that exits"
+              + " loses them.")
+  private boolean acknowledgesOnWrite;
+
+  @Option(
       names = "--name",
       paramLabel = "NAME",
       description =
-          "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered)."
-              + " With --checkpoint, it stops any other reader that has this name and a checkpoint.")
+          "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered).")
   private String name = ReaderRecord.DEFAULT_NAME;
 
   @Override
@@ -134,11 +132,10 @@ final class StreamCommand implements Callable<Integer> {
   }
 
   private int printEvents(GracefulStop stop) throws InterruptedException {
-    try (CheckpointLock _ = prepareDestination();
-        ChangeStreamReader reader = ChangeStreamReader.open(cluster.getPath(), createOptions())) {
+    try (ChangeStreamReader reader = ChangeStreamReader.open(cluster.getPath(), createOptions())) {
       copyEvents(reader, stop);
       return ExitStatus.SUCCESS;
-    } catch (PositionPrunedException | AmbiguousTimeException e) {
+    } catch (PositionPrunedException e) {
       return reportFailure(e.getMessage(), ExitStatus.POSITION_PRUNED);
     } catch (UnloggedChangeException e) {
       return reportFailure(e.getMessage(), ExitStatus.FAILURE);
@@ -199,17 +196,21 @@ final class StreamCommand implements Callable<Integer> {
     }
   }
 
-  /** Returns the lock on the checkpoint file, if there is one. */
-  private @Nullable CheckpointLock prepareDestination() throws IOException {
-    if (checkpointFile == null && command != null) {
-      throw new IllegalArgumentException("--exec needs --checkpoint");
+  private void checkDestination() throws IOException {
+    if (checkpointFile == null && (command != null || acknowledgesOnWrite)) {
+      throw new IllegalArgumentException("--exec and --ack-on-write need --checkpoint");
     }
-    if (checkpointFile != null && command == null && StandardOutputSink.isPipe()) {
+    if (command != null && acknowledgesOnWrite) {
+      throw new IllegalArgumentException("--exec and --ack-on-write exclude each other");
+    }
+    if (checkpointFile != null
+        && command == null
+        && !acknowledgesOnWrite
+        && StandardOutputSink.isPipe()) {
       throw new IllegalArgumentException(
           "--checkpoint on a pipe would skip the events that the consumer has not stored when it"
-              + " exits. Run the consumer with --exec COMMAND, or append the events to a file");
+              + " exits. Run the consumer with --exec COMMAND, or accept that loss with --ack-on-write");
     }
-    return checkpointFile == null ? null : CheckpointFile.lock(checkpointFile);
   }
 
   private String describeShards(Checkpoint start) {
@@ -236,12 +237,12 @@ final class StreamCommand implements Callable<Integer> {
   }
 
   private ReaderOptions createOptions() throws IOException {
+    checkDestination();
     ReaderOptions options =
         new ReaderOptions(name)
             .untilNow(until == End.NOW)
             .snapshotDefinitions(true)
             .acceptUnloggedChanges(unloggedTables)
-            .acceptAddedTables(acceptsAddedTables)
             .newNames(newNames);
     switch (from) {
       case "earliest" -> options.from(StartPoint.EARLIEST);

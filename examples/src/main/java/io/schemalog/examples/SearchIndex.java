@@ -16,8 +16,7 @@ import java.util.List;
 /**
  * Indexes the words of one text column, and answers each word on standard input with the keys of
  * the rows that contain it. The index is in memory, so it needs no checkpoint: it starts from a
- * snapshot, and takes a new one whenever it cannot continue. It follows a rename of the column, and
- * exits at one of the table.
+ * snapshot, and takes a new one whenever it cannot continue.
  *
  * <p>Usage: {@code SearchIndex CLUSTER_DIRECTORY TABLE COLUMN}.
  */

@@ -6,18 +6,12 @@ import java.time.LocalDateTime;
 
 /** The kind of value that an expression has in every row, from which COALESCE takes its own. */
 enum OperandKind {
-  NULL("NULL"),
-  NUMBER("a number"),
-  DATE("a DATE"),
-  DATETIME("a DATETIME"),
-  TIME("a TIME"),
-  STRING("a string");
-
-  private final String label;
-
-  OperandKind(String label) {
-    this.label = label;
-  }
+  NULL,
+  NUMBER,
+  DATE,
+  DATETIME,
+  TIME,
+  STRING;
 
   static OperandKind inferKind(Expression expression, Evaluator evaluator) {
     return switch (expression) {
@@ -47,39 +41,46 @@ enum OperandKind {
             default -> NUMBER;
           };
       default ->
-          switch (evaluator.getConstant(expression)) {
+          switch (evaluator.evaluate(expression, FieldValues.NONE)) {
             case null -> NULL;
             case Number _ -> NUMBER;
             case LocalDate _ -> DATE;
             case LocalDateTime _ -> DATETIME;
             case Duration _ -> TIME;
-            default -> STRING;
+            default ->
+                expression instanceof Expression.Parameter
+                        && !evaluator.getParameters().hasTypedStrings()
+                    ? NULL
+                    : STRING;
           };
     };
   }
 
-  /** Any mix of families is text. {@link OperandCheck} allows few of them. */
+  /** Like {@link #inferKind}, but STRING for a COALESCE whose strings have no known type. */
+  static OperandKind inferKnownKind(Expression expression, Evaluator evaluator) {
+    return expression instanceof Expression.Call call
+            && call.operator() == Operator.COALESCE
+            && !evaluator.getParameters().hasTypedStrings()
+        ? STRING
+        : inferKind(expression, evaluator);
+  }
+
   private static OperandKind combineKinds(OperandKind first, OperandKind second) {
     if (first == NULL || second == NULL || first == second) {
       return first == NULL ? second : first;
+    } else if (!first.isTemporal() || !second.isTemporal()) {
+      return STRING;
+    } else if (first == TIME || second == TIME) {
+      throw Refusals.create("COALESCE or IFNULL of a TIME and a date");
     }
-    return first.hasFamilyOf(second) ? DATETIME : STRING;
+    return DATETIME;
   }
 
-  String getLabel() {
-    return label;
-  }
-
-  /** Returns whether this is a number, a date or a time. */
-  boolean isTyped() {
-    return this != NULL && this != STRING;
+  private boolean isTemporal() {
+    return this == DATE || this == DATETIME || this == TIME;
   }
 
   boolean isDate() {
     return this == DATE || this == DATETIME;
-  }
-
-  boolean hasFamilyOf(OperandKind other) {
-    return this == other || (isDate() && other.isDate());
   }
 }

@@ -46,8 +46,7 @@ final class KeyReservingCaller implements PrimaryCaller {
                 batch.validateOnly(),
                 batch.requiresExactValues(),
                 batch.encodedChanges().stream().map(this::reserveKeys).toList(),
-                batch.deadlineNanos(),
-                Map.of())
+                batch.deadlineNanos())
             : request);
   }
 

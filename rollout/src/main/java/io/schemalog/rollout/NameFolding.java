@@ -8,6 +8,7 @@ import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
 import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable;
@@ -30,7 +31,7 @@ public final class NameFolding {
 
   /** Returns {@code script} with the names that the histories of the MySQL {@code shards} have. */
   static ParsedScript adaptScript(
-      ParsedScript script, List<Integer> shards, RolloutContext context) {
+      ParsedScript script, DdlRules rules, List<Integer> shards, RolloutContext context) {
     String name =
         ParsedScript.listTableNames(script.steps()).stream()
             .filter(written -> !written.equals(TableName.foldCase(written)))
@@ -58,7 +59,7 @@ public final class NameFolding {
           "only shards %s have lower_case_table_names, so %s names different tables; change them separately, with --shards"
               .formatted(ShardRanges.format(List.copyOf(foldingShards)), name));
     }
-    return script.withFoldedNames();
+    return script.withFoldedNames(rules);
   }
 
   /** Returns whether the MySQL primary of {@code shard} confirms that it folds names. */

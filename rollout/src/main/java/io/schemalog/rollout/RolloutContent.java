@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.catalog.Collation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,9 +8,13 @@ import org.jspecify.annotations.Nullable;
  * What a rollout changes.
  *
  * @param revertedId the rollout that it undoes, in which case it has no statements of its own
+ * @param defaultCollation the collation of a new table that declares none
  */
 public record RolloutContent(
-    List<String> statements, List<String> tables, @Nullable String revertedId) {
+    List<String> statements,
+    List<String> tables,
+    @Nullable String revertedId,
+    Collation defaultCollation) {
   static RolloutContent of(RolloutSpec spec) {
     return new RolloutContent(
         spec.scripts().stream()
@@ -17,6 +22,7 @@ public record RolloutContent(
             .map(RolloutSpec.Statement::sql)
             .toList(),
         spec.tables(),
-        spec.revertedId());
+        spec.revertedId(),
+        spec.defaultCollation());
   }
 }

@@ -2,7 +2,6 @@ package io.schemalog.rollout;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutPace;
@@ -11,7 +10,6 @@ import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -29,37 +27,32 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
 
   /**
    * Returns the plan that runs {@code statements} on {@code selectedShards}, or on all if that is
-   * empty. {@code assignments} has the MySQL variables that the script has set before each
-   * statement.
+   * empty.
    */
   static RolloutPlan create(
       RolloutSpec.Origin origin,
       List<RolloutSpec.Statement> statements,
-      List<Map<String, String>> assignments,
       List<Integer> selectedShards,
       RolloutPace pace,
       int pauseAfter,
       boolean allowBreaking,
       boolean keepOldNames,
       RolloutContext context) {
-    DdlRules rules = context.createRules(Collation.SERVER_DEFAULT);
+    DdlRules rules = context.createRules(context.fetchDefaultCollation());
     ParsedScript ddl = ParsedScript.parse(statements, rules);
     List<Integer> shards =
         selectedShards.isEmpty()
             ? IntStream.range(0, context.shardCount()).boxed().toList()
             : List.copyOf(new TreeSet<>(selectedShards));
-    RolloutSettings settings = RolloutSettings.NONE;
     if (context.mysqlDatabase() != null) {
       ddl.requireMysqlRollout(context.mysqlDatabase());
-      ddl = NameFolding.adaptScript(ddl, shards, context);
-      settings = RolloutSettings.fetch(context, shards, ddl, assignments);
+      ddl = NameFolding.adaptScript(ddl, rules, shards, context);
     }
     RolloutAliases aliases =
         keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
     ParsedScript parsed = ddl.withAliases(aliases);
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
-    settings.applyToScripts(scriptsByShard);
     return new RolloutPlan(
         new RolloutSpec(
             origin,
@@ -72,8 +65,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             null,
             0,
             aliases,
-            null,
-            settings),
+            null),
         scriptsByShard);
   }
 
@@ -88,10 +80,9 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
               && !Set.copyOf(spec.tables())
                   .containsAll(ParsedScript.listTableNames(written.steps()));
       ParsedScript parsed =
-          (foldsNames ? written.withFoldedNames() : written).withAliases(spec.aliases());
+          (foldsNames ? written.withFoldedNames(rules) : written).withAliases(spec.aliases());
       script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
     }
-    spec.settings().applyToScripts(scriptsByShard);
     return new RolloutPlan(spec, scriptsByShard);
   }
 
@@ -114,8 +105,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             reverted.id(),
             reverted.epoch(),
             RolloutAliases.NONE,
-            null,
-            spec.settings()),
+            null),
         context);
   }
 
@@ -131,12 +121,11 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             new RolloutPace(Duration.ZERO, null),
             0,
             true,
-            Collation.SERVER_DEFAULT,
+            context.fetchDefaultCollation(),
             null,
             0,
             removal,
-            null,
-            RolloutSettings.NONE),
+            null),
         context);
   }
 

@@ -100,7 +100,7 @@ final class RolloutStore {
       @Nullable Long requestId,
       Runnable precondition) {
     RolloutSpec spec = plan.spec();
-    byte[] specValue = SpecFormat.encodeSpec(plan.spec());
+    byte[] specValue = SpecFormat.encodeSpec(plan);
     List<String> queueTables =
         spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
     byte[] queueValue =
@@ -195,11 +195,7 @@ final class RolloutStore {
           baseline.encode(writer);
         });
     return update(
-        expected,
-        rollout,
-        List.of(
-            RecordKind.FLOORS.createUpdate(rollout.id(), results),
-            RecordKind.AGREEMENT.createUpdate(rollout.id(), encode(check.agreement()::encode))));
+        expected, rollout, List.of(RecordKind.FLOORS.createUpdate(rollout.id(), results)));
   }
 
   /** Like {@link #update}, and replaces the pace. */
@@ -315,25 +311,23 @@ final class RolloutStore {
     return findRecord(RecordKind.UNDO, id).isPresent();
   }
 
-  Optional<ShardAgreement> findAgreement(String id) {
-    return findRecord(RecordKind.AGREEMENT, id)
-        .map(record -> decode(record, ShardAgreement::decode));
-  }
-
   ColumnAlignment getColumnAlignment(String id) {
     return findRecord(RecordKind.FLOORS, id)
         .map(record -> decode(record, ColumnAlignment::decode))
         .orElse(ColumnAlignment.NONE);
   }
 
+  /** The baseline follows the alignment, where a release before 0.4.1 ignores it. */
   MysqlBaseline getMysqlBaseline(String id) {
     return findRecord(RecordKind.FLOORS, id)
         .map(record ->
-            decodeVersioned(
+            decode(
                 record,
-                (reader, formatVersion) -> {
+                reader -> {
                   var _ = ColumnAlignment.decode(reader);
-                  return MysqlBaseline.decode(reader, formatVersion);
+                  return reader.remaining() == 0
+                      ? MysqlBaseline.UNKNOWN
+                      : MysqlBaseline.decode(reader);
                 }))
         .orElse(MysqlBaseline.UNKNOWN);
   }

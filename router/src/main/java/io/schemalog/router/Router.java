@@ -11,7 +11,6 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
@@ -28,6 +27,7 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
+import io.schemalog.router.routing.UnknownWrites;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.session.SessionRegistry;
 import io.schemalog.router.usage.RouterUsage;
@@ -88,8 +88,7 @@ final class Router {
             directory.getUsageFile(name),
             Runtime.getRuntime().maxMemory(),
             getQueryThreadCount(config),
-            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow(),
-            config.restoreIds().current());
+            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow());
     List<QueryRouter> routers = new ArrayList<>();
     RolloutService rollouts =
         new RolloutService(
@@ -99,12 +98,12 @@ final class Router {
             usage::collectUsage,
             table -> routers.getFirst().fetchReservedKey(table));
 
-    MysqlSources sources = config.findMysql();
+    boolean followsMysql = config.findMysql() != null;
     PlanCache plans = new PlanCache();
     RoutingSettings settings =
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
-
+    UnknownWrites unknownWrites = new UnknownWrites();
     SessionRegistry sessionRegistry = createSessionRegistry(controlLoop, config, name);
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
@@ -130,6 +129,7 @@ final class Router {
               plans,
               settings,
               metrics,
+              unknownWrites,
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
@@ -144,15 +144,13 @@ final class Router {
                   metadata,
                   usage.createRecorder(loop),
                   sessionRegistry,
-                  sources)));
+                  followsMysql)));
     }
     CompletableFuture<Void> warmUp = new CompletableFuture<>();
-    if (sources == null || !sources.accounts().isEmpty()) {
-      routers.forEach(QueryRouter::start);
-    }
-    if (sources != null) {
+    if (followsMysql) {
       warmUp.complete(null);
     } else {
+      routers.forEach(QueryRouter::start);
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
     PlannerWarmUp.run();
@@ -192,8 +190,7 @@ final class Router {
         new DriftMonitor(
             tracker.view(),
             rollouts.getMetrics()::getUnfinished,
-            rollouts::readStep,
-            rollouts::findEqualTables,
+            rollouts::getContent,
             InstantSource.system());
     driftMonitor.start(registry);
     MonitoringServer monitoring =
@@ -245,11 +242,11 @@ final class Router {
   private static SessionRegistry createSessionRegistry(
       NettyEventLoop controlLoop, ClusterConfig config, NodeName name) {
     RolloutClient client = new RolloutClient(controlLoop, config);
-    return new SessionRegistry(request ->
+    return new SessionRegistry(connectionId ->
         config.routers().stream()
             .map(NodeConfig::name)
             .filter(router -> !router.equals(name))
-            .map(router -> client.interruptQuery(router, request))
+            .map(router -> client.interruptQuery(router, connectionId))
             .toList());
   }
 
@@ -261,11 +258,9 @@ final class Router {
   private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
     Map<String, String> passwords =
         Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
-    MysqlSources sources = directory.config().findMysql();
-    List<String> accounts = sources == null ? List.of() : sources.accounts();
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return new MysqlServer(
-        user -> accounts.contains(user) ? directory.findAccountPassword(user) : passwords.get(user),
+        passwords::get,
         ssl == null ? null : () -> new TlsHandler(ssl),
         ServerLimits.DEFAULT,
         resultWorker);

@@ -96,11 +96,9 @@ final class MysqlForkTest extends FollowedShardFixture {
   @Test
   void reusedGtidThatAllServersHavePurgedStopsTheShard() throws Exception {
     shard.startCluster();
-    replica.execute("STOP REPLICA");
-    String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
+    commitForkedTransaction();
     shard.waitUntilSaved();
     shard.run("cluster", "down").requireSuccess();
-    reuseGtid(gtid);
 
     switchPrimary(replica);
     purgeBinaryLogs();
@@ -113,11 +111,9 @@ final class MysqlForkTest extends FollowedShardFixture {
   @Test
   void unobservedPurgeWithoutARestartStopsTheShard() throws Exception {
     shard.startCluster();
-    replica.execute("STOP REPLICA");
-    String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
+    commitForkedTransaction();
     shard.waitUntilSaved();
     shard.run("cluster", "down").requireSuccess();
-    reuseGtid(gtid);
     switchPrimary(replica);
     purgeBinaryLogs();
     shard.run("cluster", "up").requireSuccess();
@@ -163,8 +159,10 @@ final class MysqlForkTest extends FollowedShardFixture {
     shard.startCluster();
     shard.execute("INSERT item VALUES (1, 'one')");
     shard.waitUntilSaved();
+    long appliedIndex = getAppliedIndex();
+
     purgeBinaryLogs();
-    waitUntilCompared();
+    FollowedShard.waitUntil(() -> getAppliedIndex() > appliedIndex);
     restartPrimary();
     shard.execute("INSERT item VALUES (2, 'two')");
 
@@ -176,7 +174,7 @@ final class MysqlForkTest extends FollowedShardFixture {
   void stoppedReplicaIsASecondPrimaryOnlyAfterAnotherWrite() throws Exception {
     replica.execute("SET GLOBAL read_only = OFF", "CREATE DATABASE reports");
     shard.startCluster();
-    waitUntilCompared();
+    runSnapshot("item").requireSuccess();
     shard.run("cluster", "down").requireSuccess();
     replica.execute("STOP REPLICA");
     shard.run("cluster", "up").requireSuccess();
@@ -209,25 +207,35 @@ final class MysqlForkTest extends FollowedShardFixture {
   private String commitForkedTransaction() throws SQLException {
     replica.execute("STOP REPLICA");
     String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
-    reuseGtid(gtid);
-    return gtid;
-  }
-
-  private void reuseGtid(String gtid) throws SQLException {
     replica.execute(
         "SET GLOBAL super_read_only = OFF",
         "SET gtid_next = '" + gtid + "'",
         "INSERT shop.item VALUES (1, 'reused')");
     replica.replicateFrom(primary);
+    return gtid;
   }
 
   private void assertStopsAtNextWrite(String expectedCause) throws SQLException {
     assertThat(writeAndAwaitOutcome().problem()).contains(expectedCause);
   }
 
+  private void purgeBinaryLogs() throws Exception {
+    shard.mysql.waitForReplicas();
+    for (LocalMysql server : List.of(primary, replica, otherReplica)) {
+      purgeBinaryLog(server);
+    }
+  }
+
   /** MySQL reports its start in whole seconds, so this first lets the current second end. */
   private void restartPrimary() throws Exception {
     Thread.sleep(Duration.ofSeconds(2));
     shard.mysql.getPrimary().restart();
+  }
+
+  private long getAppliedIndex() {
+    return getServerStatuses().values().stream()
+        .mapToLong(status -> status.appliedPosition().index())
+        .max()
+        .orElseThrow();
   }
 }

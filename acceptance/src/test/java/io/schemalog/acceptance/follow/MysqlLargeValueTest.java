@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
@@ -93,12 +94,14 @@ final class MysqlLargeValueTest extends FollowedShardFixture {
   }
 
   @Test
-  void jsonThatThePrimaryCannotSendIsRefused() throws Exception {
+  void jsonThatTheReplicaCannotSendIsRefused() throws Exception {
     shard.execute(
         "CREATE TABLE segment (members JSON)",
         "INSERT segment VALUES (JSON_ARRAY(REPEAT(CHAR(1 USING utf8mb4), 100000), 1))");
     shard.mysql.waitForReplicas();
-    primary.execute("SET GLOBAL max_allowed_packet = 262144");
+    for (LocalMysql server : shard.mysql.getReplicas()) {
+      server.execute("SET GLOBAL max_allowed_packet = 262144");
+    }
     shard.startCluster();
 
     CommandResult result = runSnapshot("segment");

@@ -51,6 +51,6 @@ public sealed interface BackupRequest {
    */
   record ReadLog(long firstIndex, long lastIndex) implements BackupRequest {}
 
-  /** Gets {@link BackupResponse.KnownGenerations}, also during recovery. */
+  /** Gets {@link BackupResponse.KnownGenerations}, also during recovery. Needs revision 2. */
   record ReadGenerations() implements BackupRequest {}
 }

@@ -10,6 +10,7 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,6 +26,7 @@ final class RetentionPolicy {
 
   private final AgentContext context;
   private final PrimaryTerm term;
+  private final InstantSource clock;
   private final Duration slack;
 
   /** The last floor entry of this term. Pruning it alone would only log another. */
@@ -34,9 +36,10 @@ final class RetentionPolicy {
   private long scannedUpperBound;
   private long scannedEventIndex;
 
-  RetentionPolicy(AgentContext context, PrimaryTerm term) {
+  RetentionPolicy(AgentContext context, PrimaryTerm term, InstantSource clock) {
     this.context = context;
     this.term = term;
+    this.clock = clock;
     this.slack = context.options().logRetention().dividedBy(SLACK_DIVISOR);
   }
 
@@ -51,7 +54,7 @@ final class RetentionPolicy {
               if (term.isActive()) {
                 long floorIndex = context.state().getPruneFloor().index();
                 long lastEventIndex = context.state().getLastEventIndex();
-                long nowMillis = context.log().readClockMillis();
+                long nowMillis = clock.millis() + context.log().getClockCorrectionMillis();
                 context
                     .background()
                     .execute(() -> {

@@ -21,7 +21,6 @@ final class ShardClock {
 
   private static final long WARNING_MILLIS = 1000;
   private static final long MIN_STEP_MILLIS = 10;
-  private static final long MAX_SAMPLE_DELAY_MILLIS = 500;
 
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
 
@@ -39,13 +38,7 @@ final class ShardClock {
       Set<Integer> awaitedPeers) {}
 
   /** The bounds of a wall clock minus this server's monotonic clock. */
-  private record Offset(long minMillis, long maxMillis) {
-    boolean isMuchWiderThan(Offset other) {
-      return minMillis <= other.maxMillis
-          && other.minMillis <= maxMillis
-          && maxMillis - minMillis > other.maxMillis - other.minMillis + MAX_SAMPLE_DELAY_MILLIS;
-    }
-  }
+  private record Offset(long minMillis, long maxMillis) {}
 
   private final LongSupplier wallClockMillis;
   private final LongSupplier monotonicMillis;
@@ -72,13 +65,11 @@ final class ShardClock {
    * requestMillis}.
    */
   void addSample(int peer, long requestMillis, long peerWallMillis) {
-    offsetsByPeer.merge(
+    offsetsByPeer.put(
         peer,
         new Offset(
             peerWallMillis - getMonotonicMillis() - TOLERANCE_MILLIS,
-            peerWallMillis - requestMillis + TOLERANCE_MILLIS),
-        // A reply that a pause has delayed would let this server's own clock win for a while.
-        (previous, next) -> next.isMuchWiderThan(previous) ? previous : next);
+            peerWallMillis - requestMillis + TOLERANCE_MILLIS));
     if (step != null && requestMillis >= step.lastStepMillis()) {
       step.awaitedPeers().remove(peer);
     }
@@ -96,13 +87,13 @@ final class ShardClock {
    * later entry could go below.
    */
   boolean isUncertain() {
-    var _ = readMillis();
+    var _ = getCorrectionMillis();
     return step != null
         && getMonotonicMillis() - step.monotonicMillis() < CONFIRMATION_TIMEOUT_MILLIS;
   }
 
-  /** Returns the shard's time. */
-  long readMillis() {
+  /** Returns what must be added to this server's wall clock. */
+  long getCorrectionMillis() {
     // A pause between the readings must not look like an error of the clock.
     long beforeMillis = getMonotonicMillis();
     long wallMillis = wallClockMillis.getAsLong();
@@ -137,7 +128,7 @@ final class ShardClock {
       }
       stepListener.run();
     }
-    return wallMillis + correctionMillis;
+    return correctionMillis;
   }
 
   private Step createStep(long firstStepMillis, long lastStepMillis, long formerCorrectionMillis) {

@@ -19,7 +19,6 @@ record StreamContext(
     int member,
     ReplicatedLog log,
     StreamSource source,
-    NameClaims claims,
     EntryTranslator translator,
     LiveTail tail,
     BackgroundReads reads,

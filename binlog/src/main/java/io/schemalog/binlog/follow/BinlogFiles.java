@@ -2,36 +2,27 @@ package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.source.MysqlSession;
 import java.sql.SQLException;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 
 /**
  * The files of one server's binary log.
  *
- * @param sizes in bytes by name, oldest first
+ * @param names oldest first
  */
-record BinlogFiles(SequencedMap<String, Long> sizes) {
+record BinlogFiles(List<String> names) {
   static BinlogFiles queryFiles(MysqlSession session) throws SQLException {
-    SequencedMap<String, Long> sizes = new LinkedHashMap<>();
-    for (List<String> row : session.queryRows("SHOW BINARY LOGS")) {
-      sizes.put(row.get(0), Long.valueOf(row.get(1)));
-    }
-    return new BinlogFiles(sizes);
-  }
-
-  String getFirstName() {
-    return sizes.sequencedKeySet().getFirst();
+    return new BinlogFiles(
+        session.queryRows("SHOW BINARY LOGS").stream().map(List::getFirst).toList());
   }
 
   /** Returns whether no file was purged, so that {@code gtid_purged} is from a dump or a clone. */
   boolean hasFirstFile() {
-    return parseNumber(getFirstName()) == 1;
+    return parseNumber(names.getFirst()) == 1;
   }
 
-  /** Returns by how much the oldest file's number exceeds that of the file {@code name}. */
-  long countFilesAfter(String name) {
-    return parseNumber(getFirstName()) - parseNumber(name);
+  /** Returns whether the oldest file is the successor of the file {@code name}. */
+  boolean startsAfter(String name) {
+    return parseNumber(names.getFirst()) == parseNumber(name) + 1;
   }
 
   private static long parseNumber(String name) {

@@ -105,6 +105,10 @@ final class UnloggedSettings {
     return engine.equals("InnoDB") ? UnknownDefinitions.ENGINE : engine;
   }
 
+  boolean isAtomic() {
+    return isAtomic;
+  }
+
   TableChange.Create completeCreate(TableChange.Create change) {
     TableDefinition target = copyIndexDetails(change.name(), change.definition());
     return new TableChange.Create(

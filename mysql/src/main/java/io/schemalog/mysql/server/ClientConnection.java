@@ -1,8 +1,5 @@
 package io.schemalog.mysql.server;
 
-import static java.util.Objects.requireNonNull;
-
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelProgressiveFuture;
@@ -71,8 +68,6 @@ public final class ClientConnection {
   private boolean statementTranscoded;
   private boolean isPreparing;
   private @Nullable Runnable errorListener;
-  private byte @Nullable [] encodedArguments;
-  private @Nullable PreparedDescription description;
 
   /** Whether the client decodes every result of a statement with the types of the first. */
   private boolean cachesColumnTypes;
@@ -228,7 +223,7 @@ public final class ClientConnection {
 
   /** Sends the error of a commit, so that no driver replays the transaction that it has ended. */
   public void sendCommitError(SqlException error) {
-    sendError(error, getDriver() == Driver.MARIADB_CONNECTOR_J);
+    sendError(error, handshake.isMariadbConnectorJ());
   }
 
   /** Outside a transaction, this result makes MariaDB Connector/J clear its replay buffer. */
@@ -247,7 +242,7 @@ public final class ClientConnection {
     boolean isReplayWrong =
         hasRolledBackSinceSuccess
             || (wasLastSuccessOk && (getStatusFlags() & StatusFlag.AUTOCOMMIT) != 0);
-    if (getDriver() != Driver.MARIADB_CONNECTOR_J || !isReplayWrong) {
+    if (!handshake.isMariadbConnectorJ() || !isReplayWrong) {
       sendError(error);
     } else if (command == Command.QUERY || command == Command.STMT_EXECUTE) {
       PacketWriter writer = beginReply();
@@ -267,7 +262,7 @@ public final class ClientConnection {
   public void sendRows(ResultLayout layout, ResultTable table, int rowCount, byte[] rows) {
     SqlException mismatch =
         binaryRows && cachesColumnNames()
-            ? commands.getStatements().checkColumnNames(layout.getNamesDigest(), layout::getNames)
+            ? commands.getStatements().checkColumnNames(layout)
             : null;
     if (mismatch == null && binaryRows && cachesColumnTypes) {
       mismatch = commands.getStatements().checkColumnTypes(layout, rows);
@@ -381,94 +376,6 @@ public final class ClientConnection {
     sendError(budget.createOverloadError("a result of " + resultBytes + " bytes"));
   }
 
-  /** Returns what follows the iteration count of the current execution, with the types. */
-  public byte @Nullable [] getEncodedArguments() {
-    return encodedArguments;
-  }
-
-  void setEncodedArguments(byte @Nullable [] encoded) {
-    encodedArguments = encoded;
-  }
-
-  /** Makes the reply to the current prepare declare the parameters and columns that MySQL has. */
-  public void setDescription(PreparedDescription fromMysql) {
-    description = fromMysql;
-  }
-
-  @Nullable PreparedDescription findDescription() {
-    return description;
-  }
-
-  void sendDescription(int statementId, boolean declaresColumns) {
-    PacketWriter writer = beginReply();
-    requireNonNull(description)
-        .writeReply(writer, statementId, declaresColumns, deprecateEof, getStatusFlags());
-    description = null;
-    finishReply(writer);
-  }
-
-  /** Returns the means to answer the current command with a reply of MySQL. */
-  public ForwardedReply beginForwarding() {
-    encodedArguments = null;
-    return new ForwardedReply(this, firstSequence);
-  }
-
-  boolean deprecatesEof() {
-    return deprecateEof;
-  }
-
-  void setReplySequence(int sequence) {
-    firstSequence = sequence;
-  }
-
-  /** Returns an error if the client would mislabel or truncate the values of {@code columns}. */
-  @Nullable SqlException checkColumns(ColumnPackets columns) {
-    PreparedStatements statements = commands.getStatements();
-    SqlException mismatch =
-        binaryRows && cachesColumnNames()
-            ? statements.checkColumnNames(columns.digestNames(), columns::listNames)
-            : null;
-    return mismatch == null && binaryRows && cachesColumnTypes
-        ? statements.checkColumnTypes(columns)
-        : mismatch;
-  }
-
-  /** Charges a chunk until {@link #writeChunk} has written it, or returns error 9004. */
-  @Nullable SqlException tryReserveChunk(int length) {
-    return budget.tryReserve(length) ? null : budget.createOverloadError("a result");
-  }
-
-  void releaseChunk(int length) {
-    budget.release(length);
-  }
-
-  /** Writes the content of {@code writer}, and then {@code chunk} from {@code offset} on. */
-  void writeChunk(PacketWriter writer, byte[] chunk, int offset, Runnable onWritten) {
-    ByteBuf buffer = writer.drain(channel.alloc()).writeBytes(chunk, offset, chunk.length - offset);
-    channel.writeAndFlush(
-        buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
-  }
-
-  /** Ends a forwarded reply, whose last packet begins with {@code marker}. */
-  void finishForwarding(PacketWriter writer, int marker, long affectedRows) {
-    lastAffectedRows = marker == Marker.OK ? affectedRows : -1;
-    if (marker == Marker.ERROR) {
-      commands.getSession().onStatementFailed();
-    } else {
-      wasLastSuccessOk = marker == Marker.OK;
-      hasRolledBackSinceSuccess = false;
-    }
-    int length = writer.size();
-    boolean isCharged = length > ConnectionBudget.EXEMPT_LENGTH && budget.tryReserve(length);
-    finishReply(writer, isCharged ? createReplyPromise(length) : channel.voidPromise());
-  }
-
-  /** Closes the connection, since the protocol has no way to end the reply. */
-  void abortReply() {
-    commands.closeChannel();
-    skipReply();
-  }
-
   void reserveLongData(int length) {
     commands.reserveLongData(length);
   }
@@ -478,35 +385,44 @@ public final class ClientConnection {
    * connects, and its connection attributes name only its C library.
    */
   public void onServerCharacterSetAssigned() {
-    cachesColumnTypes = getDriver().hasTrait(Driver.Trait.C_LIBRARY);
+    cachesColumnTypes = handshake.usesCLibrary();
   }
 
   boolean cachesColumnNames() {
     return handshake.cachesColumnNames();
   }
 
+  /** Returns whether the driver may send statements that were issued before the previous reply. */
+  public boolean queuesStatements() {
+    return handshake.queuesStatements();
+  }
+
   /**
    * Returns whether the client may label the current text result with the names of an earlier one.
    */
   public boolean cachesTextColumnNames() {
-    return !binaryRows && getDriver().hasTrait(Driver.Trait.CACHES_TEXT_COLUMN_NAMES);
+    return !binaryRows && handshake.cachesTextColumnNames();
   }
 
   /** Sends {@code error} as the connection's last reply. */
   public void closeWithError(SqlException error) {
-    sendError(error, /* clearsReplayBuffer= */ getDriver() == Driver.MARIADB_CONNECTOR_J);
+    sendError(error, /* clearsReplayBuffer= */ handshake.isMariadbConnectorJ());
     commands.closeChannel();
   }
 
-  public Driver getDriver() {
-    return handshake.driver();
+  public boolean isMariadbConnectorJ() {
+    return handshake.isMariadbConnectorJ();
+  }
+
+  public boolean isConnectorJ() {
+    return handshake.isConnectorJ();
   }
 
   void sendPrepared(
       int statementId, SessionHandler.Statement statement, @Nullable ResultLayout columns) {
     int parameterCount = statement.getParameterCount();
     BitSet integerParameters = new BitSet();
-    if (getDriver().hasTrait(Driver.Trait.NEEDS_INTEGER_PARAMETERS)) {
+    if (handshake.needsIntegerParameters()) {
       integerParameters.set(0, parameterCount);
       integerParameters.andNot(statement.findFractionalParameters());
     }
@@ -530,8 +446,6 @@ public final class ClientConnection {
     binaryRows = binary;
     replyPending = true;
     errorListener = null;
-    encodedArguments = null;
-    description = null;
     statementTranscoded = false;
     isPreparing = false;
   }
@@ -542,7 +456,7 @@ public final class ClientConnection {
 
   /** The JDBC drivers discard the error of a prepare, and prepare the statement on the client. */
   public boolean mayDiscardError() {
-    return isPreparing && getDriver().hasTrait(Driver.Trait.DISCARDS_PREPARE_ERRORS);
+    return isPreparing && (isConnectorJ() || isMariadbConnectorJ());
   }
 
   /** Ends a command to which the protocol defines no reply. */
@@ -564,11 +478,11 @@ public final class ClientConnection {
     resultCharacterSet = statementCharacterSet;
   }
 
-  int getStatusFlags() {
+  private int getStatusFlags() {
     return commands.getSession().getStatusFlags();
   }
 
-  PacketWriter beginReply() {
+  private PacketWriter beginReply() {
     if (!replyPending) {
       throw new IllegalStateException("connection " + id + " has no command awaiting a reply");
     }

@@ -19,8 +19,8 @@ final class Election {
   enum Outcome {
     UNDECIDED,
     PRE_VOTE_WON,
-    /** The election depends on members that have restarted, perhaps from old disks. */
-    PRE_VOTE_WON_UNANIMOUSLY,
+    /** All three members have restarted, perhaps from old copies of their disks. */
+    PRE_VOTE_WON_AFTER_RESTART,
     VOTE_WON
   }
 
@@ -45,6 +45,7 @@ final class Election {
   private Phase phase = Phase.IDLE;
   private int votedFor = NO_MEMBER;
   private int firstGranter = NO_MEMBER;
+  private boolean isFirstGranterRecovering;
   private long deadlineMillis;
   private int remainingFastAttempts;
   private boolean liveLeader;
@@ -122,6 +123,7 @@ final class Election {
 
   /** Campaigns in the current term, which the caller has just entered. */
   void startVote() {
+    context.host.prepareVote();
     votedFor = context.self;
     restartTimer();
     requestVotes(Phase.VOTE);
@@ -129,7 +131,10 @@ final class Election {
 
   void answerVoteRequest(int candidate, long incarnation, VoteRequest request) {
     int comparison = compareWithOwnLog(request);
-    boolean eligible = comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
+    boolean eligible =
+        comparison >= 0
+            && (request.lastIndex() > 0 || context.host.mayCreateLog())
+            && context.host.admitCandidate(candidate, incarnation, request);
     boolean granted =
         request.preVote()
             ? decidePreVote(candidate, request, eligible, comparison)
@@ -156,13 +161,16 @@ final class Election {
     boolean unanimous = firstGranter != NO_MEMBER && firstGranter != voter;
     if (!majority && !unanimous) {
       firstGranter = voter;
+      isFirstGranterRecovering = reply.recovering();
       return Outcome.UNDECIDED;
     }
     phase = Phase.IDLE;
     if (!reply.preVote()) {
       return Outcome.VOTE_WON;
     }
-    return majority ? Outcome.PRE_VOTE_WON : Outcome.PRE_VOTE_WON_UNANIMOUSLY;
+    return context.recovering && reply.recovering() && isFirstGranterRecovering
+        ? Outcome.PRE_VOTE_WON_AFTER_RESTART
+        : Outcome.PRE_VOTE_WON;
   }
 
   private boolean decidePreVote(
@@ -192,6 +200,7 @@ final class Election {
       return false;
     }
     if (eligible && (votedFor == NO_MEMBER || votedFor == candidate)) {
+      context.host.prepareVote();
       votedFor = candidate;
       phase = Phase.IDLE;
       restartTimer(context.getVoterTimeoutMillis());

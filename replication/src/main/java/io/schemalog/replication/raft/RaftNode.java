@@ -39,11 +39,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftNode {
 
-  /**
-   * Two continuations of one log share a term with a probability of 1 in this. Terms stay below
-   * 2^53, and so exact as doubles, for about 260,000 unanimous elections.
-   */
-  public static final long TERM_STEP_RANGE = 1L << 36;
+  /** Far below the gap by which routers recognize a restore. */
+  private static final int MAX_SKIPPED_TERMS = 1000;
 
   private final RaftContext context;
   private final Election election;
@@ -51,6 +48,7 @@ public final class RaftNode {
   private final TermProbe probe;
   private final ContactTracker contacts;
   private boolean probing = true;
+  private boolean hasSkippedTerms;
 
   /** Exists once a leader of the current term has been heard. */
   private @Nullable Follower follower;
@@ -60,7 +58,7 @@ public final class RaftNode {
   private long followerRebuildEndMillis = Long.MIN_VALUE;
   private long rebuildWaitEndMillis = Long.MIN_VALUE;
 
-  /** The last term in which a leader asked this node to campaign, and to keep the role. */
+  /** The last term in which a leader asked this node to campaign. */
   private long transferTerm = NO_TERM;
 
   /**
@@ -97,6 +95,10 @@ public final class RaftNode {
 
   public long commitIndex() {
     return context.commitIndex;
+  }
+
+  public boolean isProbing() {
+    return probing;
   }
 
   public boolean isRecovering() {
@@ -213,7 +215,7 @@ public final class RaftNode {
       }
       case TimeoutNow request -> {
         if (adoptTerm(request.term()) && follower != null) {
-          transferTerm = request.keepsRole() ? context.term + 1 : NO_TERM;
+          transferTerm = context.term + 1;
           onElectionOutcome(Election.Outcome.PRE_VOTE_WON);
         }
       }
@@ -339,7 +341,11 @@ public final class RaftNode {
       return;
     }
     adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
-    if (probe.recordReply(sender)) {
+    if (probe.recordReply(sender, reply.term())) {
+      if (probe.getHigherTerm() < context.term
+          && context.host.mayDiscardTerm(context.term, probe.getLowerTerm())) {
+        context.enterTerm(probe.getHigherTerm());
+      }
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
@@ -378,17 +384,19 @@ public final class RaftNode {
         adoptTerm(context.term + 1);
         election.startVote();
       }
-      case PRE_VOTE_WON_UNANIMOUSLY -> {
-        // The first election on new, restored or rolled back disks is unanimous. A lost
-        // continuation of the log may have used the next terms, and its positions must stay unique.
-        // The incarnation is random.
-        adoptTerm(context.term + 1 + context.incarnation % TERM_STEP_RANGE);
+      case PRE_VOTE_WON_AFTER_RESTART -> {
+        // A lost continuation of this log may have used the next terms. The incarnation is random.
+        boolean skipsTerms = context.log.lastIndex() > 0 && !hasSkippedTerms;
+        hasSkippedTerms = true;
+        long nextTerm =
+            context.term + 1 + (skipsTerms ? context.incarnation % MAX_SKIPPED_TERMS : 0);
+        adoptTerm(Math.max(nextTerm, context.host.computeTermAfterCopy(context.term)));
         election.startVote();
       }
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
         context.recovering = false;
-        leader = new Leader(context, /* keepsRoleWithBacklog= */ transferTerm == context.term);
+        leader = new Leader(context, /* electedByTransfer= */ transferTerm == context.term);
       }
     }
   }

@@ -39,11 +39,6 @@ final class HashChainApplication implements Application, Invariant {
     blockedProcesses.add(process);
   }
 
-  void unblockApply(SimulatedProcess process) {
-    blockedProcesses.remove(process);
-    process.execute(process.member()::resumeApply);
-  }
-
   void stopPruning() {
     prunePercent = 0;
   }

@@ -21,7 +21,7 @@ final class Admission {
   static final Duration MAX_WAIT = Duration.ofMillis(750);
 
   private final EventLoop loop;
-  private final Queue<AdmittedStatement> waiting = new ArrayDeque<>();
+  private final Queue<RoutedStatement> waiting = new ArrayDeque<>();
   private final Runnable endIterationTask = this::endIteration;
   private final Runnable startWaitingTask = this::startWaitingStatements;
   private int callCount;
@@ -32,7 +32,7 @@ final class Admission {
   }
 
   /** Starts {@code statement}, now or after those that arrived before it, or refuses it. */
-  void admit(AdmittedStatement statement) {
+  void admit(RoutedStatement statement) {
     if (waiting.isEmpty() && callCount < MAX_CALLS_PER_ITERATION) {
       statement.start();
     } else {
@@ -68,9 +68,9 @@ final class Admission {
     long oldestNanos = loop.nanoTime() - MAX_WAIT.toNanos();
     try {
       while (hasBacklog() && callCount < MAX_CALLS_PER_ITERATION) {
-        AdmittedStatement statement = waiting.remove();
+        RoutedStatement statement = waiting.remove();
         if (statement.getStartNanos() - oldestNanos < 0) {
-          statement.shed();
+          statement.accept(new Outcome.Failed(RoutingErrors.createShed()));
         } else {
           statement.runGuarded(statement::start);
         }

@@ -9,7 +9,6 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanCost;
 import io.schemalog.plan.PlanKind;
-import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -215,8 +214,10 @@ abstract class PlannedCall extends ShardCall {
       boolean beginsTransaction) {
     return new QueryRequest.Execute(
         correlationId,
-        List.of(new PlannedTable(part.query().getTableName(), fingerprint, minimumSchemaIndex)),
+        part.query().getTableName(),
+        fingerprint,
         viewSchemaIndex,
+        minimumSchemaIndex,
         mode,
         requestId,
         transactionId,
@@ -250,7 +251,11 @@ abstract class PlannedCall extends ShardCall {
 
   private void catchUp(long schemaIndex) {
     if (++replanCount > MAX_REPLAN_COUNT) {
-      fail(RoutingErrors.createTooManyChanges(part.query().getTableName(), shard.getNumber()));
+      fail(
+          new SqlException(
+              SqlError.SCHEMA_MISMATCH,
+              "Table '%s' changed %d times on shard %d during the statement"
+                  .formatted(part.query().getTableName(), MAX_REPLAN_COUNT, shard.getNumber())));
       return;
     }
     suspendUntil(

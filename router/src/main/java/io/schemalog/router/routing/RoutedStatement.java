@@ -10,6 +10,7 @@ import io.schemalog.plan.Refusals;
 import io.schemalog.sql.query.KeyWidening;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,13 +20,17 @@ import org.jspecify.annotations.Nullable;
  * One query from routing to its outcome. Whatever the router concludes from views alone, it
  * concludes again after refreshing them before it tells the client.
  */
-final class RoutedStatement extends AdmittedStatement implements Consumer<CallOutcome> {
+final class RoutedStatement implements Consumer<CallOutcome> {
+  /** Error 9004 is sent no sooner after the statement arrived, so that retries cannot spin. */
+  static final Duration MIN_REFUSAL_DELAY = Duration.ofMillis(50);
 
+  private final QueryRouter router;
+  private final RoutingContext context;
   private final Query originalQuery;
   private final List<ShardCall> calls = new ArrayList<>(1);
   private final QueryOptions options;
   private final Consumer<Outcome> listener;
-
+  private final long startNanos;
   private final ResultReservation reservation;
   private Query query;
   private int confirmedNarrowShard = -1;
@@ -37,12 +42,18 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
 
   RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
-    super(router);
+    this.router = router;
+    this.context = router.getContext();
     this.query = query;
     this.originalQuery = query;
     this.options = options;
     this.listener = listener;
     this.reservation = new ResultReservation(context.resultBudget());
+    this.startNanos = context.loop().nanoTime();
+  }
+
+  long getStartNanos() {
+    return startNanos;
   }
 
   void interrupt() {
@@ -50,7 +61,6 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
     List.copyOf(calls).forEach(ShardCall::interrupt);
   }
 
-  @Override
   void start() {
     if (interrupted) {
       finish(new Outcome.Failed(Refusals.createInterrupted()));
@@ -106,14 +116,13 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
     }
   }
 
-  @Override
-  void shed() {
-    accept(new Outcome.Failed(RoutingErrors.createShed()));
-  }
-
-  @Override
-  void fail(SqlException error) {
-    finish(new Outcome.Failed(error));
+  /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */
+  void runGuarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      finish(new Outcome.Failed(RoutingErrors.toSqlException(e)));
+    }
   }
 
   /** Receives the outcome of the only part, or the combined outcome of all. */
@@ -131,7 +140,7 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
   void paceReply(Runnable sender) {
     if (needsPacing()) {
       paced = true;
-      router.getReplyPacer().submitReply(context.loop().nanoTime() - getStartNanos(), sender);
+      router.getReplyPacer().submitReply(context.loop().nanoTime() - startNanos, sender);
     } else {
       sender.run();
     }
@@ -141,7 +150,7 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
   private boolean needsPacing() {
     return !paced
         && options.transaction() == null
-        && context.loop().nanoTime() - getStartNanos() >= ReplyPacer.MIN_LATENCY.toNanos();
+        && context.loop().nanoTime() - startNanos >= ReplyPacer.MIN_LATENCY.toNanos();
   }
 
   /**
@@ -363,6 +372,10 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
         router.getTableStates());
   }
 
+  private long getDeadlineNanos() {
+    return startNanos + context.settings().queryTimeout().toNanos();
+  }
+
   private ShardCall createCall(
       int shardNumber, QueryPart part, Consumer<CallOutcome> callListener) {
     Transaction transaction = options.transaction();
@@ -429,12 +442,22 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
         && !(query.getKind() == PlanKind.INSERT && outcome instanceof Outcome.Written)) {
       requireNonNull(options.transaction()).discardBranches();
     }
+    long elapsedNanos = context.loop().nanoTime() - startNanos;
+    context.metrics().countQuery(query.getKind(), elapsedNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
-      reportFailure(
-          query.getKind(), failure.error(), options.transaction(), () -> listener.accept(outcome));
-    } else {
-      recordSuccess(query.getKind());
-      listener.accept(outcome);
+      SqlError error = failure.error();
+      context.metrics().countError(error);
+      Transaction transaction = options.transaction();
+      if (transaction != null && error.isRetryable()) {
+        transaction.rollBack();
+      }
+      if (error == SqlError.OVERLOADED && elapsedNanos < MIN_REFUSAL_DELAY.toNanos()) {
+        context
+            .loop()
+            .schedule(MIN_REFUSAL_DELAY.minusNanos(elapsedNanos), () -> listener.accept(outcome));
+        return;
+      }
     }
+    listener.accept(outcome);
   }
 }

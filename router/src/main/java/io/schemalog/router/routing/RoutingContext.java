@@ -27,6 +27,7 @@ public record RoutingContext(
     PlanCache plans,
     RoutingSettings settings,
     RoutingMetrics metrics,
+    UnknownWrites unknownWrites,
     ConnectionBudget resultBudget,
     Executor mergeExecutor) {
   ClusterView view() {

@@ -46,7 +46,6 @@ record MetadataStatement(
       Target target,
       long maxRowCount,
       Function<SchemaSnapshot, CompletableFuture<MetadataResult>> submit) {
-    state.onTablePossiblyUsed();
     ClientConnection connection = state.getConnection();
     RoutingContext routing = context.getRouter().getContext();
     BiConsumer<MetadataResult, @Nullable Throwable> reply =

@@ -10,17 +10,11 @@ import org.jspecify.annotations.Nullable;
 /** Follows the outcomes of one session's queries. Owned by the connection's event loop. */
 final class QueryTracker {
   private final Executor loop;
-  private final String user;
   private @Nullable Runnable interruption;
   private CompletableFuture<Boolean> hadEffect = CompletableFuture.completedFuture(true);
 
-  QueryTracker(Executor loop, String user) {
+  QueryTracker(Executor loop) {
     this.loop = loop;
-    this.user = user;
-  }
-
-  String getUser() {
-    return user;
   }
 
   void onQueryStarting() {
@@ -35,16 +29,12 @@ final class QueryTracker {
   void onQueryFinished(Outcome outcome) {
     SqlError error = outcome instanceof Outcome.Failed failed ? failed.error().error() : null;
 
-    onQueryFinished(
+    interruption = null;
+    hadEffect.complete(
         outcome instanceof Outcome.Written
             || (error != null && error.isRetryable())
             || error == SqlError.OUTCOME_UNKNOWN
             || error == SqlError.PARTIAL_FAILURE);
-  }
-
-  void onQueryFinished(boolean mayHaveEffect) {
-    interruption = null;
-    hadEffect.complete(mayHaveEffect);
   }
 
   /**

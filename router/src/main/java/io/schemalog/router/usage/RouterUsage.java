@@ -47,29 +47,30 @@ public final class RouterUsage {
   private final Path file;
   private final long bytesPerLoop;
   private final int loopCount;
-  private final String dataId;
+  private final int generation;
 
   /** What the previous process saved, until the last recorder has taken its part. */
-  private UsageFile loaded = new UsageFile(false, List.of(), "");
+  private UsageFile loaded = new UsageFile(false, List.of(), 0);
 
   private boolean isClosed;
 
   /**
    * Loads {@code file}. If it is missing or unreadable, the records start now. So they do if it is
-   * of another restore: restored data may have been used through another cluster.
+   * of another {@code generation}: restored data may have been used through another cluster.
    */
-  public RouterUsage(
-      Path file, long heapBytes, int loopCount, int lowestGeneration, String restoreId) {
-    this.dataId = UsageFile.formatDataId(lowestGeneration, restoreId);
+  public RouterUsage(Path file, long heapBytes, int loopCount, int generation) {
+    this.generation = generation;
     this.file = file;
     this.bytesPerLoop = heapBytes / HEAP_DIVISOR / loopCount;
     this.loopCount = loopCount;
     try {
       UsageFile saved = UsageFile.read(file);
-      new UsageFile(false, saved.chunksByLoop(), dataId).write(file);
+      new UsageFile(false, saved.chunksByLoop(), generation).write(file);
       loaded =
           new UsageFile(
-              saved.isFinal() && saved.dataId().equals(dataId), saved.chunksByLoop(), dataId);
+              saved.isFinal() && saved.generation() == generation,
+              saved.chunksByLoop(),
+              generation);
     } catch (NoSuchFileException _) {
       // This is the router's first start.
     } catch (IOException e) {
@@ -100,7 +101,7 @@ public final class RouterUsage {
     }
     members.add(new Member(loop, recorder));
     if (members.size() == loopCount) {
-      loaded = new UsageFile(false, List.of(), "");
+      loaded = new UsageFile(false, List.of(), 0);
     }
     return recorder;
   }
@@ -134,7 +135,7 @@ public final class RouterUsage {
     }
     isClosed = isFinal;
     try {
-      new UsageFile(isFinal, members.stream().map(RouterUsage::encodeChunks).toList(), dataId)
+      new UsageFile(isFinal, members.stream().map(RouterUsage::encodeChunks).toList(), generation)
           .write(file);
     } catch (IOException e) {
       LOG.warn("cannot save the recorded uses in {}: {}", file, e.toString());

@@ -22,8 +22,7 @@ final class QuorumReadPart extends StatementRun {
 
   private long membership;
 
-  QuorumReadPart(
-      StandInExecutor service, RouterConnection connection, QueryRequest.Execute request) {
+  QuorumReadPart(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
     super(service, connection, request);
   }
 

@@ -88,7 +88,7 @@ final class WritePath {
       closeSupersededConnection(id.sessionId(), connection);
     }
     if (!term.isActive() || connection.isClosed() || (id != null && id.term() != term.number())) {
-      connection.respond(StandInExecutor.createNotPrimary(context.log(), correlationId, false));
+      connection.respond(QueryService.createNotPrimary(context.log(), correlationId, false));
       return false;
     }
     if (id == null) {
@@ -99,7 +99,7 @@ final class WritePath {
         if (applied) {
           retry.run();
         } else {
-          connection.respond(StandInExecutor.createNotPrimary(context.log(), correlationId, true));
+          connection.respond(QueryService.createNotPrimary(context.log(), correlationId, true));
         }
       });
       return false;
@@ -111,7 +111,7 @@ final class WritePath {
           case RequestResults.Forgotten _ -> new QueryResponse.RequestTooOld(correlationId);
           case RequestResults.NotApplied _ ->
               isExpired(id)
-                  ? new QueryResponse.Clock(correlationId, context.loop().getDeadlineClockNanos())
+                  ? new QueryResponse.Clock(correlationId, context.loop().nanoTime())
                   : null;
         };
     if (earlierOutcome != null) {
@@ -124,7 +124,7 @@ final class WritePath {
   }
 
   private boolean isExpired(RequestId id) {
-    return context.loop().getDeadlineClockNanos() >= id.deadlineNanos();
+    return context.loop().nanoTime() >= id.deadlineNanos();
   }
 
   /**
@@ -133,7 +133,7 @@ final class WritePath {
    * revokes them.
    */
   boolean prepareProposal(@Nullable RequestId id) {
-    if (id == null || context.loop().getDeadlineClockNanos() + leaseNanos < id.deadlineNanos()) {
+    if (id == null || context.loop().nanoTime() + leaseNanos < id.deadlineNanos()) {
       return true;
     }
     return !isExpired(id) && suspendQuorumReads(id);
@@ -144,8 +144,7 @@ final class WritePath {
     if (id == null || id.deadlineNanos() == RequestId.NO_DEADLINE) {
       return null;
     }
-    long delayNanos =
-        id.deadlineNanos() - context.loop().getDeadlineClockNanos() - leaseNanos / 10 * 11;
+    long delayNanos = id.deadlineNanos() - context.loop().nanoTime() - leaseNanos / 10 * 11;
     return context
         .loop()
         .schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> suspendQuorumReads(id));
@@ -154,8 +153,7 @@ final class WritePath {
   private boolean suspendQuorumReads(RequestId id) {
     return context
         .log()
-        .suspendQuorumReads(
-            Duration.ofNanos(id.deadlineNanos() - context.loop().getDeadlineClockNanos()));
+        .suspendQuorumReads(Duration.ofNanos(id.deadlineNanos() - context.loop().nanoTime()));
   }
 
   /**
@@ -163,7 +161,7 @@ final class WritePath {
    * would conclude from a read without it that it will never be applied.
    */
   boolean hasOverdueWrite(String table) {
-    long nowNanos = context.loop().getDeadlineClockNanos();
+    long nowNanos = context.loop().nanoTime();
     if (nowNanos < earliestDeadlineNanos) {
       return false;
     }
@@ -225,7 +223,7 @@ final class WritePath {
           connection.respond(
               applied
                   ? result
-                  : StandInExecutor.createNotPrimary(context.log(), result.correlationId(), true));
+                  : QueryService.createNotPrimary(context.log(), result.correlationId(), true));
         });
     unappliedWrites.put(key, new UnappliedWrite(id.deadlineNanos(), batches));
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, id.deadlineNanos());
@@ -256,7 +254,7 @@ final class WritePath {
       connection.respond(
           stable
               ? response
-              : StandInExecutor.createNotPrimary(context.log(), response.correlationId(), false));
+              : QueryService.createNotPrimary(context.log(), response.correlationId(), false));
       connection.addWithheldBytes(-rowBytes);
     });
   }
@@ -286,14 +284,14 @@ final class WritePath {
   private void closeSupersededConnection(long sessionId, RouterConnection connection) {
     RouterConnection known = newestConnections.get(sessionId);
     if (known != null && known.isNewerThan(connection)) {
-      connection.getChannel().close();
+      connection.close();
     } else if (!connection.equals(known)) {
       newestConnections.putLast(sessionId, connection);
       if (newestConnections.size() > MAX_TRACKED_SESSIONS) {
         newestConnections.pollFirstEntry();
       }
       if (known != null) {
-        known.getChannel().close();
+        known.close();
       }
     }
   }

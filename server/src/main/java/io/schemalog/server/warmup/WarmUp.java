@@ -13,7 +13,6 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -143,7 +142,9 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
       Plan plan, long key, ReadMode mode, @Nullable RequestId id, long transactionId) {
     return new QueryRequest.Execute(
         sequence,
-        List.of(new PlannedTable(ScratchTable.NAME, definition.fingerprint(), schemaIndex)),
+        ScratchTable.NAME,
+        definition.fingerprint(),
+        schemaIndex,
         schemaIndex,
         mode,
         id,

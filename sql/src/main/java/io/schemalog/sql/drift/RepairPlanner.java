@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.RenameSequence;
+import io.schemalog.sql.ddl.render.HistoryErrors;
+import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,7 +28,24 @@ public final class RepairPlanner {
   /** One shard's tables, and where they come from. */
   public record Shard(Map<String, TableDefinition> tables, TableOrigins origins) {}
 
-  private final @Nullable MysqlTables mysql;
+  /** Asks MySQL for what the history omits. */
+  @FunctionalInterface
+  public interface ClauseReader {
+    /**
+     * Returns the {@link UnrecordedClauses} of {@code table}, or null if {@code shard} cannot tell.
+     */
+    @Nullable Map<String, String> readClauses(int shard, String table);
+
+    /**
+     * Returns the parts of {@code table} that differ between the history and MySQL on {@code
+     * shard}.
+     */
+    default HistoryErrors readErrors(int shard, String table) {
+      return HistoryErrors.NONE;
+    }
+  }
+
+  private final ClauseReader clauseReader;
   private final NavigableMap<Integer, Shard> shards;
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
@@ -38,17 +57,17 @@ public final class RepairPlanner {
       @Nullable IntendedSchema schema,
       DdlRules rules,
       boolean allowsBreaking) {
-    this(shards, schema, rules, allowsBreaking, null);
+    this(shards, schema, rules, allowsBreaking, (_, _) -> Map.of());
   }
 
-  /** With {@code mysql}, the statements have MySQL's own lines, and have run on an empty copy. */
+  /** Without a {@code schema}, a repair on MySQL takes its clauses from {@code clauseReader}. */
   public RepairPlanner(
       NavigableMap<Integer, Shard> shards,
       @Nullable IntendedSchema schema,
       DdlRules rules,
       boolean allowsBreaking,
-      @Nullable MysqlTables mysql) {
-    this.mysql = mysql;
+      ClauseReader clauseReader) {
+    this.clauseReader = clauseReader;
     this.shards = shards;
     this.schema = schema;
     this.rules = rules;
@@ -135,7 +154,8 @@ public final class RepairPlanner {
     }
     for (String name : names) {
       try {
-        new DefinitionRepair(name, renamed, shards, schema, rules, script, mysql).repairShards();
+        new DefinitionRepair(name, renamed, shards, schema, rules, script, clauseReader)
+            .repairShards();
       } catch (UnrepairableException e) {
         script.addOmission(group.firstKey(), List.of(name), e.getReason());
       }

@@ -1,7 +1,6 @@
 package io.schemalog.sql.query;
 
 import io.schemalog.catalog.Collation;
-import io.schemalog.plan.Parameters;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +59,7 @@ public final class QueryParser {
             clock.instant(),
             connectionCollation,
             allowsDivisionByZero,
-            Parameters.NO_ARGUMENTS);
+            /* areArgumentsTyped= */ true);
   }
 
   /** Like {@link #parse}, for a statement that may contain {@code ?}. */

@@ -22,16 +22,6 @@ public record SessionSettings(Map<String, Setting> changed) {
   static final String CONNECTION_CHARACTER_SET = "character_set_connection";
   static final String SQL_MODE = "sql_mode";
 
-  /** The variables of a MySQL server that decide which definition or values a statement leaves. */
-  public static final List<String> SERVER_VARIABLE_NAMES =
-      List.of(
-          "time_zone",
-          SQL_MODE,
-          "explicit_defaults_for_timestamp",
-          "default_collation_for_utf8mb4",
-          "default_storage_engine",
-          "sql_generate_invisible_primary_key");
-
   private static final int MAX_CHANGED_COUNT = 100;
 
   private static final Map<String, String> DEFAULT_VALUES =
@@ -98,19 +88,7 @@ public record SessionSettings(Map<String, Setting> changed) {
     return setting == null ? getDefault(name) : setting.value();
   }
 
-  /** Returns the values that override those of a MySQL server, by variable name. */
-  public Map<String, String> mapMysqlAssignments() {
-    Map<String, String> assignments = new HashMap<>();
-    changed.forEach((name, setting) -> {
-      if (SERVER_VARIABLE_NAMES.contains(name) && setting.value() != null) {
-        assignments.put(name, setting.value());
-      }
-    });
-    return assignments;
-  }
-
-  /** A default value is kept only if {@code isLiteral}, since a MySQL server may have another. */
-  SessionSettings with(String name, @Nullable String value, int line, boolean isLiteral) {
+  SessionSettings with(String name, @Nullable String value, int line) {
     // One unknown variable refuses all DDL, so a script cannot make the map large to any purpose.
     if (IRRELEVANT_NAMES.matcher(name).matches()
         || (changed.size() > MAX_CHANGED_COUNT && !DEFAULT_VALUES.containsKey(name))) {
@@ -118,15 +96,10 @@ public record SessionSettings(Map<String, Setting> changed) {
     }
     if (name.equals("collation_connection")) {
       return with(
-          CONNECTION_CHARACTER_SET,
-          value == null ? null : value.replaceFirst("_.*", ""),
-          line,
-          isLiteral);
+          CONNECTION_CHARACTER_SET, value == null ? null : value.replaceFirst("_.*", ""), line);
     }
     Map<String, Setting> updated = new HashMap<>(changed);
-    if (value != null
-        && value.equalsIgnoreCase(getDefault(name))
-        && !(isLiteral && SERVER_VARIABLE_NAMES.contains(name))) {
+    if (value != null && value.equalsIgnoreCase(getDefault(name))) {
       updated.remove(name);
     } else {
       updated.put(name, new Setting(value, line));

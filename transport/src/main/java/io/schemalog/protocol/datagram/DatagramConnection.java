@@ -99,7 +99,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     requested = true;
     if (probe != null) {
       probe.start();
-    } else if (association == null) {
+    } else if (association == null && getPeerRevision() >= 1) {
       long id;
       do {
         id = resources.random().nextLong();
@@ -134,6 +134,11 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   }
 
   @Override
+  public int getPeerRevision() {
+    return getReliable().getPeerRevision();
+  }
+
+  @Override
   public void onOpen(Connection<Frame<M>> opened) {
     attach(opened);
     if (requested) {
@@ -154,7 +159,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
       case Frame.Message<M> message -> handler.onMessage(this, message.content());
       case Frame.Offer<M> offer -> onOffer(offer);
       case Frame.Acceptance<M> _ -> onAcceptance();
-
+      case Frame.DtlsOffer<M> _ -> {}
       case Frame.PathState<M> state -> onPathState(state.usable());
     }
   }

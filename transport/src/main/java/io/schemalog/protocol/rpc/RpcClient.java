@@ -9,6 +9,7 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
+import io.schemalog.protocol.transport.Protocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -87,24 +88,26 @@ public final class RpcClient<Q, R> {
     return responses;
   }
 
-  /** Connects if necessary, and completes after the handshake. Fails as a call does. */
-  public CompletableFuture<Void> connect(NodeName node, Duration timeout) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
+  /**
+   * Connects if necessary, and returns the node's {@link Protocol#REVISION}. Fails as a call does.
+   */
+  public CompletableFuture<Integer> getPeerRevision(NodeName node, Duration timeout) {
+    CompletableFuture<Integer> revision = new CompletableFuture<>();
     loop.execute(() -> {
       try {
-        peers.computeIfAbsent(node, Peer::new).awaitHandshake(timeout, result);
+        peers.computeIfAbsent(node, Peer::new).awaitRevision(timeout, revision);
       } catch (IllegalArgumentException e) {
-        result.completeExceptionally(e);
+        revision.completeExceptionally(e);
       }
     });
-    return result;
+    return revision;
   }
 
   private final class Peer implements ConnectionHandler<RpcFrame> {
     private final NodeName node;
     private final Connection<RpcFrame> connection;
     private final Map<Long, Call> calls = new HashMap<>();
-    private final CompletableFuture<Void> handshake = new CompletableFuture<>();
+    private final CompletableFuture<Integer> revision = new CompletableFuture<>();
 
     /** When bytes of an unfinished response last arrived, or null between responses. */
     private @Nullable Long progressNanos;
@@ -122,11 +125,11 @@ public final class RpcClient<Q, R> {
       call.scheduleTick();
     }
 
-    void awaitHandshake(Duration timeout, CompletableFuture<Void> result) {
+    void awaitRevision(Duration timeout, CompletableFuture<Integer> result) {
       EventLoop.Timer timer = loop.schedule(timeout, () -> failAfterTimeout(timeout, result));
-      handshake.whenComplete((_, failure) -> {
+      revision.whenComplete((value, failure) -> {
         timer.cancel();
-        var _ = failure == null ? result.complete(null) : result.completeExceptionally(failure);
+        var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
       });
     }
 
@@ -142,7 +145,7 @@ public final class RpcClient<Q, R> {
 
     @Override
     public void onOpen(Connection<RpcFrame> opened) {
-      handshake.complete(null);
+      revision.complete(opened.getPeerRevision());
     }
 
     @Override
@@ -173,7 +176,7 @@ public final class RpcClient<Q, R> {
                       + " is unreachable: "
                       + (cause == null ? "connection closed" : cause.getMessage()),
                   cause);
-      handshake.completeExceptionally(failure);
+      revision.completeExceptionally(failure);
       for (Call call : List.copyOf(calls.values())) {
         call.cancelTimer();
         call.response.completeExceptionally(failure);

@@ -1,13 +1,12 @@
 package io.schemalog.protocol.transport;
 
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
 /** A node for which this process listens. It refuses connections while the node is not running. */
 public final class HostedNode {
   /** One run of the node, from its start until it stops. */
-  record Instance(ConnectionScope scope, ServiceRegistry services, ClusterConfig cluster) {}
+  record Instance(ConnectionScope scope, ServiceRegistry services, int generation) {}
 
   final NodeConfig config;
 
@@ -19,7 +18,11 @@ public final class HostedNode {
 
   /** Offers {@code services} until {@code nodeLoop}, which must be on the node's thread, stops. */
   public void offerServices(NettyEventLoop nodeLoop, ServiceRegistry services) {
-    instance = new Instance(nodeLoop.getScope(), services, nodeLoop.getDirectory().config());
+    instance =
+        new Instance(
+            nodeLoop.getScope(),
+            services,
+            nodeLoop.getDirectory().config().getNode(config.name()).generation());
   }
 
   /** Releases the state of the node, which has stopped. */
