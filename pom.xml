@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.schemalog</groupId>
   <artifactId>schemalog</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>A position-versioned schema tracker for a sharded database.</description>
 
@@ -24,8 +24,9 @@
     <module>agent</module>
     <module>server</module>
     <module>stream</module>
-    <module>binlog</module>
     <module>mysql</module>
+    <module>mysql-query</module>
+    <module>binlog</module>
     <module>client</module>
     <module>router</module>
     <module>launcher</module>
@@ -157,6 +158,11 @@
       <dependency>
         <groupId>io.schemalog</groupId>
         <artifactId>schemalog-mysql</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.schemalog</groupId>
+        <artifactId>schemalog-mysql-query</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>schemalog-agent</artifactId>
   <description>One member of a shard: its log, history, publisher and stream service.</description>

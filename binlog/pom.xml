@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>schemalog-binlog</artifactId>
   <description>The backend that follows the binary log of MySQL 8.4.</description>
@@ -44,6 +44,10 @@
     <dependency>
       <groupId>io.schemalog</groupId>
       <artifactId>schemalog-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-mysql-query</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>schemalog-catalog</artifactId>
   <description>Schema model, history and row codec. No I/O.</description>

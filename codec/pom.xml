@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>schemalog-codec</artifactId>
   <description>Bounded binary encoding shared by every file format and protocol.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>schemalog-examples</artifactId>
   <description>Runnable consumers built on the stream library.</description>

@@ -7,3 +7,9 @@
 - **Left.** A primary of 0.4.0 gets no such notice, and a replica of 0.4.0 sends none.
 - **Test.** `SlowMemberTest`.
 - **Cost.** One new replication message, for peers of protocol revision 2.
+
+## When both replicas lag
+
+On a loaded machine the same stop once left the shard without writes for 67 s. The current replica lagged by a few seconds too, so the leader took the first follower that answered, the delayed one,
+and a leader chosen by a handover kept its role. Only a successor that was named, or reported no backlog, now keeps it; any other passes it on once the other follower has caught up.
+Choosing the smaller backlog was not built: it needs the applied index in each notice, and saves only that second handover. Test: `SlowMemberTest.roleFollowsTheFirstReplicaToCatchUpIfBothHadABacklogAtTheHandover`.

@@ -35,3 +35,9 @@ A task reads its offsets five times a second. Records wait 30 s after any pause 
 ## A failed attempt: expiring the buffer
 
 With `delivery.timeout.ms=7000`, below the worker's session timeout, the resumed worker's record still reached the topic, and the deleted row returned.
+
+## Transactions are now required
+
+The pause detector and the watch of foreign offsets left a known issue: deleted rows returned if the replaced worker was killed before its commit. Both are deleted, and a distributed worker needs
+`exactly.once.support=required`, or the opt-out `accept.unfenced.tasks`. Connect's API tells a task neither the worker's mode nor whether it has transactions, so a standalone worker is
+recognized by the JVM's main class, and anything else is refused.

@@ -31,6 +31,13 @@ In both parallel runs one test failed at once, for an unrelated reason: its sour
 `ImplicitCommitTest` waits 60 s for the router's fixed timeouts on a shard that is down. A setting for them would serve only this test,
 and the wait now overlaps other classes, so it stays.
 
+## A reserved port in use
+
+`DriftPageTest` once failed because a server's reserved port was in use. Selenium chose ChromeDriver's port itself, and deliberately outside
+the kernel's ephemeral range: 588 of 2,000 calls of its `PortProber` fell into the range of `FreePorts`. It tests only whether TCP is free, which
+it is while a node starts or is down. ChromeDriver now gets a reserved port. The failure itself was not reproduced, so this is the one
+unreserved listener that a search of the tests found, and not a proof of the cause.
+
 ## Two cores
 
 On two cores that other builds also used, `./mvnw verify` passed in 30 minutes (8093b8f). In a repeat (c3129f4), with a load average

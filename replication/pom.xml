@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.schemalog</groupId>
     <artifactId>schemalog</artifactId>
-    <version>0.4.1</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>schemalog-replication</artifactId>
   <description>Raft without I/O, and the segmented log on disk. Knows no schema.</description>

@@ -110,10 +110,11 @@ def compare(directory, options):
     ):
         connections = [mysql, connect_to_cluster(cluster)]
         create_history(connections, debezium, state, options.tables)
-        cluster.run_command("stream", "--until", "now", "--ack-on-write", "--checkpoint", state / "checkpoint")
+        cluster.run_command("stream", "--until", "now", "--exec", "wc -l", "--checkpoint", state / "checkpoint")
+        position = json.loads((state / "checkpoint").read_text())["shards"]["0"]
         execute_on_all(connections, create_backlog(options.rows))
         copy = directory / "copy"
-        stream = cluster.create_command("stream", "--ack-on-write", "--checkpoint", copy / "checkpoint")
+        stream = cluster.create_command("stream", "--from", position)
         consumers = {
             "Debezium": ([*debezium, copy], [mysql_server.pid]),
             "Schemalog": (stream, cluster.get_server_pids()),

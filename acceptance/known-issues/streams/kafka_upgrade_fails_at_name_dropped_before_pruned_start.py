@@ -26,6 +26,7 @@ def check_bug(environment):
     kafka = Kafka(environment, environment.base_port + 100)
     home = Path(os.environ["PREVIOUS_SCHEMALOG"]).resolve().parent.parent
     worker = kafka.start_worker(0, properties=f"plugin.path={home}/plugins")
+    launcher, environment.launcher = environment.launcher, home / "bin/schemalog"
     cluster = Cluster(environment, "--shards", 1)
     mysql = MysqlServer(environment, environment.base_port + 120, "--skip-log-bin")
     execute_sql(mysql.connect(), "CREATE DATABASE mirror COLLATE utf8mb4_0900_bin")
@@ -61,6 +62,10 @@ def check_bug(environment):
         wait_until(lambda: all(server.get("log_bytes", 1 << 30) < 16 << 20 for server in cluster.get_status()["servers"]), 90, "the first log segment is deleted")
     worker.process.terminate()
     worker.process.wait()
+    cluster.run_command("cluster", "down")
+    environment.launcher = launcher
+    cluster.run_command("cluster", "up")
+    source = cluster.connect()
     worker = kafka.start_worker(1).wait_until_healthy()
     execute_sql(source, "CREATE TABLE coupon (id BIGINT PRIMARY KEY, code INT)")
     execute_sql(source, "INSERT INTO invoice VALUES (99)")

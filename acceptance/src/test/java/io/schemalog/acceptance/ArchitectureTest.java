@@ -37,7 +37,10 @@ final class ArchitectureTest {
             Map.entry("rollout", "codec catalog plan protocol monitoring tracker sql innodb"),
             Map.entry("agent", "codec catalog plan replication protocol monitoring tracker"),
             Map.entry("server", "codec catalog plan replication protocol monitoring agent"),
-            Map.entry("binlog", "codec catalog replication protocol monitoring sql innodb agent"),
+            Map.entry(
+                "binlog",
+                "codec catalog replication protocol monitoring sql innodb agent mysqlquery"),
+            Map.entry("mysqlquery", "codec catalog protocol sql agent mysql"),
             Map.entry("stream", "codec catalog protocol"),
             Map.entry("mysql", "codec catalog"),
             Map.entry("client", "codec catalog protocol mysql"),

@@ -9,6 +9,9 @@ import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -18,10 +21,33 @@ import java.util.concurrent.Future;
 public record CommandResult(int exitStatus, String output, String errors) {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
-  /** Runs {@code command} with no input, and fails the test if it does not finish. */
+  /**
+   * Runs {@code command} with no input, and fails the test if it does not finish. Its standard
+   * output is a regular file, as {@code stream --checkpoint} requires.
+   */
   public static CommandResult run(List<String> command) {
     try {
-      Process process = new ProcessBuilder(command).redirectInput(new File("/dev/null")).start();
+      Path file = Files.createTempFile("schemalog-output", null);
+      try {
+        CommandResult result = run(command, Redirect.to(file.toFile()));
+        return new CommandResult(
+            result.exitStatus(), new String(Files.readAllBytes(file), UTF_8), result.errors());
+      } finally {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Like {@link #run(List)}. The result has the standard output only if that is a pipe. */
+  public static CommandResult run(List<String> command, Redirect standardOutput) {
+    try {
+      Process process =
+          new ProcessBuilder(command)
+              .redirectInput(new File("/dev/null"))
+              .redirectOutput(standardOutput)
+              .start();
       Future<String> output = readInBackground(process.getInputStream());
       Future<String> errors = readInBackground(process.getErrorStream());
       if (!process.waitFor(TIMEOUT)) {

@@ -39,6 +39,7 @@ public enum ExternalTool {
   RELEASE_0_1_0("0.1.0", "sh", "-c", "\"$LEGACY_SCHEMALOG\" --version"),
   RELEASE_0_3_0("0.3.0", "sh", "-c", "\"$OLD_SCHEMALOG\" --version"),
   RELEASE_0_4_0("0.4.0", "sh", "-c", "\"$PREVIOUS_SCHEMALOG\" --version"),
+  RELEASE_0_4_1("0.4.1", "sh", "-c", "\"$SCHEMALOG_0_4_1\" --version"),
   SEQUELIZE("", "node", "--eval", "require('sequelize'); require('mysql2')"),
   SQLALCHEMY("", "python3", "-c", "import sqlalchemy, MySQLdb"),
   SYSBENCH("", "sysbench", "--version");

@@ -3,16 +3,10 @@ package io.schemalog.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemalog.catalog.SchemaChange;
-import io.schemalog.protocol.admin.ControlClient;
-import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutClient;
-import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ControlRequest.ApplySchemaChanges;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
@@ -22,7 +16,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
-/** A command is refused if its check would be outdated, or if a node's release lacks it. */
+/** A command is refused if its check would be outdated. */
 final class OutdatedCheckTest extends RolloutFixture {
   @Test
   void rolloutThatDependsOnUsesOrReadersDoesNotQueue() throws Exception {
@@ -53,34 +47,7 @@ final class OutdatedCheckTest extends RolloutFixture {
   }
 
   @Test
-  void commandAvoidsRoutersOfAnEarlierRelease() {
-    RouterRequest start =
-        new RouterRequest.StartRollout(
-            "CREATE TABLE payout (id INT PRIMARY KEY)", Duration.ZERO, 1, false, false, false);
-    ClusterConfig config = cluster.getDirectory().config();
-    try (NettyEventLoop loop = startLoop()) {
-      RolloutClient mixed =
-          new RolloutClient(new MixedReleaseLoop(loop, NodeName.router(0)::equals), config);
-      Rollout started = mixed.sendCommand(start).rollouts().getFirst();
-      assertThat(started.driver()).isEqualTo("router1");
-
-      String id = started.id();
-      RolloutClient outdated = new RolloutClient(new MixedReleaseLoop(loop, _ -> true), config);
-      for (RouterRequest request :
-          List.of(
-              start,
-              new RouterRequest.ResumeRollout(id, null, null),
-              new RouterRequest.RevertRollout(id, Duration.ZERO, false))) {
-        assertThatThrownBy(() -> outdated.sendCommand(request))
-            .hasMessageContaining("upgrade a router first");
-      }
-      outdated.sendCommand(new RouterRequest.CancelRollout(id));
-      assertThat(outdated.getRollout(id).status()).isEqualTo(RolloutStatus.CANCELLED);
-    }
-  }
-
-  @Test
-  void routerThatReturnsDuringTheSearchIsNotCalledOutdated() {
+  void routerThatReturnsDuringTheSearchIsUsed() {
     ClusterConfig config = cluster.getDirectory().config();
     try (NettyEventLoop loop = startLoop()) {
       // A search connects to the preferred router, and then to all.
@@ -102,21 +69,6 @@ final class OutdatedCheckTest extends RolloutFixture {
               new RolloutClient(refusing, config)
                   .sendCommand(new RouterRequest.RevertRollout("r999", Duration.ZERO, false)))
           .hasMessageContaining("r999");
-    }
-  }
-
-  @Test
-  void primaryOfAnEarlierReleaseGetsNoValueCheckAndNoBatch() {
-    try (NettyEventLoop loop = startLoop()) {
-      ControlClient control = new ControlClient(new MixedReleaseLoop(loop, _ -> true));
-      byte[] change = ApplySchemaChanges.encodeChange(new SchemaChange("c", "", null, List.of()));
-      for (ApplySchemaChanges request :
-          List.of(
-              new ApplySchemaChanges(0, false, /* requiresExactValues= */ true, List.of(change)),
-              new ApplySchemaChanges(0, false, List.of(change, change)))) {
-        assertThatThrownBy(() -> control.callPrimary(0, request))
-            .hasMessageContaining("runs a release before 0.4.1");
-      }
     }
   }
 

@@ -29,7 +29,7 @@ class ReleaseCompatibilityTest {
       Path.of(System.getProperty("schemalog.home"), "acceptance/src/test/resources/releases");
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.4.1"})
   void opensFilesOfRelease(String version, @TempDir Path temporary) throws Exception {
     Path release = RELEASES.resolve(version);
     try (TestCluster cluster =
@@ -45,13 +45,7 @@ class ReleaseCompatibilityTest {
           Files.copy(release.resolve("stream-checkpoint.json"), temporary.resolve("reader.json"));
       String events =
           cluster
-              .runCommand(
-                  "stream",
-                  "--until",
-                  "now",
-                  "--ack-on-write",
-                  "--checkpoint",
-                  checkpoint.toString())
+              .runCommand("stream", "--until", "now", "--checkpoint", checkpoint.toString())
               .requireSuccess();
       assertSameObjects(events, release.resolve("expected-events.jsonl"));
 

@@ -11,39 +11,42 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The cluster that {@code record-backup} saved from release 0.3.0, and that release's backup. */
+/** The clusters and backups that {@code record-backup} saved from releases. */
 final class StoredBackupTest {
-  private static final Path RELEASE = ReleaseCompatibilityTest.RELEASES.resolve("0.3.0-backup");
-
   @TempDir private Path temporary;
 
-  @Test
-  void opensDataDirectories() throws Exception {
-    try (TestCluster cluster = StoredRolloutTest.startRelease(RELEASE, temporary)) {
-      assertIsWhole(cluster);
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.1"})
+  void opensDataDirectories(String version) throws Exception {
+    Path release = ReleaseCompatibilityTest.RELEASES.resolve(version + "-backup");
+    try (TestCluster cluster = StoredRolloutTest.startRelease(release, temporary)) {
+      assertIsWhole(cluster, release);
     }
   }
 
-  @Test
-  void restoresBackup() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.1"})
+  void restoresBackup(String version) throws Exception {
+    Path release = ReleaseCompatibilityTest.RELEASES.resolve(version + "-backup");
     Path target = temporary.resolve("cluster");
-    ClusterConfig recorded = ClusterDirectory.open(RELEASE).config();
+    ClusterConfig recorded = ClusterDirectory.open(release).config();
     ClusterInitializer.create(target, FreePorts.createLayout(2, 1, recorded.settings()));
     List<String> command = new ArrayList<>(JavaCommand.createSchemalogCommand());
     command.addAll(
-        List.of("restore", RELEASE.resolve("backup").toString(), "--cluster", target.toString()));
+        List.of("restore", release.resolve("backup").toString(), "--cluster", target.toString()));
     CommandResult.run(command).requireSuccess();
 
     try (TestCluster cluster =
         TestCluster.start(ClusterDirectory.open(target), System.getProperty("java.class.path"))) {
-      assertIsWhole(cluster);
+      assertIsWhole(cluster, release);
     }
   }
 
-  private void assertIsWhole(TestCluster cluster) throws Exception {
+  private void assertIsWhole(TestCluster cluster, Path release) throws Exception {
     assertThat(
             cluster.getRollouts().listRollouts().stream()
                 .skip(4)
@@ -51,16 +54,10 @@ final class StoredBackupTest {
         .containsExactly("done", "done", "done", "done", "paused", "queued");
     assertThat(cluster.runCommand("reader", "list").requireSuccess()).contains("ledger");
     Path checkpoint =
-        Files.copy(RELEASE.resolve("stream-checkpoint.json"), temporary.resolve("reader.json"));
+        Files.copy(release.resolve("stream-checkpoint.json"), temporary.resolve("reader.json"));
     assertThat(
             cluster
-                .runCommand(
-                    "stream",
-                    "--until",
-                    "now",
-                    "--ack-on-write",
-                    "--checkpoint",
-                    checkpoint.toString())
+                .runCommand("stream", "--until", "now", "--checkpoint", checkpoint.toString())
                 .requireSuccess()
                 .lines())
         .singleElement()

@@ -14,7 +14,10 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The rollouts that {@code record-rollouts} saved from release 0.2.0, and the one of 0.1.0. */
+/**
+ * The rollouts that {@code record-rollouts} saved from releases 0.2.0 and 0.4.1, and the one of
+ * 0.1.0.
+ */
 final class StoredRolloutTest {
   private static final Properties IDS = new Properties();
 
@@ -23,9 +26,7 @@ final class StoredRolloutTest {
   @BeforeAll
   static void startCluster(@TempDir Path temporary) throws IOException {
     Path release = ReleaseCompatibilityTest.RELEASES.resolve("0.2.0-rollouts");
-    try (Reader reader = Files.newBufferedReader(release.resolve("ids.properties"))) {
-      IDS.load(reader);
-    }
+    IDS.putAll(readIds(release));
     cluster = startRelease(release, temporary);
   }
 
@@ -101,6 +102,52 @@ final class StoredRolloutTest {
       assertThat(first.queryRows("orders:0", "SELECT * FROM invoice WHERE id = 1"))
           .containsExactly("1|paid|1.50");
     }
+  }
+
+  @Test
+  void continuesAndRevertsRolloutsOfRelease041(@TempDir Path temporary) throws Exception {
+    Path release = ReleaseCompatibilityTest.RELEASES.resolve("0.4.1-rollouts");
+    Properties ids = readIds(release);
+    try (TestCluster upgraded = startRelease(release, temporary)) {
+      for (String name : List.of("pruned", "plain", "existing")) {
+        upgraded
+            .runCommand(
+                "rollout",
+                "revert",
+                ids.getProperty(name),
+                "--duration",
+                "0s",
+                "--wait",
+                "--allow-breaking")
+            .requireSuccess();
+      }
+      assertRefused(
+          upgraded.runCommand("rollout", "revert", ids.getProperty("swapped"), "--allow-breaking"),
+          "RENAME COLUMN price TO draft");
+      for (String name : List.of("canary", "blocker")) {
+        upgraded.runCommand("rollout", "resume", ids.getProperty(name), "--wait").requireSuccess();
+      }
+
+      assertThat(upgraded.runCommand("rollout", "show", ids.getProperty("revert")).requireSuccess())
+          .contains("paused");
+      for (String table : List.of("pruned", "plain")) {
+        assertThat(upgraded.queryRows("orders", "SELECT * FROM " + table + " ORDER BY price"))
+            .containsExactly("1|10", "3|30");
+      }
+      assertThat(upgraded.queryRows("orders:0", "SHOW TABLES LIKE 'existing'")).isEmpty();
+      assertThat(upgraded.queryRows("orders:1", "SELECT * FROM existing")).containsExactly("3");
+      assertThat(upgraded.queryRows("orders", "SELECT COUNT(*) FROM canary")).containsExactly("0");
+      assertThat(upgraded.queryRows("orders", "SELECT * FROM blocked ORDER BY id"))
+          .containsExactly("1|10|null", "3|30|null");
+    }
+  }
+
+  private static Properties readIds(Path release) throws IOException {
+    Properties ids = new Properties();
+    try (Reader reader = Files.newBufferedReader(release.resolve("ids.properties"))) {
+      ids.load(reader);
+    }
+    return ids;
   }
 
   static TestCluster startRelease(Path release, Path temporary) throws IOException {

@@ -3,6 +3,9 @@ package io.schemalog.agent;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.LeaderClock;
+import io.schemalog.agent.state.ClockIntervals;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.agent.stream.StreamSource;
@@ -17,9 +20,12 @@ import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
 import io.schemalog.tracker.TableLineage;
 import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The applied state as the schema publisher and the stream service see it. */
@@ -27,7 +33,8 @@ record PublishedState(
     AgentContext context,
     ShardBackend backend,
     BooleanSupplier applyDelayed,
-    LongSupplier proposalLagMillis)
+    LongSupplier proposalLagMillis,
+    Supplier<LeaderClock> leaderClock)
     implements PublisherHost, StreamSource {
   static ServerRole toServerRole(Role role) {
     return switch (role) {
@@ -53,8 +60,13 @@ record PublishedState(
   }
 
   @Override
-  public long getLastJumpTerm() {
-    return context.log().getLastJumpTerm();
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    long index = position.index();
+    long term = context.log().reader().findTerm(index);
+    if (term == ReplicatedLog.NO_TERM && index <= context.state().getAppliedIndex()) {
+      term = context.state().getTerms().findTerm(index);
+    }
+    return term == ReplicatedLog.NO_TERM ? Optional.empty() : Optional.of(term == position.term());
   }
 
   @Override
@@ -103,7 +115,17 @@ record PublishedState(
 
   @Override
   public Instant getTime() {
-    return Instant.now().plusMillis(context.log().getClockCorrectionMillis());
+    return Instant.ofEpochMilli(context.log().readClockMillis());
+  }
+
+  @Override
+  public ClockIntervals checkClock() {
+    return leaderClock.get().checkClock();
+  }
+
+  @Override
+  public OptionalLong findCommitIndex(long ageMillis) {
+    return leaderClock.get().findCommitIndex(ageMillis);
   }
 
   @Override
@@ -115,6 +137,11 @@ record PublishedState(
   @Override
   public @Nullable TimeCoverage findTimeCoverage() {
     return backend.findTimeCoverage();
+  }
+
+  @Override
+  public EndCheck createEndCheck() {
+    return backend.createEndCheck();
   }
 
   @Override

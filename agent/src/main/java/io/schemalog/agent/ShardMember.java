@@ -79,6 +79,7 @@ final class ShardMember {
     Disk disk = new LocalDisk(directory.getDataDirectory(name));
     ShardCountMarker marker = new ShardCountMarker(directory, disk);
     marker.checkShardCount();
+    RestoreIdMarker.checkId(disk, directory.config().restoreIds().current());
     this.replica =
         new ReplicaHost(
             loop, directory.config(), name, disk, executors.getSyncExecutor(), background);
@@ -154,13 +155,15 @@ final class ShardMember {
           close();
           stopped.complete(null);
         };
-    loop.execute(() -> {
-      if (context.log().role() == Role.PRIMARY) {
-        machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
-      } else {
-        close.run();
-      }
-    });
+    Runnable resign =
+        () -> {
+          if (context.log().role() == Role.PRIMARY) {
+            machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
+          } else {
+            close.run();
+          }
+        };
+    loop.execute(() -> backend.drainStatements(resign));
     return stopped;
   }
 

@@ -2,13 +2,17 @@ package io.schemalog.agent;
 
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.control.ControlService;
+import io.schemalog.agent.control.ReaderClaims;
 import io.schemalog.agent.control.ReaderRecorder;
+import io.schemalog.agent.control.RegistryService;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.primary.LeaderClock;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -26,6 +30,7 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,6 +59,10 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
   private final SchemaTimestamps acknowledgements =
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private @Nullable PrimaryTerm primaryTerm;
+
+  /** Of the current or the last term as the leader. */
+  private @Nullable LeaderClock leaderClock;
+
   private Duration applyDelay = Duration.ZERO;
   private boolean handedOver;
 
@@ -68,7 +77,8 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
             context,
             backend,
             () -> !applyDelay.isZero(),
-            () -> primaryTerm == null ? 0 : primaryTerm.getProposalLagMillis());
+            () -> primaryTerm == null ? 0 : primaryTerm.getProposalLagMillis(),
+            this::getLeaderClock);
     this.backend = backend;
     this.control = new ControlService(context, backend, this);
     this.publisher = new SchemaPublisher(context.loop(), published);
@@ -80,9 +90,13 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
             member,
             log,
             published,
+            new ReaderClaims(context, control),
             context.options().streamBatchDelay());
     this.readers = new ReaderRecorder(context, streams::listObservedReaders, control);
     streams.setReaderListener(readers::onObserved);
+    long registryBytes = context.memory().getLimits().storageBytes() / 4;
+    streams.setRegistries(
+        new RegistryService(() -> context.state().getSystemRecords(), control, registryBytes));
   }
 
   public ControlService getControl() {
@@ -139,6 +153,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
       pruneLog();
     }
     if (primaryTerm != null) {
+      getLeaderClock().onApplied(entry.index());
       primaryTerm.onApplied(entry.term(), entry.index());
     }
     return true;
@@ -209,6 +224,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
   }
 
   @Override
+  public ClockIntervals checkClock() {
+    return getLeaderClock().checkClock();
+  }
+
+  @Override
   public Collection<ReaderRecord> listObservedReaders() {
     return readers.listObserved();
   }
@@ -250,8 +270,17 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     }
   }
 
+  private LeaderClock getLeaderClock() {
+    return Objects.requireNonNull(leaderClock, "the server has never been the leader");
+  }
+
   private void setPrimaryTerm(@Nullable PrimaryTerm term) {
     primaryTerm = term;
+    if (term != null) {
+      leaderClock = new LeaderClock(context, term);
+      leaderClock.checkPeriodically();
+      term.initializeLineages();
+    }
     backend.setLeaderTerm(term);
     control.setPrimaryTerm(term);
   }

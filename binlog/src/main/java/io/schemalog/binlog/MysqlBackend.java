@@ -8,6 +8,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
@@ -15,10 +16,11 @@ import io.schemalog.binlog.change.ChangeExecutor;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.follow.LeaderTakeover;
 import io.schemalog.binlog.follow.Tailer;
-import io.schemalog.binlog.snapshot.ReplicaSnapshot;
+import io.schemalog.binlog.snapshot.AppliedLog;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.SourceClock;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
@@ -48,6 +50,7 @@ final class MysqlBackend implements ShardBackend {
   private final RowLimit rowLimit;
   private final SnapshotOpener snapshots;
   private final LeaderTakeover takeover;
+  private final RoutedQueries queries;
   private @Nullable Tailer tailer;
   private @Nullable ChangeExecutor executor;
 
@@ -55,6 +58,7 @@ final class MysqlBackend implements ShardBackend {
   private volatile AppliedSource applied = AppliedSource.EMPTY;
   private volatile SchemaHistory history;
   private volatile SystemRecords records;
+  private volatile AppliedLog.State snapshotState;
 
   MysqlBackend(AgentContext context, Environment environment) {
     this.context = context;
@@ -65,8 +69,12 @@ final class MysqlBackend implements ShardBackend {
         RowLimit.forHeap(environment.directory().config().settings().get(Settings.SERVER_HEAP));
     this.history = context.state().getHistory();
     this.records = context.state().getSystemRecords();
+    this.queries = new RoutedQueries(context, environment, shard);
     this.takeover = new LeaderTakeover(context, shard, environment.name());
-    this.snapshots = new SnapshotOpener(shard, rowLimit, captureEntry());
+    this.snapshotState = captureSnapshotState();
+    this.snapshots =
+        new SnapshotOpener(
+            shard, rowLimit, new AppliedLog(context.log().reader(), () -> snapshotState));
   }
 
   @Override
@@ -79,7 +87,7 @@ final class MysqlBackend implements ShardBackend {
     history = context.state().getHistory();
     records = context.state().getSystemRecords();
     applied = applied.advance(entry, record);
-    snapshots.recordEntry(captureEntry());
+    snapshotState = captureSnapshotState();
   }
 
   @Override
@@ -103,6 +111,12 @@ final class MysqlBackend implements ShardBackend {
               context.log().reader(),
               spoolDirectory,
               rowLimit);
+      created
+          .getMonitor()
+          .setSourceClock(
+              new SourceClock(
+                  Math.min(applied.getSavedThroughMillis(), context.state().getLatestTimeMillis()),
+                  interval -> context.loop().execute(() -> term.logClockInterval(interval))));
       ChangeExecutor createdExecutor =
           new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
       // As on a stand-in server, since a checkpoint holds the history in one block.
@@ -132,9 +146,19 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
+  public void queryTexts(ControlRequest.TextRequest request, Consumer<ControlResponse> responder) {
+    requireNonNull(executor).queryTexts(request, responder);
+  }
+
+  @Override
   public void inspectTables(
       ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
     requireNonNull(executor).inspectTables(request, responder);
+  }
+
+  @Override
+  public void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
+    requireNonNull(executor).queryServer(query, responder);
   }
 
   @Override
@@ -157,6 +181,11 @@ final class MysqlBackend implements ShardBackend {
   public ControlResponse handleSourceRequest(ControlRequest.SourceRequest request) {
     if (request instanceof ControlRequest.Resynchronize(long attachedIndex)) {
       requireNonNull(tailer).requestResync(attachedIndex);
+    } else if (request instanceof ControlRequest.InvalidateTable invalidation) {
+      if (history.findChangePosition(invalidation.changeId()) != null) {
+        return new ControlResponse.Done();
+      }
+      requireNonNull(tailer).requestInvalidation(invalidation);
     }
     return new ControlResponse.Source(requireNonNull(tailer).getStatus());
   }
@@ -169,7 +198,19 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public void openRowSnapshot(
       TableFilter filter, Consumer<StreamSource.RowSnapshot> onOpened, Consumer<String> onFailed) {
-    ReplicaSnapshot.open(snapshots, filter, context.loop(), onOpened, onFailed);
+    if (tailer == null) {
+      onFailed.accept("only the shard's leader reads snapshots from MySQL");
+    } else {
+      snapshots.openSnapshot(
+          tailer::findVerifiedServer, filter, context.loop(), onOpened, onFailed);
+    }
+  }
+
+  @Override
+  public EndCheck createEndCheck() {
+    return tailer == null
+        ? () -> new EndCheck.Outcome.Unknown("the server is not the leader")
+        : tailer.createEndCheck();
   }
 
   @Override
@@ -218,7 +259,7 @@ final class MysqlBackend implements ShardBackend {
       history = context.state().getHistory();
       records = context.state().getSystemRecords();
       applied = restored.limitSavingTimes(context.state().getAppliedIndex());
-      snapshots.recordEntry(captureEntry());
+      snapshotState = captureSnapshotState();
     };
   }
 
@@ -226,6 +267,7 @@ final class MysqlBackend implements ShardBackend {
   public void registerServices(
       ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
     takeover.start();
+    queries.register(services, datagrams, metrics);
     metrics.addGauge(
         "mysql_source_state",
         "On a shard's leader, 1 for how it follows MySQL.",
@@ -241,13 +283,18 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
+  public void drainStatements(Runnable onDrained) {
+    queries.drain(onDrained);
+  }
+
+  @Override
   public void close() {
     setLeaderTerm(null);
+    queries.close();
     snapshots.close();
   }
 
-  private SnapshotOpener.AppliedEntry captureEntry() {
-    return new SnapshotOpener.AppliedEntry(
-        context.state().getAppliedPosition(), applied, history, records);
+  private AppliedLog.State captureSnapshotState() {
+    return new AppliedLog.State(context.state().getAppliedPosition(), applied, history);
   }
 }

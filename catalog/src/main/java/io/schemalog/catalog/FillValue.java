@@ -13,13 +13,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record FillValue(int columnId, Object value) {
   /**
-   * Marks the rename of a cut-over's copy whose partitions may have rejected rows. No column has
-   * its id.
-   */
-  public static final FillValue NARROWED_PARTITIONS =
-      new FillValue(Integer.MAX_VALUE, "narrowed partitions");
-
-  /**
    * Returns the marker of a change after which MySQL's rows cannot be derived from the earlier
    * ones. No column has its id, 0.
    *

@@ -130,6 +130,19 @@ public final class TableDefinition {
     return constraints.stream().anyMatch(Constraint::cascades);
   }
 
+  /** Returns whether the engine is InnoDB, for which a definition has no clause. */
+  public boolean isInnodb() {
+    return constraints.stream().noneMatch(other -> other.kind() == Constraint.Kind.ENGINE);
+  }
+
+  /**
+   * Returns whether MySQL can change rows of this table at any time without row events. Outside
+   * InnoDB, a restart or a write to another table can.
+   */
+  public boolean mayChangeWithoutEvents() {
+    return hasCascadingKey() || !isInnodb() || UnknownDefinitions.isPlaceholder(this);
+  }
+
   public boolean hasAliases() {
     return columns.stream().anyMatch(column -> column.alias() != null);
   }

@@ -9,9 +9,11 @@ import io.schemalog.cli.stream.StandardOutputSink;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.stream.AmbiguousTimeException;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.CheckpointLock;
 import io.schemalog.stream.EventBatch;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.ReaderOptions;
@@ -96,6 +98,12 @@ final class StreamCommand implements Callable<Integer> {
   private List<String> unloggedTables = List.of();
 
   @Option(
+      names = "--accept-added-tables",
+      description =
+          "Resumes a checkpoint under a wider --tables, without the added tables' earlier rows.")
+  private boolean acceptsAddedTables;
+
+  @Option(
       names = "--checkpoint",
       paramLabel = "FILE",
       description = "Saves progress here. If the file exists, it wins over --from.")
@@ -110,17 +118,11 @@ final class StreamCommand implements Callable<Integer> {
   private @Nullable String command;
 
   @Option(
-      names = "--ack-on-write",
-      description =
-          "Lets the checkpoint cover events once they are in a pipe, where a consumer that exits"
-              + " loses them.")
-  private boolean acknowledgesOnWrite;
-
-  @Option(
       names = "--name",
       paramLabel = "NAME",
       description =
-          "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered).")
+          "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered)."
+              + " With --checkpoint, it stops any other reader that has this name and a checkpoint.")
   private String name = ReaderRecord.DEFAULT_NAME;
 
   @Override
@@ -132,10 +134,11 @@ final class StreamCommand implements Callable<Integer> {
   }
 
   private int printEvents(GracefulStop stop) throws InterruptedException {
-    try (ChangeStreamReader reader = ChangeStreamReader.open(cluster.getPath(), createOptions())) {
+    try (CheckpointLock _ = prepareDestination();
+        ChangeStreamReader reader = ChangeStreamReader.open(cluster.getPath(), createOptions())) {
       copyEvents(reader, stop);
       return ExitStatus.SUCCESS;
-    } catch (PositionPrunedException e) {
+    } catch (PositionPrunedException | AmbiguousTimeException e) {
       return reportFailure(e.getMessage(), ExitStatus.POSITION_PRUNED);
     } catch (UnloggedChangeException e) {
       return reportFailure(e.getMessage(), ExitStatus.FAILURE);
@@ -196,21 +199,17 @@ final class StreamCommand implements Callable<Integer> {
     }
   }
 
-  private void checkDestination() throws IOException {
-    if (checkpointFile == null && (command != null || acknowledgesOnWrite)) {
-      throw new IllegalArgumentException("--exec and --ack-on-write need --checkpoint");
+  /** Returns the lock on the checkpoint file, if there is one. */
+  private @Nullable CheckpointLock prepareDestination() throws IOException {
+    if (checkpointFile == null && command != null) {
+      throw new IllegalArgumentException("--exec needs --checkpoint");
     }
-    if (command != null && acknowledgesOnWrite) {
-      throw new IllegalArgumentException("--exec and --ack-on-write exclude each other");
-    }
-    if (checkpointFile != null
-        && command == null
-        && !acknowledgesOnWrite
-        && StandardOutputSink.isPipe()) {
+    if (checkpointFile != null && command == null && StandardOutputSink.isPipe()) {
       throw new IllegalArgumentException(
           "--checkpoint on a pipe would skip the events that the consumer has not stored when it"
-              + " exits. Run the consumer with --exec COMMAND, or accept that loss with --ack-on-write");
+              + " exits. Run the consumer with --exec COMMAND, or append the events to a file");
     }
+    return checkpointFile == null ? null : CheckpointFile.lock(checkpointFile);
   }
 
   private String describeShards(Checkpoint start) {
@@ -237,12 +236,12 @@ final class StreamCommand implements Callable<Integer> {
   }
 
   private ReaderOptions createOptions() throws IOException {
-    checkDestination();
     ReaderOptions options =
         new ReaderOptions(name)
             .untilNow(until == End.NOW)
             .snapshotDefinitions(true)
             .acceptUnloggedChanges(unloggedTables)
+            .acceptAddedTables(acceptsAddedTables)
             .newNames(newNames);
     switch (from) {
       case "earliest" -> options.from(StartPoint.EARLIEST);

@@ -3,18 +3,24 @@ package io.schemalog.client;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.ssl.SslContext;
+import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.ConnectionAttribute;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.AddressResolver;
 import io.schemalog.protocol.transport.IoThread;
 import java.io.IOException;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +41,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   }
 
   private final MysqlEndpoint endpoint;
-  private final Login login;
+  private final ClientLogin login;
   private final CompletableFuture<MysqlConnection> loginFuture = new CompletableFuture<>();
   private final PacketAssembler assembler = new PacketAssembler();
   private final PacketWriter writer = new PacketWriter();
@@ -52,7 +58,19 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
 
   private MysqlConnection(MysqlEndpoint endpoint, String database) {
     this.endpoint = endpoint;
-    this.login = new Login(endpoint, database);
+    SslContext tls = endpoint.tls();
+    Address address = endpoint.address();
+    this.login =
+        new ClientLogin(
+            new ClientLogin.Options(
+                endpoint.user(),
+                endpoint.password(),
+                database,
+                0,
+                Map.of(ConnectionAttribute.READS_RESULT_METADATA, "1")),
+            tls == null
+                ? null
+                : tls.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port()));
   }
 
   /** Connects and logs in. */
@@ -179,7 +197,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     }
     switch (state) {
       case LOGIN -> {
-        if (login.handlePacket(requireNonNull(channel), packet)) {
+        if (packet.peekInt1() == Marker.ERROR) {
+          throw new IOException(endpoint + " refused the login: " + ServerError.decode(packet));
+        }
+        if (login.handlePacket(requireNonNull(channel), packet, assembler.getNextSequence())) {
           state = State.IDLE;
           loginFuture.complete(this);
         }

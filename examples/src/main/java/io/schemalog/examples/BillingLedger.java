@@ -1,6 +1,7 @@
 package io.schemalog.examples;
 
 import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.CheckpointLock;
 import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
@@ -29,6 +30,13 @@ public final class BillingLedger {
       System.exit(2);
     }
     Path ledgerFile = Path.of(arguments[1]);
+    try (CheckpointLock _ = CheckpointLock.acquire(ledgerFile)) {
+      updateLedger(Path.of(arguments[0]), ledgerFile, untilNow);
+    }
+  }
+
+  private static void updateLedger(Path clusterDirectory, Path ledgerFile, boolean untilNow)
+      throws IOException, InterruptedException {
     Ledger ledger = Ledger.read(ledgerFile);
     ReaderOptions options =
         new ReaderOptions("billing-ledger")
@@ -36,7 +44,7 @@ public final class BillingLedger {
             .resume(ledger.getCheckpoint())
             .tables(List.of(Ledger.TABLE))
             .untilNow(untilNow);
-    try (ChangeStreamReader reader = ChangeStreamReader.open(Path.of(arguments[0]), options)) {
+    try (ChangeStreamReader reader = ChangeStreamReader.open(clusterDirectory, options)) {
       while (!reader.isFinished()) {
         long commitNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
         while (!reader.isFinished() && System.nanoTime() - commitNanos < 0) {

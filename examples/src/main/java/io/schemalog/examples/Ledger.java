@@ -61,6 +61,7 @@ final class Ledger {
         addRow(shard, change.after(), BigDecimal.ONE);
       }
       case ChangeEvent.SchemaChanged change -> {
+        SnapshotRequiredException.checkTableKeepsItsName(change);
         ChangeEvent.ChangedTable table = change.tables().getFirst();
         if (table.rowSource() == null) {
           totalsByShard.remove(shard);

@@ -16,7 +16,8 @@ import java.util.List;
 /**
  * Indexes the words of one text column, and answers each word on standard input with the keys of
  * the rows that contain it. The index is in memory, so it needs no checkpoint: it starts from a
- * snapshot, and takes a new one whenever it cannot continue.
+ * snapshot, and takes a new one whenever it cannot continue. It follows a rename of the column, and
+ * exits at one of the table.
  *
  * <p>Usage: {@code SearchIndex CLUSTER_DIRECTORY TABLE COLUMN}.
  */

@@ -8,6 +8,8 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.stream.ChangeEvent.ChangedTable;
+import io.schemalog.stream.ChangeEvent.SchemaChanged;
+import io.schemalog.stream.TableOperation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -24,21 +26,34 @@ final class SnapshotRequiredException extends RuntimeException {
    * may be added, dropped or moved, and these may be moved or widened.
    */
   static void checkValuesAreKept(ChangedTable table, List<String> columns) {
+    columns.forEach(name -> checkValuesAreKept(table, name, name));
+  }
+
+  /** Like {@link #checkValuesAreKept(ChangedTable, List)}, for a column that may be renamed. */
+  static void checkValuesAreKept(ChangedTable table, String oldName, String newName) {
     TableDefinition before = table.before();
     TableDefinition after = table.after();
     if (!table.name().equals(table.rowSource()) || before == null || after == null) {
       throw new SnapshotRequiredException(
           table.name() + " now has the rows of " + table.rowSource());
     }
-    for (String name : columns) {
-      Column oldColumn = before.findColumn(name);
-      Column newColumn = after.findColumn(name);
-      if (oldColumn == null
-          || newColumn == null
-          || newColumn.id() != oldColumn.id()
-          || !keepsValues(oldColumn.type(), newColumn.type())) {
-        throw new SnapshotRequiredException(
-            table.name() + "." + name + " was replaced or converted");
+    Column oldColumn = before.findColumn(oldName);
+    Column newColumn = after.findColumn(newName);
+    if (oldColumn == null
+        || newColumn == null
+        || newColumn.id() != oldColumn.id()
+        || !keepsValues(oldColumn.type(), newColumn.type())) {
+      throw new SnapshotRequiredException(
+          table.name() + "." + oldName + " was replaced or converted");
+    }
+  }
+
+  /** Throws {@link IllegalStateException} if the rows move to a name that is not read. */
+  static void checkTableKeepsItsName(SchemaChanged change) {
+    for (TableOperation table : change.operations()) {
+      if (table.isRename() && table.after() != null && change.tables().getFirst().after() == null) {
+        throw new IllegalStateException(
+            table.previousName() + " was renamed to " + table.name() + "; read that table instead");
       }
     }
   }

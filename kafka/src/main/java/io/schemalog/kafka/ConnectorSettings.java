@@ -3,8 +3,9 @@ package io.schemalog.kafka;
 import static org.apache.kafka.common.config.ConfigDef.NO_DEFAULT_VALUE;
 
 import io.schemalog.kafka.record.RecordOptions;
-import io.schemalog.kafka.shard.OffsetMigration;
 import io.schemalog.kafka.shard.ShardOffset;
+import io.schemalog.kafka.shard.SourceSettings;
+import io.schemalog.kafka.sink.TableRules;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -14,6 +15,7 @@ import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Collection;
@@ -40,6 +42,8 @@ final class ConnectorSettings extends AbstractConfig {
   static final String ACCEPT_TYPE_CHANGES = "accept.type.changes";
   static final String ACCEPT_INVALID_DATES = "accept.invalid.dates";
   static final String ACCEPT_PARTIAL_COPIES = "accept.partial.copies";
+  static final String ACCEPT_UNFENCED_TASKS = "accept.unfenced.tasks";
+  static final String RESET_FIELDS = "reset.fields";
   static final String KEY_INCLUDES_SHARD = "key.includes.shard";
   static final String TOMBSTONES = "tombstones.on.delete";
   static final String HEARTBEAT_INTERVAL = "heartbeat.interval.ms";
@@ -130,6 +134,18 @@ final class ConnectorSettings extends AbstractConfig {
               Importance.LOW,
               "Globs of tables from whose sinks the rows that a cut-over omits are deleted by other means.")
           .define(
+              ACCEPT_UNFENCED_TASKS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether to run on a distributed worker without transactions, which is safe only if the Connect cluster never has a second worker.")
+          .define(
+              RESET_FIELDS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.LOW,
+              "Whether deleting the offsets also deletes the registered types of the topic prefix, because its topics and their sinks' tables are dropped.")
+          .define(
               KEY_INCLUDES_SHARD,
               ConfigDef.Type.BOOLEAN,
               null,
@@ -184,43 +200,33 @@ final class ConnectorSettings extends AbstractConfig {
         cluster.getDatabase(),
         getBoolean(TOMBSTONES),
         hasShardInKey,
-        createMatcher(getList(TABLES)),
-        createMatcher(getList(ACCEPT_KEY_CHANGES)),
-        createMatcher(getList(ACCEPT_DDL_CHANGES)),
-        createMatcher(getList(ACCEPT_TYPE_CHANGES)),
         // Stand-in servers store no invalid date, so their date fields can keep a default.
-        table -> !isMysql || acceptsInvalidDates.test(table),
-        createMatcher(getList(ACCEPT_PARTIAL_COPIES)),
-        createMatcher(getList(ACCEPT_UNLOGGED)));
+        table -> !isMysql || acceptsInvalidDates.test(table));
   }
 
-  OffsetMigration.Target createMigrationTarget(RecordOptions options) {
-    return new OffsetMigration.Target(
-        getReaderName(),
-        getStart(),
+  SourceSettings createSourceSettings(RecordOptions options) {
+    return new SourceSettings(
+        getConnectorName(),
+        getString(TOPIC_PREFIX),
+        parseStart(getString(START)),
         getList(TABLES),
         getList(ACCEPT_DDL_CHANGES),
+        getList(ACCEPT_UNLOGGED),
         getBoolean(NEW_NAMES),
-        options.acceptsKeyChange(),
-        options.acceptsDdlChange());
+        options.hasShardInKey(),
+        Duration.ofMillis(getInt(HEARTBEAT_INTERVAL)),
+        new TableRules(
+            createMatcher(getList(TABLES)),
+            createMatcher(getList(ACCEPT_KEY_CHANGES)),
+            createMatcher(getList(ACCEPT_DDL_CHANGES)),
+            createMatcher(getList(ACCEPT_TYPE_CHANGES)),
+            // The sinks of such a table already keep rows that MySQL has removed without events.
+            createMatcher(getList(ACCEPT_PARTIAL_COPIES))
+                .or(createMatcher(getList(ACCEPT_UNLOGGED)))));
   }
 
-  StartPoint getStart() {
-    return parseStart(getString(START));
-  }
-
-  private String getReaderName() {
-    return "kafka-" + getString(TOPIC_PREFIX);
-  }
-
-  /** Returns the options of the reader of one of a task's {@code shardCount} shards. */
-  ReaderOptions createReaderOptions(int shardCount) {
-    return new ReaderOptions(getReaderName())
-        .from(getStart())
-        .tables(getList(TABLES))
-        .newNames(getBoolean(NEW_NAMES))
-        .acceptUnloggedChanges(getList(ACCEPT_UNLOGGED))
-        .bufferBytes(ReaderOptions.DEFAULT_BUFFER_BYTES / shardCount);
+  String getConnectorName() {
+    return String.valueOf(originals().get("name"));
   }
 
   private static ClusterDirectory openDirectory(String path) {

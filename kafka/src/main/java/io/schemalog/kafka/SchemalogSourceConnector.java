@@ -8,7 +8,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.config.Config;
 import org.apache.kafka.common.config.ConfigDef;
+import org.apache.kafka.common.config.ConfigValue;
 import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
@@ -25,6 +27,7 @@ public final class SchemalogSourceConnector extends SourceConnector {
 
   @Override
   public void start(Map<String, String> connectorProperties) {
+    PropertyCheck.requireNoErrors(connectorProperties);
     properties = connectorProperties;
     shardCount = new ConnectorSettings(properties).openDirectory().config().shardCount();
   }
@@ -45,6 +48,15 @@ public final class SchemalogSourceConnector extends SourceConnector {
     return tasks;
   }
 
+  @Override
+  public Config validate(Map<String, String> connectorProperties) {
+    List<ConfigValue> values = new ArrayList<>(super.validate(connectorProperties).configValues());
+    PropertyCheck.findErrors(connectorProperties)
+        .forEach(
+            (name, error) -> values.add(new ConfigValue(name, null, List.of(), List.of(error))));
+    return new Config(values);
+  }
+
   /** Transactions fence a replaced task. A restart still repeats a partly written transaction. */
   @Override
   public ExactlyOnceSupport exactlyOnceSupport(Map<String, String> connectorProperties) {
@@ -60,6 +72,16 @@ public final class SchemalogSourceConnector extends SourceConnector {
         && ConnectorSettings.canShareKeys(settings.openDirectory().config())) {
       throw new ConnectException(
           "Set key.includes.shard first: true if the offsets have shard_in_key=true, and otherwise false");
+    }
+    List<Integer> resetShards =
+        offsets.entrySet().stream()
+            .filter(entry -> entry.getValue() == null && entry.getKey() != null)
+            .map(entry -> String.valueOf(entry.getKey().get("shard")))
+            .filter(shard -> shard.matches("\\d{1,9}"))
+            .map(Integer::valueOf)
+            .toList();
+    if (resetShards.size() == offsets.size()) {
+      RegistryCleanup.deleteRegistries(settings, resetShards);
     }
     return true;
   }

@@ -164,6 +164,10 @@ public final class ClusterInitializer {
   private static void writeMysqlLogin(Path directory, MysqlFile.Content mysql) throws IOException {
     PrivateFiles.write(ClusterDirectory.getMysqlPasswordFile(directory), mysql.password());
     PrivateFiles.write(ClusterDirectory.getMysqlSslModeFile(directory), mysql.sslMode().name());
+    for (Map.Entry<String, String> account : mysql.accountPasswords().entrySet()) {
+      PrivateFiles.write(
+          ClusterDirectory.getAccountPasswordFile(directory, account.getKey()), account.getValue());
+    }
     Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory);
     if (mysql.authority() == null) {
       Files.deleteIfExists(authorityFile);

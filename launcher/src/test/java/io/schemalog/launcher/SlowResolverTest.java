@@ -14,7 +14,6 @@ import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import java.net.InetAddress;
@@ -103,9 +102,7 @@ final class SlowResolverTest {
       assertThat(client.call(healthy, 2L, TIMEOUT)).succeedsWithin(TIMEOUT).isEqualTo(2L);
 
       OUTAGES.put(directory.config().getNode(healthy).address().host(), outage);
-      assertThat(new RpcClient<>(loop, ECHO).getPeerRevision(healthy, TIMEOUT))
-          .succeedsWithin(TIMEOUT)
-          .isEqualTo(Protocol.REVISION);
+      assertThat(new RpcClient<>(loop, ECHO).connect(healthy, TIMEOUT)).succeedsWithin(TIMEOUT);
 
       assertThat(blocked).isNotDone();
       outage.complete(null);

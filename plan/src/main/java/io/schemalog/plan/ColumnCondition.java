@@ -32,12 +32,6 @@ public record ColumnCondition(
     if (operator != Operator.IN && !KeyValues.supportsRanges(type)) {
       return null;
     }
-    if (type.collation() != null && hasNumericOrDateBound(evaluator)) {
-      return null;
-    }
-    if (type.family() == TypeKind.Family.DATE || type.family() == TypeKind.Family.DATETIME) {
-      checkListedDates(conjunct, evaluator);
-    }
     List<Object> keyValues = new ArrayList<>(values.size());
     for (Expression value : values) {
       if (type.kind() == TypeKind.DOUBLE
@@ -54,29 +48,6 @@ public record ColumnCondition(
       }
     }
     return KeyValues.hasBoundedKeys(keyValues, type) ? keyValues : null;
-  }
-
-  /** With such a bound, BETWEEN compares neither bound in the order of a text key. */
-  private boolean hasNumericOrDateBound(Evaluator evaluator) {
-    return conjunct instanceof Expression.Call call
-        && call.operator() == Operator.BETWEEN
-        && call.operands().stream()
-            .skip(1)
-            .map(bound -> OperandKind.inferKnownKind(bound, evaluator))
-            .anyMatch(kind -> kind == OperandKind.NUMBER || kind.isDate());
-  }
-
-  private static void checkListedDates(Expression condition, Evaluator evaluator) {
-    if (!(condition instanceof Expression.Call(Operator junction, List<Expression> operands, _))) {
-      return;
-    }
-    if (junction == Operator.OR) {
-      operands.forEach(operand -> checkListedDates(operand, evaluator));
-    } else if (junction == Operator.IN && operands.size() > 2) {
-      for (Expression value : operands.subList(1, operands.size())) {
-        Comparisons.checkListedDate(evaluator.evaluate(value, FieldValues.NONE));
-      }
-    }
   }
 
   private static List<ColumnCondition> extract(Expression conjunct) {

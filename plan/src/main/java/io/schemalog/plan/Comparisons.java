@@ -19,13 +19,8 @@ import org.jspecify.annotations.Nullable;
 final class Comparisons {
   private static final ColumnType DATETIME = ColumnType.of(TypeKind.DATETIME, 0, 6);
   private static final ColumnType TIME = ColumnType.of(TypeKind.TIME, 0, 6);
-  private static final Pattern NONZERO_OFFSET = Pattern.compile("[+-](?!00:00)\\d\\d:\\d\\d\\s*$");
-  private static final Pattern ZERO_TEXT = Pattern.compile("[0 :.-]*+");
   private static final Pattern SUFFIXED_DATE =
       Pattern.compile("\\s*+\\d[\\d\\p{Punct} T]{5,40}[A-Za-z]++\\s*+");
-
-  /** Stands for MySQL's 0000-00-00, which precedes every date. */
-  private static final LocalDateTime ZERO_DATE = LocalDateTime.MIN;
 
   /** The kinds of value that compare with each other without a conversion. */
   private enum Category {
@@ -70,40 +65,23 @@ final class Comparisons {
     return convert(constant, null, category, type);
   }
 
-  /** Compares two strings of a BETWEEN whose other bound is a number. */
-  static int compareAsNumbers(
-      Object left, @Nullable ColumnType leftType, Object right, @Nullable ColumnType rightType) {
-    return Numbers.compare(convertToDouble(left, leftType), convertToDouble(right, rightType));
-  }
-
-  private static double convertToDouble(Object value, @Nullable ColumnType type) {
-    if (convertToNumber(value, type, null) instanceof Number number) {
-      return number.doubleValue();
-    } else if (value instanceof String text) {
-      return Double.parseDouble(NumericText.findPrefix(text, /* isInteger= */ false));
-    }
-    throw createRefusal(value, 0L);
-  }
-
   /**
-   * Converts a string of a BETWEEN or IN that has a date as another operand. In MySQL, an invalid
-   * date fails a write, is NULL as a date argument, and is otherwise the zero date. A literal
-   * cannot be told from an argument, so it is refused if {@code mayBeDateArgument}.
+   * Throws the error of a comparison of {@code constant} with any value of {@code kind}, and {@code
+   * type} if it is a field's.
    */
-  static LocalDateTime parseDateOrZero(Object value, boolean isWrite, boolean mayBeDateArgument) {
-    if (!(value instanceof String text)) {
-      throw createRefusal(value, ZERO_DATE);
+  static void checkConstant(
+      @Nullable Object constant, OperandKind kind, @Nullable ColumnType type) {
+    Category category =
+        switch (kind) {
+          case NUMBER -> Category.NUMBER;
+          case DATE, DATETIME -> Category.DATE;
+          case TIME -> Category.TIME;
+          case STRING, NULL -> Category.STRING;
+        };
+    if (constant != null && findCategory(convert(constant, null, category, type)) != category) {
+      throw Refusals.create(
+          "comparing " + kind.getLabel() + " with " + Refusals.describeType(constant));
     }
-    if (DateText.isNoDate(text)) {
-      if (isWrite) {
-        throw new SqlException(
-            SqlError.TRUNCATED_WRONG_VALUE,
-            "Incorrect datetime value: '" + text.substring(0, Math.min(text.length(), 128)) + "'");
-      } else if (!mayBeDateArgument || ZERO_TEXT.matcher(text).matches()) {
-        return ZERO_DATE;
-      }
-    }
-    return (LocalDateTime) parse(text, DATETIME);
   }
 
   private static Category findCategory(Object value) {
@@ -149,19 +127,20 @@ final class Comparisons {
         && Arithmetic.isLargeInteger(number)) {
       converted = new BigDecimal(number);
     }
-    if (otherKind == TypeKind.YEAR
-        && converted instanceof Number year
-        && year.doubleValue() < 100
-        && (year.doubleValue() > 0 || value instanceof String)) {
-      throw Refusals.create("comparing a YEAR with a year of fewer than four digits");
+    if (otherKind == TypeKind.YEAR) {
+      checkYear(value instanceof String ? value : converted);
     }
     return converted;
   }
 
-  /** Refuses a date among several values of IN that has a time-zone offset, which MySQL ignores. */
-  static void checkListedDate(@Nullable Object value) {
-    if (value instanceof String text && NONZERO_OFFSET.matcher(text).find()) {
-      throw Refusals.create("a time-zone offset among several values of IN; use OR");
+  /** Refuses a constant that MySQL would round, or expand to four digits, beside a YEAR. */
+  static void checkYear(@Nullable Object value) {
+    Number year = value instanceof String text ? Numbers.parse(text) : null;
+    year = value instanceof Number number ? number : year;
+    if (year != null
+        && (year.doubleValue() % 1 != 0
+            || (year.doubleValue() < 100 && (year.doubleValue() > 0 || value instanceof String)))) {
+      throw Refusals.create("a YEAR beside a year with a fraction or fewer than four digits");
     }
   }
 

@@ -10,16 +10,16 @@ import io.schemalog.catalog.collation.Collator;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.codec.MalformedDataException;
 import java.math.BigInteger;
+import java.time.Duration;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.temporal.Temporal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Evaluates expressions with the parameters of one execution. Values are those of {@link Values}; a
  * truth value is 1, 0 or NULL. A conversion that MySQL would make with a warning, or by rules that
- * are not implemented here, is refused, except for those of {@link NumericText}.
+ * are not implemented here, is refused. An expression must first pass {@link OperandCheck}.
  */
 public final class Evaluator {
 
@@ -57,6 +57,10 @@ public final class Evaluator {
 
   public Parameters getParameters() {
     return parameters;
+  }
+
+  boolean isWrite() {
+    return isWrite;
   }
 
   public WorkMeter getMeter() {
@@ -159,6 +163,13 @@ public final class Evaluator {
     return Values.fromEpochMicros(parameters.timestampMicros() / unitMicros * unitMicros);
   }
 
+  /** Like {@link #evaluate} for a constant, but a plain value is looked up without any charge. */
+  @Nullable Object getConstant(Expression constant) {
+    return constant instanceof Expression.Parameter(int index)
+        ? getParameter(index)
+        : evaluate(constant, FieldValues.NONE);
+  }
+
   private @Nullable Object getParameter(int index) {
     if (index >= parameters.values().length) {
       throw new MalformedDataException("parameter " + index + " of " + parameters.values().length);
@@ -247,37 +258,29 @@ public final class Evaluator {
       Expression.Call call,
       int rightIndex) {
     List<Expression> operands = call.operands();
-    if (call.operator() == Operator.BETWEEN && left != null && !(right instanceof String)) {
-      left = convertBesideNumericBound(left, call);
-    }
     if (left == null || right == null) {
       return operator == Operator.NULL_SAFE_EQUAL ? toTruth(left == null && right == null) : null;
     }
-    if (call.operator() == Operator.IN && operands.size() > 2 && left instanceof Temporal) {
-      Comparisons.checkListedDate(right);
+    if (operands.size() > 2 && left instanceof String && right instanceof Duration) {
+      // MySQL compares times only if the first operand is one.
+      right = new OperandText(this).formatValue(right, operands.get(rightIndex));
     }
     if (left instanceof Number && right instanceof String text) {
       right =
-          new NumericText(this, isWrite)
-              .convertText(text, operands.get(rightIndex), operands.get(0), call);
+          new NumericText(this).convertText(text, operands.get(rightIndex), operands.get(0), call);
     } else if (left instanceof String text && right instanceof Number) {
       left =
-          new NumericText(this, isWrite)
-              .convertText(text, operands.get(0), operands.get(rightIndex), call);
+          new NumericText(this).convertText(text, operands.get(0), operands.get(rightIndex), call);
     }
-    Integer typedOrder =
-        call.operator() == Operator.BETWEEN && Strings.isString(left) && Strings.isString(right)
-            ? compareBesideBound(left, right, operands, rightIndex)
-            : null;
     int order =
-        typedOrder != null
-            ? typedOrder
-            : Comparisons.compare(
-                left,
-                findComparedType(operands.get(0), left),
-                right,
-                findComparedType(operands.get(rightIndex), right),
-                resolveCollation(call.collation(), left, right));
+        Comparisons.compare(
+            left,
+            operands.size() > 2 && left instanceof Double
+                ? ColumnType.DOUBLE
+                : findComparedType(operands.get(0), left),
+            right,
+            findComparedType(operands.get(rightIndex), right),
+            resolveCollation(call.collation(), left, right));
     // MySQL ignores the scale in BETWEEN, and in IN with several values.
     if (order != 0
         && operands.size() == 2
@@ -296,49 +299,24 @@ public final class Evaluator {
         });
   }
 
-  /** One numeric bound makes both comparisons of {@code value} numeric. */
-  private Object convertBesideNumericBound(Object value, Expression.Call between) {
-    Object converted = value;
-    for (int index = 1; index <= 2 && converted instanceof String text; index++) {
-      Expression bound = between.operands().get(index);
-      if (OperandKind.inferKind(bound, this) == OperandKind.NUMBER) {
-        converted =
-            new NumericText(this, isWrite)
-                .convertText(text, between.operands().getFirst(), bound, between);
+  /** Converts the first operand of BETWEEN, whose two comparisons have one type. */
+  private Object convertBesideBounds(Object value, List<Expression> operands) {
+    if (operands.getFirst() instanceof Expression.Field
+        && operands.get(1).isConstant()
+        && operands.get(2).isConstant()) {
+      return value;
+    }
+    for (Expression bound : operands.subList(1, operands.size())) {
+      OperandKind kind = OperandKind.inferKind(bound, this);
+      if (value instanceof String text && kind == OperandKind.NUMBER) {
+        return Arithmetic.toOperand(text, null);
+      } else if (value instanceof String && kind.isDate()) {
+        return Comparisons.convertConstant(value, ColumnType.of(TypeKind.DATETIME));
+      } else if (value instanceof Number number && inferScale(bound).isApproximate()) {
+        return number.doubleValue();
       }
     }
-    return converted;
-  }
-
-  /**
-   * Compares two strings of a BETWEEN by the type of its other bound. Returns null if they are
-   * compared as text.
-   */
-  private @Nullable Integer compareBesideBound(
-      Object value, Object bound, List<Expression> operands, int boundIndex) {
-    OperandKind otherKind = OperandKind.inferKnownKind(operands.get(3 - boundIndex), this);
-    if (otherKind != OperandKind.NUMBER) {
-      return otherKind.isDate() ? compareAsDates(value, bound, operands, boundIndex) : null;
-    }
-    Expression valueOperand = operands.getFirst();
-    Expression boundOperand = operands.get(boundIndex);
-    if (isWrite) {
-      NumericText.checkUntruncated(value, valueOperand);
-      NumericText.checkUntruncated(bound, boundOperand);
-    }
-    return Comparisons.compareAsNumbers(
-        value, findType(valueOperand), bound, findType(boundOperand));
-  }
-
-  private int compareAsDates(Object left, Object right, List<Expression> operands, int rightIndex) {
-    // Any other first operand makes MySQL type the placeholders as strings.
-    boolean startsWithParameter = operands.getFirst() instanceof Expression.Parameter;
-    return Comparisons.parseDateOrZero(left, isWrite, startsWithParameter)
-        .compareTo(
-            Comparisons.parseDateOrZero(
-                right,
-                isWrite,
-                startsWithParameter && operands.get(rightIndex) instanceof Expression.Parameter));
+    return value;
   }
 
   /** A DOUBLE is converted to an integer only if it is constant, and not beside an aggregate. */
@@ -358,22 +336,8 @@ public final class Evaluator {
       return null;
     }
     boolean unknown = false;
-    // One date among the values makes all comparisons those of dates.
-    boolean comparesDates =
-        parameters.hasTypedStrings()
-            && value instanceof String
-            && !(operands.getFirst() instanceof Expression.Field)
-            && operands.stream()
-                .anyMatch(operand ->
-                    !(operand instanceof Expression.Parameter)
-                        && OperandKind.inferKind(operand, this).isDate());
-    if (comparesDates
-        && operands.stream()
-            .anyMatch(operand -> OperandKind.inferKind(operand, this) == OperandKind.NUMBER)) {
-      throw Refusals.create("comparing a string with both dates and numbers in IN; use OR");
-    }
     Collation collation = resolveCollation(call.collation());
-    Collator collator = comparesDates ? null : Strings.findTextCollator(value, collation);
+    Collator collator = Strings.findTextCollator(value, collation);
     // Each comparison without the collator may convert the whole value again.
     int conversionWork =
         value instanceof String || (value instanceof byte[] && !collation.equals(Collation.BINARY))
@@ -388,11 +352,6 @@ public final class Evaluator {
         continue;
       }
       meter.addWork(item == null || index == 1 ? 0 : conversionWork);
-      if (comparesDates
-          && item instanceof String
-          && compareAsDates(value, item, operands, index) == 0) {
-        return TRUE;
-      }
       Long equal = compareValues(Operator.EQUAL, value, item, call, index);
       if (TRUE.equals(equal)) {
         return TRUE;
@@ -404,6 +363,7 @@ public final class Evaluator {
 
   private @Nullable Long evaluateBetween(Expression.Call call, FieldValues row) {
     Object value = evaluate(call.operands().getFirst(), row);
+    value = value == null ? null : convertBesideBounds(value, call.operands());
     Long aboveLower = evaluateComparison(Operator.GREATER_OR_EQUAL, value, call, 1, row);
     Long belowUpper = evaluateComparison(Operator.LESS_OR_EQUAL, value, call, 2, row);
     if (FALSE.equals(aboveLower) || FALSE.equals(belowUpper)) {
@@ -415,10 +375,7 @@ public final class Evaluator {
   /** Evaluates an operand of LIKE, in which COALESCE may have converted a string argument. */
   private @Nullable Object evaluateText(Expression operand, FieldValues row) {
     Object value = evaluate(operand, row);
-    return value != null
-            && !Strings.isString(value)
-            && operand instanceof Expression.Call call
-            && call.operator() == Operator.COALESCE
+    return value != null && !Strings.isString(value) && Alternatives.isCoalesce(operand)
         ? new OperandText(this).formatValue(value, operand)
         : value;
   }
@@ -442,12 +399,6 @@ public final class Evaluator {
   private @Nullable Number evaluateNumber(Expression expression, FieldValues row) {
     if (!(expression instanceof Expression.Call call && call.operator().isArithmetic())) {
       Object value = evaluate(expression, row);
-      if (isWrite
-          && expression instanceof Expression.Parameter
-          && value instanceof String text
-          && Numbers.parse(text) == null) {
-        throw NumericText.createTruncationError(text);
-      }
       return value == null ? null : Arithmetic.toOperand(value, findType(expression));
     }
     Number left = evaluateNumber(call.operands().get(0), row);

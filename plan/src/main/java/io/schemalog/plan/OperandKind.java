@@ -6,12 +6,18 @@ import java.time.LocalDateTime;
 
 /** The kind of value that an expression has in every row, from which COALESCE takes its own. */
 enum OperandKind {
-  NULL,
-  NUMBER,
-  DATE,
-  DATETIME,
-  TIME,
-  STRING;
+  NULL("NULL"),
+  NUMBER("a number"),
+  DATE("a DATE"),
+  DATETIME("a DATETIME"),
+  TIME("a TIME"),
+  STRING("a string");
+
+  private final String label;
+
+  OperandKind(String label) {
+    this.label = label;
+  }
 
   static OperandKind inferKind(Expression expression, Evaluator evaluator) {
     return switch (expression) {
@@ -41,46 +47,39 @@ enum OperandKind {
             default -> NUMBER;
           };
       default ->
-          switch (evaluator.evaluate(expression, FieldValues.NONE)) {
+          switch (evaluator.getConstant(expression)) {
             case null -> NULL;
             case Number _ -> NUMBER;
             case LocalDate _ -> DATE;
             case LocalDateTime _ -> DATETIME;
             case Duration _ -> TIME;
-            default ->
-                expression instanceof Expression.Parameter
-                        && !evaluator.getParameters().hasTypedStrings()
-                    ? NULL
-                    : STRING;
+            default -> STRING;
           };
     };
   }
 
-  /** Like {@link #inferKind}, but STRING for a COALESCE whose strings have no known type. */
-  static OperandKind inferKnownKind(Expression expression, Evaluator evaluator) {
-    return expression instanceof Expression.Call call
-            && call.operator() == Operator.COALESCE
-            && !evaluator.getParameters().hasTypedStrings()
-        ? STRING
-        : inferKind(expression, evaluator);
-  }
-
+  /** Any mix of families is text. {@link OperandCheck} allows few of them. */
   private static OperandKind combineKinds(OperandKind first, OperandKind second) {
     if (first == NULL || second == NULL || first == second) {
       return first == NULL ? second : first;
-    } else if (!first.isTemporal() || !second.isTemporal()) {
-      return STRING;
-    } else if (first == TIME || second == TIME) {
-      throw Refusals.create("COALESCE or IFNULL of a TIME and a date");
     }
-    return DATETIME;
+    return first.hasFamilyOf(second) ? DATETIME : STRING;
   }
 
-  private boolean isTemporal() {
-    return this == DATE || this == DATETIME || this == TIME;
+  String getLabel() {
+    return label;
+  }
+
+  /** Returns whether this is a number, a date or a time. */
+  boolean isTyped() {
+    return this != NULL && this != STRING;
   }
 
   boolean isDate() {
     return this == DATE || this == DATETIME;
+  }
+
+  boolean hasFamilyOf(OperandKind other) {
+    return this == other || (isDate() && other.isDate());
   }
 }

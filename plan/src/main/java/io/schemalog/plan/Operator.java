@@ -32,7 +32,7 @@ public enum Operator {
   CURRENT_DATE(0, 0),
   /**
    * Converts a date to DATETIME, and gives it or a TIME the second operand's number of fractional
-   * digits. It has no SQL syntax, and 0.4.0 cannot decode it.
+   * digits. It has no SQL syntax.
    */
   WIDEN_TIME(2, 2);
 

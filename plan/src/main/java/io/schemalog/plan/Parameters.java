@@ -6,6 +6,7 @@ import io.schemalog.catalog.value.EncodedText;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  *     mode {@code NO_AUTO_VALUE_ON_ZERO}
  * @param allowsDivisionByZero whether it gives NULL in a write, as without the SQL mode {@code
  *     ERROR_FOR_DIVISION_BY_ZERO}
- * @param hasTypedStrings whether a string in COALESCE or beside a computed number is known to be
- *     text. Otherwise it may be a prepared number or date, as 0.4.0 sends it.
+ * @param argumentIndexes the {@code values} that are arguments of a prepared statement, which
+ *     {@link OperandCheck} may convert; it is not modified
  */
 public record Parameters(
     @Nullable Object[] values,
@@ -34,18 +35,18 @@ public record Parameters(
     boolean countFoundRows,
     boolean storesZeroKey,
     boolean allowsDivisionByZero,
-    boolean hasTypedStrings) {
+    BitSet argumentIndexes) {
   /** The keyword DEFAULT in a row of an INSERT. */
   public static final Object DEFAULT = new Object();
+
+  /** The {@link #argumentIndexes} of a statement that is not prepared. */
+  public static final BitSet NO_ARGUMENTS = new BitSet(0);
 
   private static final int PLAIN_TAG = 0;
   private static final int BINARY_LITERAL_TAG = 1;
   private static final int DEFAULT_TAG = 2;
   private static final int ENCODED_TEXT_TAG = 3;
-
-  // These bits replace the collation's index, and precede its name. 0.4.0 ignores them.
-  private static final int HAS_TYPED_STRINGS = 32;
-  private static final int ALLOWS_DIVISION_BY_ZERO = 64;
+  private static final int ARGUMENT_TAG = 4;
 
   /** The drivers' default collations are encoded as their index here, and others by name. */
   private static final List<Collation> COMMON_COLLATIONS =
@@ -69,7 +70,7 @@ public record Parameters(
         /* countFoundRows= */ false,
         /* storesZeroKey= */ false,
         /* allowsDivisionByZero= */ false,
-        /* hasTypedStrings= */ false);
+        NO_ARGUMENTS);
   }
 
   public Parameters withValues(@Nullable Object[] newValues, List<@Nullable Object[]> newRows) {
@@ -86,7 +87,19 @@ public record Parameters(
         countFoundRows,
         storesZeroKey,
         allowsDivisionByZero,
-        hasTypedStrings);
+        argumentIndexes);
+  }
+
+  public Parameters withArgumentIndexes(BitSet indexes) {
+    return new Parameters(
+        values,
+        rows,
+        timestampMicros,
+        connectionCollation,
+        countFoundRows,
+        storesZeroKey,
+        allowsDivisionByZero,
+        indexes);
   }
 
   /** The format is covered by the version of the plan that it accompanies. */
@@ -95,19 +108,14 @@ public record Parameters(
     writer.writeBoolean(countFoundRows);
     writer.writeBoolean(storesZeroKey);
     writer.writeLong(timestampMicros);
+    writer.writeBoolean(allowsDivisionByZero);
     int collationIndex = COMMON_COLLATIONS.indexOf(connectionCollation);
-    int flags =
-        (allowsDivisionByZero ? ALLOWS_DIVISION_BY_ZERO : 0)
-            | (hasTypedStrings ? HAS_TYPED_STRINGS : 0);
-    if (flags != 0 || collationIndex < 0) {
-      collationIndex = flags | COMMON_COLLATIONS.size();
-    }
-    writer.writeByte(collationIndex);
-    if (collationIndex >= COMMON_COLLATIONS.size()) {
+    writer.writeByte(collationIndex < 0 ? COMMON_COLLATIONS.size() : collationIndex);
+    if (collationIndex < 0) {
       writer.writeString(connectionCollation.name());
     }
-    encodeValues(values, writer);
-    writer.writeList(rows, Parameters::encodeValues);
+    encodeValues(values, argumentIndexes, writer);
+    writer.writeList(rows, (row, output) -> encodeValues(row, NO_ARGUMENTS, output));
     return writer.finish();
   }
 
@@ -121,14 +129,16 @@ public record Parameters(
     boolean countFoundRows = reader.readBoolean();
     boolean storesZeroKey = reader.readBoolean();
     long timestampMicros = reader.readLong();
+    boolean allowsDivisionByZero = reader.readBoolean();
     int collationIndex = reader.readByte();
     Collation collation =
         collationIndex < COMMON_COLLATIONS.size()
             ? COMMON_COLLATIONS.get(collationIndex)
             : new Collation(reader.readString());
-    @Nullable Object[] values = decodeValues(reader, false, beforeValues);
+    BitSet argumentIndexes = new BitSet(0);
+    @Nullable Object[] values = decodeValues(reader, argumentIndexes, beforeValues);
     List<@Nullable Object[]> rows =
-        reader.readList(input -> decodeValues(input, true, beforeValues));
+        reader.readList(input -> decodeValues(input, null, beforeValues));
     reader.requireEnd();
     return new Parameters(
         values,
@@ -137,13 +147,15 @@ public record Parameters(
         collation,
         countFoundRows,
         storesZeroKey,
-        (collationIndex & ALLOWS_DIVISION_BY_ZERO) != 0,
-        (collationIndex & HAS_TYPED_STRINGS) != 0);
+        allowsDivisionByZero,
+        argumentIndexes);
   }
 
-  private static void encodeValues(@Nullable Object[] values, ByteWriter writer) {
+  private static void encodeValues(
+      @Nullable Object[] values, BitSet argumentIndexes, ByteWriter writer) {
     writer.writeVarInt(values.length);
-    for (Object value : values) {
+    for (int index = 0; index < values.length; index++) {
+      Object value = values[index];
       if (value instanceof BinaryLiteral literal) {
         writer.writeByte(BINARY_LITERAL_TAG);
         writer.writeBytes(literal.bytes());
@@ -154,14 +166,15 @@ public record Parameters(
       } else if (DEFAULT.equals(value)) {
         writer.writeByte(DEFAULT_TAG);
       } else {
-        writer.writeByte(PLAIN_TAG);
+        writer.writeByte(argumentIndexes.get(index) ? ARGUMENT_TAG : PLAIN_TAG);
         Values.encode(value, writer);
       }
     }
   }
 
+  /** {@code argumentIndexes} is null for a row, which has no argument but may have DEFAULT. */
   private static @Nullable Object[] decodeValues(
-      ByteReader reader, boolean defaultAllowed, IntConsumer beforeValues) {
+      ByteReader reader, @Nullable BitSet argumentIndexes, IntConsumer beforeValues) {
     int valueCount = reader.readLength();
     beforeValues.accept(valueCount);
     @Nullable Object[] values = new Object[valueCount];
@@ -169,11 +182,14 @@ public record Parameters(
       int tag = reader.readByte();
       if (tag == PLAIN_TAG) {
         values[index] = Values.decode(reader);
+      } else if (tag == ARGUMENT_TAG && argumentIndexes != null) {
+        values[index] = Values.decode(reader);
+        argumentIndexes.set(index);
       } else if (tag == BINARY_LITERAL_TAG) {
         values[index] = new BinaryLiteral(reader.readBytes());
       } else if (tag == ENCODED_TEXT_TAG) {
         values[index] = new EncodedText(reader.readString(), reader.readBytes());
-      } else if (tag == DEFAULT_TAG && defaultAllowed) {
+      } else if (tag == DEFAULT_TAG && argumentIndexes == null) {
         values[index] = DEFAULT;
       } else {
         throw new MalformedDataException("unexpected parameter tag " + tag);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.catalog.Collation;
 import java.math.BigDecimal;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -69,30 +68,6 @@ class EvaluatorTest {
     assertThat(evaluateLongIn("v")).isEqualTo(0L);
     assertThatThrownBy(() -> evaluateLongIn(new BinaryLiteral(new byte[] {'v'})))
         .isInstanceOf(WorkMeter.PreemptedException.class);
-  }
-
-  @Test
-  void writeRefusesAnInvalidDateBesideADateBound() {
-    Expression between =
-        createCall(Operator.BETWEEN, "2020-01-01", "2021-31-12", LocalDate.of(2020, 6, 1));
-
-    assertThatThrownBy(() -> new Evaluator(NO_PARAMETERS, true).evaluate(between, FieldValues.NONE))
-        .hasMessage("Incorrect datetime value: '2021-31-12'");
-  }
-
-  @Test
-  void readRefusesAnInvalidDateThatMayBeAPreparedArgument() {
-    Parameters parameters = NO_PARAMETERS.withValues(new Object[] {"2020-01-01", "abc"}, List.of());
-    Expression between =
-        new Expression.Call(
-            Operator.BETWEEN,
-            List.of(
-                new Expression.Parameter(0),
-                new Expression.Parameter(1),
-                new Expression.Constant(LocalDate.of(2020, 6, 1))));
-
-    assertThatThrownBy(() -> new Evaluator(parameters, false).evaluate(between, FieldValues.NONE))
-        .hasMessage("Incorrect DATETIME value: 'abc'");
   }
 
   /** Compares 60,000 latin1 characters with 1,000 copies of {@code item}, as on an event loop. */

@@ -117,19 +117,9 @@ public interface ReplicatedLog {
    */
   long lagMillis();
 
-  /** Returns what this member adds to the machine's clock when it stamps an entry. */
-  default long getClockCorrectionMillis() {
-    return 0;
-  }
-
-  default TimeLookup createTimeLookup(long timeMillis) {
-    return new TimeLookup(
-        reader(), timeMillis, 0, /* isUnambiguous= */ false, /* wasSkipped= */ false, 0);
-  }
-
-  /** Returns a term since which no restore has raised {@link #term}. */
-  default long getLastJumpTerm() {
-    return term();
+  /** Returns the time of the clock by which this member stamps entries. */
+  default long readClockMillis() {
+    return System.currentTimeMillis();
   }
 
   /** Returns for how long written entries have waited without any sync ending. */

@@ -46,7 +46,8 @@ final class KeyReservingCaller implements PrimaryCaller {
                 batch.validateOnly(),
                 batch.requiresExactValues(),
                 batch.encodedChanges().stream().map(this::reserveKeys).toList(),
-                batch.deadlineNanos())
+                batch.deadlineNanos(),
+                Map.of())
             : request);
   }
 

@@ -6,6 +6,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.DdlResolver;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,19 +111,26 @@ record MysqlAudit(
             .map(name -> "table " + name);
   }
 
-  /** Names a part of {@code effects}, by table, that DDL which is not yet saved has changed. */
-  Optional<String> findUnsavedUndo(Map<String, TableEffect> effects) {
-    Set<String> names = new TreeSet<>(effects.keySet());
-    names.addAll(ParsedScript.listTableNames(script.steps()));
+  /** Names a part of the script's tables that DDL which is not yet saved has changed. */
+  Optional<String> findUnsavedChange(String rolloutId) {
+    MysqlTexts mysql = new MysqlTexts(inspection.control(), inspection.shard());
+    Map<String, StatementTexts> stored = mysql.readStoredTexts(rolloutId);
+    Map<String, String> results = new HashMap<>();
+    script.listChangeIds(rolloutId).stream()
+        .flatMap(id -> Stream.ofNullable(stored.get(id)))
+        .forEach(texts -> results.putAll(texts.after()));
+    // A table that is as the rollout left it can still differ from the history in its spelling.
+    Set<String> names = new TreeSet<>(ParsedScript.listTableNames(script.steps()));
+    mysql.readTexts(results.keySet()).entrySet().stream()
+        .filter(results.entrySet()::contains)
+        .map(Map.Entry::getKey)
+        .forEach(names::remove);
     for (Map.Entry<String, InspectedTable> table : inspection.inspectTables(names).entrySet()) {
-      String name = table.getKey();
-      TableEffect effect = effects.get(name);
-      for (String part : table.getValue().differingParts().keySet()) {
-        if (part.equals(DefinitionParts.WHOLE_TABLE)) {
-          return Optional.of("table " + name);
-        } else if ((effect != null && effect.changesPart(part)) || hasClauseFor(name, part)) {
-          return Optional.of(part + " of table " + name);
-        }
+      for (String part : table.getValue().differingParts()) {
+        return Optional.of(
+            (part.equals(DefinitionParts.WHOLE_TABLE) ? "" : part + " of ")
+                + "table "
+                + table.getKey());
       }
     }
     return findUnsavedSwap();
@@ -133,12 +142,5 @@ record MysqlAudit(
         && table.definition().constraints().stream()
             .allMatch(other ->
                 other.kind() != Constraint.Kind.ENGINE || other.sql().equals("ENGINE=MYISAM"));
-  }
-
-  private boolean hasClauseFor(String table, String part) {
-    return script.steps().stream()
-        .filter(step -> step.resolver().listTableNames().contains(table))
-        .flatMap(step -> step.listAlterClauses().stream())
-        .anyMatch(clause -> part.equalsIgnoreCase(ClauseAudit.findPartName(clause)));
   }
 }

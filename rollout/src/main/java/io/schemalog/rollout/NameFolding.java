@@ -8,7 +8,6 @@ import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DdlStatement.AlterTable;
 import io.schemalog.sql.ddl.syntax.DdlStatement.CreateTable;
@@ -31,7 +30,7 @@ public final class NameFolding {
 
   /** Returns {@code script} with the names that the histories of the MySQL {@code shards} have. */
   static ParsedScript adaptScript(
-      ParsedScript script, DdlRules rules, List<Integer> shards, RolloutContext context) {
+      ParsedScript script, List<Integer> shards, RolloutContext context) {
     String name =
         ParsedScript.listTableNames(script.steps()).stream()
             .filter(written -> !written.equals(TableName.foldCase(written)))
@@ -59,7 +58,7 @@ public final class NameFolding {
           "only shards %s have lower_case_table_names, so %s names different tables; change them separately, with --shards"
               .formatted(ShardRanges.format(List.copyOf(foldingShards)), name));
     }
-    return script.withFoldedNames(rules);
+    return script.withFoldedNames();
   }
 
   /** Returns whether the MySQL primary of {@code shard} confirms that it folds names. */

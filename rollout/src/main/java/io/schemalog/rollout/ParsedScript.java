@@ -9,6 +9,7 @@ import io.schemalog.sql.ddl.ChangeResolver;
 import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiFunction;
 
 /**
  * Parsed statements, grouped into batches. A batch is a run of statements on disjoint tables, which
@@ -37,6 +39,12 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
     /** Returns the same id on every shard and in every attempt, which makes the step idempotent. */
     String getChangeId(String prefix) {
       return prefix + "." + index;
+    }
+
+    MysqlSettings getSettings() {
+      return resolver instanceof DdlResolver ddl
+          ? ddl.getRules().settings()
+          : MysqlSettings.DEFAULT;
     }
 
     List<ColumnRename> listColumnRenames() {
@@ -99,15 +107,18 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
   }
 
   /** Returns this script with its tables resolved under their names in lower case. */
-  ParsedScript withFoldedNames(DdlRules rules) {
+  ParsedScript withFoldedNames() {
+    return mapResolvers(
+        (_, ddl) -> ddl.withStatement(NameFolding.foldStatement(ddl.getStatement())));
+  }
+
+  /** Replaces the resolver of each DDL statement; {@code mapper} also gets the step's index. */
+  ParsedScript mapResolvers(BiFunction<Integer, DdlResolver, DdlResolver> mapper) {
     return groupSteps(
         steps.stream()
             .map(step ->
                 step.resolver() instanceof DdlResolver ddl
-                    ? new Step(
-                        step.index(),
-                        step.statement(),
-                        new DdlResolver(NameFolding.foldStatement(ddl.getStatement()), rules))
+                    ? new Step(step.index(), step.statement(), mapper.apply(step.index(), ddl))
                     : step)
             .toList(),
         aliasStepCount);

@@ -12,6 +12,8 @@ enum RecordKind {
   /** Written only in format 1, as SQL. It marks a rollout that started in that format. */
   UNDO,
   FLOORS,
+  /** The {@link ShardAgreement} of a rollout that release 0.5.0 or later has started. */
+  AGREEMENT,
   /** The pace that a {@code resume} has set. */
   PACE,
   REVERTED,

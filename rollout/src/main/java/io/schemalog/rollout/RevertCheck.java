@@ -11,16 +11,15 @@ import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
-import io.schemalog.sql.ddl.render.HistoryErrors;
-import io.schemalog.sql.revert.RetainedClauses;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.revert.Revert;
 import io.schemalog.sql.revert.RevertNotes;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -52,7 +51,6 @@ final class RevertCheck {
       Rollout rollout,
       RolloutPlan plan,
       boolean predatesArchive,
-      MysqlBaseline baseline,
       boolean allowBreaking,
       Set<Integer> revertedShards) {
     RevertCheck check = new RevertCheck();
@@ -77,31 +75,26 @@ final class RevertCheck {
                 String conflict =
                     "%s started before release 0.3.0, and the history that says what it changed has been pruned"
                         .formatted(rollout.id());
-                check.addShard(shard, new Revert(List.of(), List.of(), List.of(conflict)));
+                check.addConflicts(shard, List.of(conflict));
               } else {
-                HistoryErrors errors = baseline.fetchHistoryErrors(context, shard, rollout.id());
                 Revert revert =
                     ShardRevert.planRevert(
-                        context, rollout.id(), history, errors, ColumnAlignment.NONE);
+                        context, shard, rollout.id(), history, ColumnAlignment.NONE);
                 if (context.followsMysql()) {
                   check.addStorageNotes(rollout.id(), plan.getScript(shard), history.changes());
-                  check.addClauseConflicts(
-                      new MysqlInspection(context.control(), shard),
-                      rollout.id(),
-                      plan.getScript(shard),
-                      history,
-                      errors,
-                      revert);
+                  check.addConflicts(
+                      shard, listMissingTexts(context, shard, rollout.id(), plan, history, revert));
                 }
                 check.addShard(shard, revert);
                 check.addAffected(revert, history.current().tables());
-                check.addShard(
+                List<String> trialConflicts =
+                    ShardRevert.listTrialConflicts(context, shard, revert);
+                check.addConflicts(
                     shard,
-                    new Revert(
-                        List.of(),
-                        List.of(),
-                        ShardRevert.listValueConflicts(
-                            context, shard, revert, history.current().tables(), allowBreaking)));
+                    trialConflicts.isEmpty()
+                        ? ShardRevert.listValueConflicts(
+                            context, shard, revert, history.current().tables(), allowBreaking)
+                        : trialConflicts);
               }
             });
     return check;
@@ -134,44 +127,46 @@ final class RevertCheck {
             .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
             .outcomes()) {
       if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
-        addShard(
-            shard, new Revert(List.of(), List.of(), List.of(String.valueOf(error.getMessage()))));
+        addConflicts(shard, List.of(String.valueOf(error.getMessage())));
       }
     }
   }
 
-  /** The plan compares definitions, and so misses a change of only a clause that they omit. */
-  private void addClauseConflicts(
-      MysqlInspection inspection,
+  /**
+   * A statement that redefines a part may have changed only a clause that no recorded definition
+   * has. Releases before 0.5.0 stored no text that would show this.
+   */
+  private static List<String> listMissingTexts(
+      RolloutContext context,
+      int shard,
       String id,
-      ParsedScript script,
+      RolloutPlan plan,
       ControlResponse.RolloutChanges history,
-      HistoryErrors errors,
       Revert revert) {
-    if (!errors.isComplete() || !revert.conflicts().isEmpty()) {
-      return;
+    if (!revert.conflicts().isEmpty()) {
+      return List.of();
     }
-    Map<String, String> sqlByChangeId =
-        script.steps().stream()
-            .collect(
-                Collectors.toMap(step -> step.getChangeId(id), step -> step.statement().sql()));
-    List<RetainedClauses> tables =
-        ResolutionLock.callExclusively(() ->
-            RetainedClauses.listTables(
-                id, sqlByChangeId, history.changes(), history.current().tables(), revert));
-    Map<String, InspectedTable> inspected =
-        inspection.inspectTables(tables.stream().map(RetainedClauses::table).toList());
-    Map<String, Map<String, String>> originalClauses = errors.groupOmittedClauses();
-    for (RetainedClauses table : tables) {
-      InspectedTable current = inspected.get(table.table());
-      if (current != null) {
-        List<String> conflicts =
-            table.listConflicts(
-                originalClauses.getOrDefault(table.originalTable(), Map.of()),
-                current.mapClauseSql());
-        addShard(inspection.shard(), new Revert(List.of(), List.of(), conflicts));
-      }
-    }
+    Set<String> ids =
+        history.changes().stream()
+            .map(SavedChange::requestedId)
+            .collect(Collectors.toCollection(HashSet::new));
+    ids.removeAll(new MysqlTexts(context.control(), shard).readStoredTexts(id).keySet());
+    return plan.getScript(shard).steps().stream()
+        .filter(step -> ids.contains(step.getChangeId(id)))
+        .filter(step ->
+            step.listAlterClauses().stream()
+                .anyMatch(clause ->
+                    clause instanceof TableClause.ChangeColumn
+                        || clause instanceof TableClause.DropIndex
+                        || clause instanceof TableClause.DropConstraint))
+        .map(step ->
+            "MySQL's definition before [%s] is unknown, so undo that statement yourself"
+                .formatted(step.statement().sql()))
+        .toList();
+  }
+
+  private void addConflicts(int shard, List<String> conflicts) {
+    addShard(shard, new Revert(List.of(), List.of(), conflicts));
   }
 
   /** The history has neither partitions nor storage options, so only the script shows these. */

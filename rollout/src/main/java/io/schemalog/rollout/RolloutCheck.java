@@ -10,14 +10,19 @@ import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.sql.breaking.ObjectEffects;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.TableStorage;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The check before a rollout starts: its statements resolve on every shard, and it breaks nothing
@@ -30,7 +35,8 @@ record RolloutCheck(
     List<String> notes,
     boolean isBreaking,
     ColumnAlignment alignment,
-    List<UsageSubject> affected) {
+    List<UsageSubject> affected,
+    ShardAgreement agreement) {
   private static final int MAX_LISTED_CHANGES = 50;
 
   /** Shards on which a script resolves alike, with the {@code tables} of the first. */
@@ -105,18 +111,25 @@ record RolloutCheck(
               }
             });
     ScriptAnalysis analysis = new ScriptAnalysis();
+    ShardAgreement.Builder agreement = new ShardAgreement.Builder(plan.spec().tables());
+    groups.sort(Comparator.comparing(group -> Collections.min(group.shards())));
     for (Group group : groups) {
       OptimizerScheduler.recordSchemaChanges(group.script().steps().size());
+      InMemorySchema schema = new InMemorySchema(group.tables());
       try {
         analysis.addScript(
-            group.script(),
-            new InMemorySchema(group.tables()),
-            fetchStorage(context, group),
-            context.scheduler().now());
+            group.script(), schema, fetchStorage(context, group), context.scheduler().now());
       } catch (SqlException e) {
         throw RolloutPlan.addShard(Collections.min(group.shards()), e);
       }
+      agreement.addShards(group.shards(), schema.getTables());
+      if (context.followsMysql() && !group.script().steps().isEmpty()) {
+        ObjectEffects effects = new ObjectEffects(group.tables(), schema.getTables());
+        fetchDependents(context, group)
+            .forEach(dependents -> analysis.addDependents(effects, dependents));
+      }
     }
+    requireEqualResults(plan, groups.getFirst());
     // Aligning only some shards could set their columns apart from those of the others.
     boolean coversCluster =
         plan.scriptsByShard().size() == context.shardCount()
@@ -125,7 +138,88 @@ record RolloutCheck(
         analysis.listNotes(MAX_LISTED_CHANGES),
         analysis.isBreaking(),
         coversCluster && !context.followsMysql() ? alignment.build() : ColumnAlignment.NONE,
-        analysis.listAffected());
+        analysis.listAffected(),
+        agreement.build());
+  }
+
+  /** Throws if the settings of two shards give the tables of {@code group} different results. */
+  private static void requireEqualResults(RolloutPlan plan, Group group) {
+    List<RolloutSettings.Group> settings = plan.spec().settings().groups();
+    if (settings.size() < 2 || group.script().steps().isEmpty()) {
+      return;
+    }
+    int firstShard = settings.getFirst().shards().getFirst();
+    Map<String, TableVersion> expected = resolveScript(plan, firstShard, group.tables());
+    for (RolloutSettings.Group other : settings.subList(1, settings.size())) {
+      int shard = other.shards().getFirst();
+      resolveScript(plan, shard, group.tables())
+          .forEach((table, version) -> {
+            TableVersion first = expected.get(table);
+            List<String> lines =
+                ShardAgreement.describeDifferences(
+                    first == null ? null : first.definition(), version.definition());
+            if (!lines.isEmpty()) {
+              throw new SqlException(
+                  SqlError.ROLLOUT_STOPPED,
+                  "shards %d and %d would get different definitions of table %s (%s), because %s; state that part in the statement, or give the servers equal settings"
+                      .formatted(
+                          firstShard,
+                          shard,
+                          table,
+                          String.join("; ", lines),
+                          plan.spec().settings().describeDifferences(firstShard, shard)));
+            }
+          });
+    }
+  }
+
+  private static Map<String, TableVersion> resolveScript(
+      RolloutPlan plan, int shard, Map<String, TableVersion> tables) {
+    InMemorySchema schema = new InMemorySchema(tables);
+    for (ParsedScript.Step step : plan.getScript(shard).steps()) {
+      try {
+        schema.applyChanges(step.resolve(schema.getTables(), Instant.EPOCH));
+      } catch (SqlException e) {
+        throw RolloutPlan.addShard(shard, step.addLineTo(e));
+      }
+    }
+    return schema.getTables();
+  }
+
+  /** Returns the distinct answers of the group's shards, in the order of the shards. */
+  private static List<ControlResponse.Dependents> fetchDependents(
+      RolloutContext context, Group group) {
+    Map<ControlResponse.Dependents, Integer> firstShards = new ConcurrentHashMap<>();
+    ControlRequest request =
+        new ControlRequest.ListDependents(List.copyOf(group.tables().keySet()));
+    context
+        .scheduler()
+        .forEachConcurrently(
+            group.tables().isEmpty() ? List.<Integer>of() : group.shards(),
+            RolloutPlan.MAX_CONCURRENT_SHARDS,
+            shard ->
+                firstShards.merge(
+                    queryServer(context, shard, request, ControlResponse.Dependents.class),
+                    shard,
+                    Math::min));
+    return firstShards.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /**
+   * Throws a {@link SqlException} that names {@code shard} if its MySQL primary does not answer.
+   */
+  static <T extends ControlResponse> T queryServer(
+      RolloutContext context, int shard, ControlRequest query, Class<T> type) {
+    try {
+      return context.control().callPrimary(shard, query, type);
+    } catch (SqlException e) {
+      throw RolloutPlan.addShard(shard, e);
+    } catch (UncheckedIOException e) {
+      throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+    }
   }
 
   /**

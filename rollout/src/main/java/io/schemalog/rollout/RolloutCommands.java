@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -81,6 +82,7 @@ final class RolloutCommands {
         RolloutPlan.create(
             RolloutSpec.Origin.COMMAND,
             statements,
+            ddl.stream().map(statement -> statement.settings().mapMysqlAssignments()).toList(),
             request.shards(),
             new RolloutPace(request.duration(), request.maxReplicaLag()),
             request.pauseAfter(),
@@ -137,6 +139,7 @@ final class RolloutCommands {
         RolloutPlan.create(
             RolloutSpec.Origin.SESSION,
             List.of(new RolloutSpec.Statement(0, sql)),
+            List.of(Map.of()),
             List.of(),
             new RolloutPace(Duration.ZERO, null),
             0,
@@ -195,7 +198,7 @@ final class RolloutCommands {
     store.requireNotReverted(id);
     if (usageRequirement == null && store.findUsageRequirement(id).isPresent()) {
       throw new RolloutException(
-          "rollout %s was started with --require-unused-for, which a command before release 0.4.1 does not check again; resume it with a later one"
+          "rollout %s was started with --require-unused-for, which this request does not check again; use 'rollout resume'"
               .formatted(id));
     }
     Function<Rollout, RolloutStatus> transition =
@@ -389,13 +392,7 @@ final class RolloutCommands {
               .forEach(progress -> revertedShards.add(progress.shard()));
         });
     return RevertCheck.run(
-        context,
-        rollout,
-        plan,
-        store.predatesArchive(rollout.id()),
-        context.followsMysql() ? store.getMysqlBaseline(rollout.id()) : MysqlBaseline.UNKNOWN,
-        allowBreaking,
-        revertedShards);
+        context, rollout, plan, store.predatesArchive(rollout.id()), allowBreaking, revertedShards);
   }
 
   private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {

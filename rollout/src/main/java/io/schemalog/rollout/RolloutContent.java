@@ -1,6 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.catalog.Collation;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -8,13 +7,9 @@ import org.jspecify.annotations.Nullable;
  * What a rollout changes.
  *
  * @param revertedId the rollout that it undoes, in which case it has no statements of its own
- * @param defaultCollation the collation of a new table that declares none
  */
 public record RolloutContent(
-    List<String> statements,
-    List<String> tables,
-    @Nullable String revertedId,
-    Collation defaultCollation) {
+    List<String> statements, List<String> tables, @Nullable String revertedId) {
   static RolloutContent of(RolloutSpec spec) {
     return new RolloutContent(
         spec.scripts().stream()
@@ -22,7 +17,6 @@ public record RolloutContent(
             .map(RolloutSpec.Statement::sql)
             .toList(),
         spec.tables(),
-        spec.revertedId(),
-        spec.defaultCollation());
+        spec.revertedId());
   }
 }

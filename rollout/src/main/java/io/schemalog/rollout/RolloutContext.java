@@ -14,7 +14,6 @@ import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.control.VersionReference;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,16 +48,23 @@ record RolloutContext(
         : DdlRules.forCluster(shardCount, defaultCollation);
   }
 
-  /** Returns the collation of a new table that declares none. */
-  Collation fetchDefaultCollation() {
-    String name = followsMysql() ? fetchSourceStatus(0).databaseCollation() : "";
-    return name.isEmpty() ? Collation.SERVER_DEFAULT : new Collation(name);
-  }
-
   SourceStatus fetchSourceStatus(int shard) {
     return control
         .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
         .status();
+  }
+
+  /** Returns a context whose statements run on MySQL with the session {@code variables}. */
+  RolloutContext withSessionVariables(Map<String, String> variables) {
+    PrimaryCaller caller =
+        (shard, request) ->
+            control.callPrimary(
+                shard,
+                request instanceof ControlRequest.ApplySchemaChanges changes
+                    ? changes.withSessionVariables(variables)
+                    : request);
+    return new RolloutContext(
+        caller, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
   }
 
   /**
@@ -83,32 +89,9 @@ record RolloutContext(
         repeating, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
   }
 
-  /**
-   * Runs the changes of {@code request} in order, up to the first that is refused. A primary before
-   * release 0.4.1 keeps no order, so it gets them one at a time.
-   */
+  /** Runs the changes of {@code request} in order, up to the first that is refused. */
   List<ChangeOutcome> applyChanges(int shard, ControlRequest.ApplySchemaChanges request) {
-    try {
-      return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
-    } catch (SqlException e) {
-      if (e.error() != SqlError.NOT_SUPPORTED || request.encodedChanges().size() == 1) {
-        throw e;
-      }
-    }
-    List<ChangeOutcome> outcomes = new ArrayList<>();
-    for (byte[] change : request.encodedChanges()) {
-      ControlRequest.ApplySchemaChanges single =
-          new ControlRequest.ApplySchemaChanges(
-              request.epoch(),
-              request.validateOnly(),
-              request.requiresExactValues(),
-              List.of(change));
-      outcomes.add(
-          outcomes.isEmpty() || ChangeOutcome.isSuccess(outcomes.getLast())
-              ? applyChanges(shard, single).getFirst()
-              : new ChangeOutcome.Absent());
-    }
-    return outcomes;
+    return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
   }
 
   /**

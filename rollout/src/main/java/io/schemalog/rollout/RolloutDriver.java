@@ -9,6 +9,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -139,6 +140,7 @@ final class RolloutDriver {
       RolloutCheck check = RolloutCheck.run(context, plan);
       retryWhileUnreachable(() -> baselines.put(id, MysqlBaseline.fetch(context, plan)));
       requireClient();
+      retryWhileUnreachable(() -> TableAlignment.alignTables(context, id, plan));
       String revertedId = plan.spec().revertedId();
       if (revertedId != null) {
         store.cancelForRevert(revertedId, plan.spec().revertedEpoch());
@@ -254,6 +256,10 @@ final class RolloutDriver {
             retryWhileUnreachable(() ->
                 ShardAudit.findUndone(context, id, plan, getBaseline(id), saved.shard())
                     .ifPresent(error -> failure.set(recordFailure(saved, error)))));
+    // A revert restores each shard's own tables, which may have differed.
+    if (failure.get() == null && shards.size() > 1 && plan.spec().revertedId() == null) {
+      retryWhileUnreachable(() -> findDisagreement(shards).ifPresent(failure::set));
+    }
     if (failure.get() == null) {
       lease.setStatus(RolloutStatus.DONE, null);
     } else if (stoppedStatus == RolloutStatus.CANCELLED) {
@@ -261,6 +267,26 @@ final class RolloutDriver {
     } else {
       lease.setStatus(RolloutStatus.FAILED, failure.get());
     }
+  }
+
+  /**
+   * Marks the {@code shards} that differ from the others as failed, and returns the first error.
+   */
+  private Optional<SqlException> findDisagreement(List<ShardProgress> shards) {
+    ShardAgreement agreement = store.findAgreement(id).orElse(null);
+    if (agreement == null) {
+      TableAlignment.alignUpgradedTables(context, id, plan);
+      return Optional.empty();
+    }
+    Map<Integer, SqlException> errors = agreement.findDifferingShards(context, plan, shards);
+    List<SqlException> failures = new ArrayList<>();
+    for (ShardProgress progress : shards) {
+      SqlException error = errors.get(progress.shard());
+      if (error != null) {
+        failures.add(recordFailure(progress, error));
+      }
+    }
+    return failures.stream().findFirst();
   }
 
   private SqlException recordFailure(ShardProgress progress, SqlException error) {
@@ -319,6 +345,10 @@ final class RolloutDriver {
         if (epoch > FIRST_EPOCH) {
           task.recover(known);
         }
+        if (epoch > FIRST_EPOCH || !plan.spec().pace().duration().isZero()) {
+          // The check at the admission can be days old.
+          task.checkDependents();
+        }
         task.apply(alignment);
       });
     } catch (SqlException e) {
@@ -364,10 +394,9 @@ final class RolloutDriver {
     String revertedId = plan.spec().revertedId();
     return revertedId != null
         ? new ShardRevert(
-            waiting,
+            waiting.withSessionVariables(plan.spec().settings().mapRevertVariables(shard)),
             shard,
             revertedId,
-            getBaseline(revertedId),
             id,
             epoch,
             plan.spec().allowBreaking())

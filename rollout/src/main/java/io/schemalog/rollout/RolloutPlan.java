@@ -2,6 +2,7 @@ package io.schemalog.rollout;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutPace;
@@ -10,6 +11,7 @@ import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -27,32 +29,37 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
 
   /**
    * Returns the plan that runs {@code statements} on {@code selectedShards}, or on all if that is
-   * empty.
+   * empty. {@code assignments} has the MySQL variables that the script has set before each
+   * statement.
    */
   static RolloutPlan create(
       RolloutSpec.Origin origin,
       List<RolloutSpec.Statement> statements,
+      List<Map<String, String>> assignments,
       List<Integer> selectedShards,
       RolloutPace pace,
       int pauseAfter,
       boolean allowBreaking,
       boolean keepOldNames,
       RolloutContext context) {
-    DdlRules rules = context.createRules(context.fetchDefaultCollation());
+    DdlRules rules = context.createRules(Collation.SERVER_DEFAULT);
     ParsedScript ddl = ParsedScript.parse(statements, rules);
     List<Integer> shards =
         selectedShards.isEmpty()
             ? IntStream.range(0, context.shardCount()).boxed().toList()
             : List.copyOf(new TreeSet<>(selectedShards));
+    RolloutSettings settings = RolloutSettings.NONE;
     if (context.mysqlDatabase() != null) {
       ddl.requireMysqlRollout(context.mysqlDatabase());
-      ddl = NameFolding.adaptScript(ddl, rules, shards, context);
+      ddl = NameFolding.adaptScript(ddl, shards, context);
+      settings = RolloutSettings.fetch(context, shards, ddl, assignments);
     }
     RolloutAliases aliases =
         keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
     ParsedScript parsed = ddl.withAliases(aliases);
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
+    settings.applyToScripts(scriptsByShard);
     return new RolloutPlan(
         new RolloutSpec(
             origin,
@@ -65,7 +72,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             null,
             0,
             aliases,
-            null),
+            null,
+            settings),
         scriptsByShard);
   }
 
@@ -80,9 +88,10 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
               && !Set.copyOf(spec.tables())
                   .containsAll(ParsedScript.listTableNames(written.steps()));
       ParsedScript parsed =
-          (foldsNames ? written.withFoldedNames(rules) : written).withAliases(spec.aliases());
+          (foldsNames ? written.withFoldedNames() : written).withAliases(spec.aliases());
       script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
     }
+    spec.settings().applyToScripts(scriptsByShard);
     return new RolloutPlan(spec, scriptsByShard);
   }
 
@@ -105,7 +114,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             reverted.id(),
             reverted.epoch(),
             RolloutAliases.NONE,
-            null),
+            null,
+            spec.settings()),
         context);
   }
 
@@ -121,11 +131,12 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             new RolloutPace(Duration.ZERO, null),
             0,
             true,
-            context.fetchDefaultCollation(),
+            Collation.SERVER_DEFAULT,
             null,
             0,
             removal,
-            null),
+            null,
+            RolloutSettings.NONE),
         context);
   }
 

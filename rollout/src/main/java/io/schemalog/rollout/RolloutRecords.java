@@ -11,7 +11,7 @@ import java.util.function.Function;
 
 /** The versioned encoding of the values in {@link RolloutStore}. */
 final class RolloutRecords {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
 
   private RolloutRecords() {}
 

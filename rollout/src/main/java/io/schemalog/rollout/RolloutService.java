@@ -16,9 +16,12 @@ import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;
 import java.io.UncheckedIOException;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +29,6 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -85,7 +87,8 @@ public final class RolloutService implements SchemaChangeService {
   public void register(
       ServiceRegistry services,
       Supplier<Optional<String>> healthProblem,
-      LongFunction<CompletableFuture<RouterResponse.Interruption>> queryInterrupter) {
+      Function<RouterRequest.InterruptQuery, CompletableFuture<RouterResponse.Interruption>>
+          queryInterrupter) {
     RouterRequest.PROTOCOL.register(
         services,
         new RpcProtocol.Handler<>() {
@@ -95,23 +98,12 @@ public final class RolloutService implements SchemaChangeService {
               responder.accept(
                   new RouterResponse.Status(
                       ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
-            } else if (request instanceof RouterRequest.InterruptQuery(long connectionId)) {
-              queryInterrupter.apply(connectionId).thenAcceptAsync(responder, loop);
+            } else if (request instanceof RouterRequest.InterruptQuery interrupt) {
+              queryInterrupter.apply(interrupt).thenAcceptAsync(responder, loop);
             } else {
               CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
                   .thenAcceptAsync(responder, loop);
             }
-          }
-
-          @Override
-          public @Nullable RouterResponse findRevisionRefusal(
-              RouterRequest request, int peerRevision) {
-            return peerRevision == 0
-                    && request instanceof RouterRequest.CompleteRollout complete
-                    && !complete.dryRun()
-                ? new RouterResponse.Failed(
-                    "rollout complete of release 0.3.0 does not check for readers of the old names; use the current command")
-                : null;
           }
 
           @Override
@@ -141,6 +133,23 @@ public final class RolloutService implements SchemaChangeService {
    */
   public List<RolloutReport> listReports(Set<String> aliasRolloutIds) {
     return RolloutReporter.listReports(store, aliasRolloutIds);
+  }
+
+  /** Returns the tables of those {@code drifts} that MySQL shows as equal. Blocks. */
+  public Set<String> findEqualTables(Collection<TableDrift> drifts) {
+    return context.followsMysql()
+        ? new MysqlDrift(context.control()).findEqualTables(drifts)
+        : Set.of();
+  }
+
+  /** Reads what rollout {@code id} has saved on {@code shard}. Blocks. */
+  public ShardStep readStep(String id, int shard) {
+    return new ShardStep(
+        shard,
+        ShardRevert.fetchChanges(context, shard, id).changes().stream()
+            .filter(change -> id.equals(change.rolloutId()))
+            .toList(),
+        store.findAgreement(id).orElse(new ShardAgreement(Map.of())));
   }
 
   /** Throws a {@link RolloutException} if no rollout has this {@code id}. Blocks. */

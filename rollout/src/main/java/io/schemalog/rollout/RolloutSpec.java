@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param tables every table name that its statements touch
  * @param pace the pace at its start, which {@code resume} can override
  * @param pauseAfter the number of canary shards, or 0
- * @param defaultCollation the collation of a new table that declares none
+ * @param defaultCollation the collation of a new table that declares none, unless {@code settings}
+ *     has one
  * @param revertedId the rollout that it undoes. Such a revert has shards, but no statements.
  * @param revertedEpoch the epoch of that rollout in which the revert was checked
  * @param usageRequirement what {@code resume} must check again; {@link SpecFormat} stores it
@@ -33,7 +34,8 @@ record RolloutSpec(
     @Nullable String revertedId,
     long revertedEpoch,
     RolloutAliases aliases,
-    @Nullable UsageRequirement usageRequirement) {
+    @Nullable UsageRequirement usageRequirement,
+    RolloutSettings settings) {
   private static final Collation FORMAT_1_COLLATION = new Collation("utf8mb4_0900_bin");
 
   /** Who started the rollout. */
@@ -104,7 +106,8 @@ record RolloutSpec(
         newRevertedId,
         revertedEpoch,
         aliases,
-        usageRequirement);
+        usageRequirement,
+        settings);
   }
 
   private RolloutSpec copyWith(List<Script> newScripts, @Nullable UsageRequirement requirement) {
@@ -119,7 +122,8 @@ record RolloutSpec(
         revertedId,
         revertedEpoch,
         aliases,
-        requirement);
+        requirement,
+        settings);
   }
 
   void encode(ByteWriter writer) {
@@ -133,6 +137,7 @@ record RolloutSpec(
     writer.writeNullableString(revertedId);
     writer.writeVarLong(revertedEpoch);
     aliases.encode(writer);
+    settings.encode(writer);
   }
 
   static RolloutSpec decode(ByteReader reader, int formatVersion) {
@@ -149,6 +154,7 @@ record RolloutSpec(
         formatVersion == 1 ? null : reader.readNullableString(),
         formatVersion == 1 ? 0 : reader.readVarLong(),
         formatVersion == 1 ? RolloutAliases.NONE : RolloutAliases.decode(reader),
-        null);
+        null,
+        formatVersion < 3 ? RolloutSettings.NONE : RolloutSettings.decode(reader));
   }
 }

@@ -100,7 +100,7 @@ final class RolloutStore {
       @Nullable Long requestId,
       Runnable precondition) {
     RolloutSpec spec = plan.spec();
-    byte[] specValue = SpecFormat.encodeSpec(plan);
+    byte[] specValue = SpecFormat.encodeSpec(plan.spec());
     List<String> queueTables =
         spec.tables().size() <= MAX_QUEUE_ENTRY_TABLES ? spec.tables() : List.of();
     byte[] queueValue =
@@ -195,7 +195,11 @@ final class RolloutStore {
           baseline.encode(writer);
         });
     return update(
-        expected, rollout, List.of(RecordKind.FLOORS.createUpdate(rollout.id(), results)));
+        expected,
+        rollout,
+        List.of(
+            RecordKind.FLOORS.createUpdate(rollout.id(), results),
+            RecordKind.AGREEMENT.createUpdate(rollout.id(), encode(check.agreement()::encode))));
   }
 
   /** Like {@link #update}, and replaces the pace. */
@@ -311,23 +315,25 @@ final class RolloutStore {
     return findRecord(RecordKind.UNDO, id).isPresent();
   }
 
+  Optional<ShardAgreement> findAgreement(String id) {
+    return findRecord(RecordKind.AGREEMENT, id)
+        .map(record -> decode(record, ShardAgreement::decode));
+  }
+
   ColumnAlignment getColumnAlignment(String id) {
     return findRecord(RecordKind.FLOORS, id)
         .map(record -> decode(record, ColumnAlignment::decode))
         .orElse(ColumnAlignment.NONE);
   }
 
-  /** The baseline follows the alignment, where a release before 0.4.1 ignores it. */
   MysqlBaseline getMysqlBaseline(String id) {
     return findRecord(RecordKind.FLOORS, id)
         .map(record ->
-            decode(
+            decodeVersioned(
                 record,
-                reader -> {
+                (reader, formatVersion) -> {
                   var _ = ColumnAlignment.decode(reader);
-                  return reader.remaining() == 0
-                      ? MysqlBaseline.UNKNOWN
-                      : MysqlBaseline.decode(reader);
+                  return MysqlBaseline.decode(reader, formatVersion);
                 }))
         .orElse(MysqlBaseline.UNKNOWN);
   }

@@ -12,8 +12,10 @@ import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
 import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.breaking.BreakingChange;
 import io.schemalog.sql.breaking.BreakingChanges;
+import io.schemalog.sql.breaking.ObjectEffects;
 import io.schemalog.sql.ddl.AliasChange;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
@@ -22,6 +24,7 @@ import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.script.MigrationScript;
+import io.schemalog.sql.script.ScriptStatement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -130,6 +133,7 @@ public final class ScriptAnalysis {
     Set<String> scriptTables = Set.copyOf(ParsedScript.listTableNames(script.steps()));
     for (ParsedScript.Step step : script.steps()) {
       try {
+        ScriptStatement.checkSyntaxModes(step.statement().sql(), step.getSettings().listSqlModes());
         List<TableChange> changes = step.resolve(schema.getTables(), now);
         addStep(step, initialTables, schema.getTables(), storage, changes);
         if (script.aliasStepCount() > 0) {
@@ -153,6 +157,14 @@ public final class ScriptAnalysis {
       }
     }
     hasNetEffect |= !changedTables.isEmpty();
+  }
+
+  /** Adds what {@code effects} do to the {@code dependents} of one shard. */
+  void addDependents(ObjectEffects effects, ControlResponse.Dependents dependents) {
+    breakingChanges.addAll(effects.describeEffects(dependents.objects()));
+    if (!dependents.missingGrants().isEmpty() && effects.removesNames()) {
+      breakingChanges.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
+    }
   }
 
   private void addStep(

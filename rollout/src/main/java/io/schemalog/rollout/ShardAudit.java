@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds what other DDL has undone of the changes that a rollout saved on a shard. Changes to other
- * columns, indexes and options of its tables do not count.
+ * columns, indexes and options of its tables are left to {@link ShardAgreement}.
  */
 final class ShardAudit {
   private ShardAudit() {}
@@ -57,16 +57,23 @@ final class ShardAudit {
     MysqlAudit audit = new MysqlAudit(inspection, script, tables);
     return audit
         .findUndoneStorage(outcomes, baseline, changeSource)
+        .map(ShardAudit::createError)
         .or(() ->
             isHistoryCurrent
                 ? Optional.empty()
-                : audit.findUnsavedUndo(TableEffect.mapEffects(rolloutId, changeSource.get())))
-        .map(ShardAudit::createError)
+                : audit.findUnsavedChange(rolloutId).map(ShardAudit::createUnsavedError))
         // DDL that was saved meanwhile no longer differs from the history.
         .or(() ->
             isHistoryCurrent
                 ? Optional.empty()
                 : auditHistory(context, rolloutId, script, shard, tableSource.get(), outcomes));
+  }
+
+  private static SqlException createUnsavedError(String part) {
+    return new SqlException(
+        SqlError.ROLLOUT_STOPPED,
+        "other DDL has changed %s, and no replica has executed that yet; resume once one has"
+            .formatted(part));
   }
 
   private static SqlException createError(String part) {
@@ -121,7 +128,6 @@ final class ShardAudit {
                 .filter(step -> !isSatisfied(step, tables))
                 .map(step -> "table " + step.resolver().listTableNames().getFirst()))
         .findFirst()
-        .or(() -> ClauseAudit.listUndone(script, tables, effects).stream().findFirst())
         .map(ShardAudit::createError);
   }
 

@@ -85,6 +85,14 @@ final class ShardMigration implements ShardTask {
   }
 
   @Override
+  public void checkDependents() {
+    List<Step> remaining = listRemaining(script.steps());
+    if (context.followsMysql() && !allowBreaking && !remaining.isEmpty()) {
+      DependentsCheck.checkSteps(context, shard, changeIdPrefix, remaining);
+    }
+  }
+
+  @Override
   public void apply(ColumnAlignment alignment) {
     applyAligned(_ -> alignment);
   }
@@ -249,6 +257,7 @@ final class ShardMigration implements ShardTask {
       for (Step step : batch) {
         List<TableChange> changes = step.resolve(tables, context.scheduler().now());
         if (locksDefinitions(step) != locksDefinitions(batch.getFirst())
+            || !step.getSettings().equals(batch.getFirst().getSettings())
             || !(allowBreaking
                 || ScriptAnalysis.listBreakingChanges(step, tables, tables, changes).isEmpty())) {
           break;
@@ -365,10 +374,11 @@ final class ShardMigration implements ShardTask {
   private ControlRequest.ApplySchemaChanges createRequest(
       List<ResolvedStep> steps, boolean validateOnly) {
     return new ControlRequest.ApplySchemaChanges(
-        epoch,
-        validateOnly,
-        locksDefinitions(steps.getFirst().step()),
-        steps.stream().map(ResolvedStep::encodedChange).toList());
+            epoch,
+            validateOnly,
+            locksDefinitions(steps.getFirst().step()),
+            steps.stream().map(ResolvedStep::encodedChange).toList())
+        .withSessionVariables(steps.getFirst().step().getSettings().mapSessionVariables());
   }
 
   private void markCompleted(Step step, LogPosition position) {

@@ -16,12 +16,16 @@ import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
+import io.schemalog.sql.revert.RevertTrial;
+import io.schemalog.sql.revert.ShardTexts;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +35,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardRevert implements ShardTask {
   private static final int MAX_BATCH_CHANGES = 256;
+  private static final Duration PENDING_POLL_INTERVAL = Duration.ofMillis(500);
 
   private final RolloutContext context;
   private final int shard;
   private final String revertedId;
-  private final MysqlBaseline baseline;
+
   private final String rolloutId;
   private final long epoch;
   private final boolean allowBreaking;
+  private final Set<List<String>> triedStatements = new HashSet<>();
   private Map<String, TableVersion> plannedTables = Map.of();
   private int savedCount;
   private @Nullable LogPosition finalPosition;
@@ -47,14 +53,13 @@ final class ShardRevert implements ShardTask {
       RolloutContext context,
       int shard,
       String revertedId,
-      MysqlBaseline baseline,
       String rolloutId,
       long epoch,
       boolean allowBreaking) {
     this.context = context;
     this.shard = shard;
     this.revertedId = revertedId;
-    this.baseline = baseline;
+
     this.rolloutId = rolloutId;
     this.epoch = epoch;
     this.allowBreaking = allowBreaking;
@@ -70,20 +75,43 @@ final class ShardRevert implements ShardTask {
             ControlResponse.RolloutChanges.class);
   }
 
+  /** On MySQL, the statements have the lines that it showed before the rollout. */
   static Revert planRevert(
       RolloutContext context,
+      int shard,
       String revertedId,
       ControlResponse.RolloutChanges history,
-      HistoryErrors historyErrors,
       ColumnAlignment alignment) {
+    MysqlTexts mysql = new MysqlTexts(context.control(), shard);
+    ShardTexts texts =
+        context.followsMysql() && !history.changes().isEmpty()
+            ? mysql.readForRevert(revertedId, history)
+            : null;
     return ResolutionLock.callExclusively(() ->
         Revert.plan(
             revertedId,
             history.changes(),
             alignment.alignTables(history.current().tables()),
             context.createRules(Collation.SERVER_DEFAULT),
-            historyErrors,
+            texts,
             context.scheduler().now()));
+  }
+
+  /** Returns what goes wrong when {@code revert} runs on empty copies of MySQL's tables. */
+  static List<String> listTrialConflicts(RolloutContext context, int shard, Revert revert) {
+    return !context.followsMysql()
+        ? List.of()
+        : RevertTrial.listConflicts(
+            revert,
+            (statements, tables) ->
+                new MysqlTexts(context.control(), shard)
+                    .tryStatements(
+                        new ControlRequest.TryStatements(
+                            statements,
+                            tables,
+                            /* copiesTables= */ true,
+                            /* allowsZeroDates= */ false,
+                            null)));
   }
 
   /** Returns why the shard would refuse {@code revert} because of its rows. */
@@ -115,9 +143,8 @@ final class ShardRevert implements ShardTask {
                 new ControlRequest.ApplySchemaChanges(
                     0, /* validateOnly= */ true, requiresExactValues, encodeChanges(batch, null)));
         for (int index = 0; index < batch.size(); index++) {
-          // A MySQL shard's leader of release 0.4.0 always requires exact values.
-          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected
-              && !(allowBreaking && asksForFlag(rejected))) {
+
+          if (outcomes.get(index) instanceof ChangeOutcome.Rejected rejected) {
             String table = batch.get(index).tables().getFirst().name();
             conflicts.add("table " + table + ": " + rejected.error().getMessage());
           }
@@ -176,9 +203,19 @@ final class ShardRevert implements ShardTask {
   public void apply(ColumnAlignment alignment) {
     while (true) {
       Revert revert = planRemaining(alignment);
-      if (!revert.conflicts().isEmpty()) {
-        throw new SqlException(SqlError.ROLLOUT_STOPPED, revert.conflicts().getFirst());
+      List<String> conflicts = new ArrayList<>(revert.conflicts());
+      List<List<String>> statements =
+          revert.changes().stream().map(Revert.Change::statements).toList();
+      if (!triedStatements.containsAll(statements)) {
+        conflicts.addAll(listTrialConflicts(context, shard, revert));
       }
+      if (!conflicts.isEmpty()) {
+        if (context.followsMysql() && waitForOwnStatement()) {
+          continue;
+        }
+        throw new SqlException(SqlError.ROLLOUT_STOPPED, conflicts.getFirst());
+      }
+      triedStatements.addAll(statements);
       if (revert.changes().isEmpty()) {
         return;
       }
@@ -200,6 +237,26 @@ final class ShardRevert implements ShardTask {
     return new ShardProgress(shard, state, savedCount, finalPosition, null);
   }
 
+  /**
+   * Returns whether MySQL may have executed a statement of this revert that the last plan lacked.
+   * That plan has then compared texts and definitions of different moments.
+   */
+  private boolean waitForOwnStatement() {
+    boolean hasWaited = false;
+    while (context.control().callPrimary(shard, new ControlRequest.FenceRollout(rolloutId, epoch))
+        instanceof ControlResponse.ChangeOutcomes) {
+      context.scheduler().sleep(PENDING_POLL_INTERVAL);
+      hasWaited = true;
+    }
+    return hasWaited || listSaved(fetchChanges(context, shard, revertedId)).size() != savedCount;
+  }
+
+  private List<SavedChange> listSaved(ControlResponse.RolloutChanges history) {
+    return history.changes().stream()
+        .filter(change -> rolloutId.equals(change.rolloutId()))
+        .toList();
+  }
+
   private Revert planRemaining(ColumnAlignment alignment) {
     ControlResponse.RolloutChanges history = fetchChanges(context, shard, revertedId);
     if (history.changes().isEmpty()) {
@@ -208,15 +265,8 @@ final class ShardRevert implements ShardTask {
           List.of(),
           List.of("the changes of " + revertedId + " are no longer retained"));
     }
-    Revert revert =
-        planRevert(
-            context,
-            revertedId,
-            history,
-            baseline.fetchHistoryErrors(context, shard, revertedId),
-            alignment);
-    List<SavedChange> saved =
-        history.changes().stream().filter(change -> rolloutId.equals(change.rolloutId())).toList();
+    Revert revert = planRevert(context, shard, revertedId, history, alignment);
+    List<SavedChange> saved = listSaved(history);
     savedCount = saved.size();
     plannedTables = history.current().tables();
     if (revert.changes().isEmpty() && revert.conflicts().isEmpty()) {

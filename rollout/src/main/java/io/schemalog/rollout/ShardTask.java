@@ -12,6 +12,12 @@ interface ShardTask {
   void recover(ShardProgress known);
 
   /**
+   * Throws as {@link #apply} does if the remaining changes can break a stored object of MySQL. Does
+   * nothing for a task whose shard checks that itself.
+   */
+  default void checkDependents() {}
+
+  /**
    * Saves the remaining changes, each exactly once. Can be called again after it has thrown.
    *
    * @throws io.schemalog.catalog.SqlException if the shard's tables or rows do not allow a change

@@ -125,21 +125,6 @@ final class TableEffect {
         .map(name -> name + " of table " + table);
   }
 
-  boolean changesPart(String name) {
-    return name.equals(DefinitionParts.COLUMN_ORDER)
-        ? !columnOrder.isEmpty()
-        : partChanges.keySet().stream().anyMatch(name::equalsIgnoreCase);
-  }
-
-  /** Returns a value by which two versions of the part {@code name} can be compared. */
-  static @Nullable Object findContent(TableDefinition table, String name) {
-    return mapParts(table).entrySet().stream()
-        .filter(part -> part.getKey().equalsIgnoreCase(name))
-        .map(part -> part.getValue().content())
-        .findFirst()
-        .orElse(null);
-  }
-
   private void addDifferences(@Nullable TableVersion source, TableDefinition target) {
     Map<String, Part> oldParts = source == null ? Map.of() : mapParts(source.definition());
     Map<String, Part> newParts = mapParts(target);

@@ -73,7 +73,7 @@ class ConcurrentDdlTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DROP note, FAILED", "ADD unrelated INT FIRST, DONE"})
+  @CsvSource({"DROP note, FAILED", "ADD unrelated INT FIRST, FAILED"})
   void unpacedRolloutAuditsDdlBetweenItsStatements(String otherClause, RolloutStatus expected) {
     cluster.run(() -> {
       cluster.requestHook =
@@ -101,9 +101,12 @@ class ConcurrentDdlTest {
           MODIFY b INT; ALTER TABLE blue ADD c INT       | blue DROP b            | FAILED
           MODIFY b INT; RENAME TABLE blue TO red         | red MODIFY b SMALLINT  | FAILED
           COMMENT '', ADD c INT                          | blue COMMENT 'other'   | FAILED
-          MODIFY b INT AFTER id, ADD c INT               | blue ADD d INT AFTER id | DONE
-          MODIFY b INT; ALTER TABLE blue MODIFY b BIGINT | blue ADD d INT         | DONE
-          MODIFY b INT; ALTER TABLE blue DROP b          | blue ADD d INT         | DONE
+          MODIFY b INT AFTER id, ADD c INT               | blue ADD d INT AFTER id | FAILED
+          MODIFY b INT AFTER id, ADD c INT               | blue MODIFY b INT FIRST | FAILED
+          MODIFY b INT; ALTER TABLE blue MODIFY b BIGINT | blue ADD d INT         | FAILED
+          MODIFY b INT; ALTER TABLE blue MODIFY b BIGINT | green ADD d INT        | DONE
+          MODIFY b INT; ALTER TABLE blue DROP b          | blue ADD d INT         | FAILED
+          MODIFY b INT; ALTER TABLE blue DROP b          | green ADD d INT        | DONE
           """)
   void auditCoversClausesWithoutEffect(String clauses, String otherDdl, RolloutStatus expected) {
     cluster.run(() -> {
@@ -139,6 +142,31 @@ class ConcurrentDdlTest {
 
       canary.execute("ALTER TABLE blue " + repair);
       assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.DONE);
+    });
+  }
+
+  @Test
+  void otherDdlFailsItsShardUntilAllShardsHaveIt() {
+    cluster.run(() -> {
+      RolloutCommands commands = startCanary("ALTER TABLE blue ADD c INT", false);
+      canary.execute("ALTER TABLE blue ADD KEY k (b)");
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.FAILED);
+      assertThat(cluster.getRollout("r1").error())
+          .hasMessageContainingAll("shard 0", "differs from that of shard 1", "+ KEY `k`");
+
+      cluster.shards.stream()
+          .skip(1)
+          .forEach(shard -> shard.execute("ALTER TABLE blue ADD KEY k (b)"));
+      assertThat(resumeRollout(commands)).isEqualTo(RolloutStatus.DONE);
+    });
+  }
+
+  @Test
+  void shardsThatDifferedAtTheStartMayDifferAtTheEnd() {
+    cluster.run(() -> {
+      last.execute("ALTER TABLE blue ADD KEY k (b)");
+      assertThat(resumeRollout(startCanary("ALTER TABLE blue ADD c INT", false)))
+          .isEqualTo(RolloutStatus.DONE);
     });
   }
 

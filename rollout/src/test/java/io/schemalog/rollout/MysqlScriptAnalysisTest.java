@@ -110,7 +110,7 @@ final class MysqlScriptAnalysisTest {
       })
   void computingATimeFromTextIsBreaking(String clauses) {
     assertThat(listBreakingNotes("ALTER TABLE t " + clauses))
-        .anyMatch(note -> note.contains("in UTC"));
+        .anyMatch(note -> note.contains("the server's time zone"));
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.schemalog.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
@@ -141,7 +140,7 @@ class RolloutControllerTest {
           .hasMessageStartingWith("shard 0: other DDL has changed " + part);
 
       canary.execute(sql);
-      canary.execute("ALTER TABLE blue ADD unrelated INT");
+      cluster.shards.forEach(shard -> shard.execute("ALTER TABLE blue ADD unrelated INT"));
       router.commands().resume(new RouterRequest.ResumeRollout("r1", null, null));
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });
@@ -195,23 +194,6 @@ class RolloutControllerTest {
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").definition().toString())
           .containsOnly("(id int, b int)");
-    });
-  }
-
-  @Test
-  void primaryThatKeepsNoOrderGetsOneStatementAtATime() {
-    cluster.requestHook =
-        request -> {
-          if (request instanceof ControlRequest.ApplySchemaChanges batch
-              && batch.encodedChanges().size() > 1) {
-            throw new SqlException(SqlError.NOT_SUPPORTED, "an earlier release");
-          }
-        };
-    cluster.run(() -> {
-      cluster.startRouter().startRollout(ADD_COLUMN + "; TRUNCATE green", Duration.ZERO, 0);
-
-      assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
-      assertThat(cluster.shards.getLast().listSavedIds("r1")).containsExactly("r1.0", "r1.1");
     });
   }
 

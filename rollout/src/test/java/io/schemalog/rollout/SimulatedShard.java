@@ -10,6 +10,7 @@ import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -45,6 +46,8 @@ final class SimulatedShard {
   private SchemaHistory history;
   private RolloutArchive archive = RolloutArchive.EMPTY;
   private long lastIndex;
+
+  TableLineages lineages = TableLineages.EMPTY;
 
   SimulatedShard(int shard, Defect defect) {
     this.shard = shard;
@@ -109,6 +112,19 @@ final class SimulatedShard {
         fences.merge(id, defect == Defect.IGNORES_FENCES ? 0 : epoch, Math::max);
         yield new ControlResponse.Done();
       }
+      case ControlRequest.GetLineages(List<String> names) ->
+          ControlResponse.Lineages.of(history, lineages, names);
+      case ControlRequest.AlignLineages(
+              String id,
+              List<ControlRequest.AlignLineages.Table> tables) -> {
+        for (ControlRequest.AlignLineages.Table table : tables) {
+          TableVersion current = history.findCurrent(table.name());
+          if (current != null && current.index() == table.expectedIndex()) {
+            lineages = lineages.align(table.name(), id, table.nameKeys());
+          }
+        }
+        yield new ControlResponse.Done();
+      }
       case ControlRequest.ListArchivedRollouts _ ->
           new ControlResponse.RolloutIds(listArchivedIds());
       case ControlRequest.ReleaseRollouts(List<String> ids) -> {
@@ -147,6 +163,7 @@ final class SimulatedShard {
     }
     history = history.apply(change, new LogPosition(shard, 1, ++lastIndex));
     savedChanges.add(history.findChange(lastIndex));
+    lineages = lineages.apply(savedChanges.getLast(), 1);
     return getStatus(change.changeId());
   }
 

@@ -11,6 +11,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
@@ -27,7 +28,6 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
-import io.schemalog.router.routing.UnknownWrites;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.session.SessionRegistry;
 import io.schemalog.router.usage.RouterUsage;
@@ -88,7 +88,8 @@ final class Router {
             directory.getUsageFile(name),
             Runtime.getRuntime().maxMemory(),
             getQueryThreadCount(config),
-            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow());
+            config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow(),
+            config.restoreIds().current());
     List<QueryRouter> routers = new ArrayList<>();
     RolloutService rollouts =
         new RolloutService(
@@ -98,12 +99,12 @@ final class Router {
             usage::collectUsage,
             table -> routers.getFirst().fetchReservedKey(table));
 
-    boolean followsMysql = config.findMysql() != null;
+    MysqlSources sources = config.findMysql();
     PlanCache plans = new PlanCache();
     RoutingSettings settings =
         RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
     RoutingMetrics metrics = new RoutingMetrics();
-    UnknownWrites unknownWrites = new UnknownWrites();
+
     SessionRegistry sessionRegistry = createSessionRegistry(controlLoop, config, name);
     // One thread, so that only one large result at a time has working copies.
     Executor resultWorker =
@@ -129,7 +130,6 @@ final class Router {
               plans,
               settings,
               metrics,
-              unknownWrites,
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
@@ -144,13 +144,15 @@ final class Router {
                   metadata,
                   usage.createRecorder(loop),
                   sessionRegistry,
-                  followsMysql)));
+                  sources)));
     }
     CompletableFuture<Void> warmUp = new CompletableFuture<>();
-    if (followsMysql) {
+    if (sources == null || !sources.accounts().isEmpty()) {
+      routers.forEach(QueryRouter::start);
+    }
+    if (sources != null) {
       warmUp.complete(null);
     } else {
-      routers.forEach(QueryRouter::start);
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
     PlannerWarmUp.run();
@@ -190,7 +192,8 @@ final class Router {
         new DriftMonitor(
             tracker.view(),
             rollouts.getMetrics()::getUnfinished,
-            rollouts::getContent,
+            rollouts::readStep,
+            rollouts::findEqualTables,
             InstantSource.system());
     driftMonitor.start(registry);
     MonitoringServer monitoring =
@@ -242,11 +245,11 @@ final class Router {
   private static SessionRegistry createSessionRegistry(
       NettyEventLoop controlLoop, ClusterConfig config, NodeName name) {
     RolloutClient client = new RolloutClient(controlLoop, config);
-    return new SessionRegistry(connectionId ->
+    return new SessionRegistry(request ->
         config.routers().stream()
             .map(NodeConfig::name)
             .filter(router -> !router.equals(name))
-            .map(router -> client.interruptQuery(router, connectionId))
+            .map(router -> client.interruptQuery(router, request))
             .toList());
   }
 
@@ -258,9 +261,11 @@ final class Router {
   private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
     Map<String, String> passwords =
         Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
+    MysqlSources sources = directory.config().findMysql();
+    List<String> accounts = sources == null ? List.of() : sources.accounts();
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return new MysqlServer(
-        passwords::get,
+        user -> accounts.contains(user) ? directory.findAccountPassword(user) : passwords.get(user),
         ssl == null ? null : () -> new TlsHandler(ssl),
         ServerLimits.DEFAULT,
         resultWorker);

@@ -41,6 +41,8 @@ public final class BudgetCheck implements AfterEachCallback {
     server.runUntilIdle();
     assertThat(server.context.memory().getReservedBytes()).as("working bytes").isZero();
     assertThat(server.context.rows().getSnapshotBytes()).as("snapshot bytes").isZero();
-    assertThat(server.backend.getQueries().getCounters().getPendingCount()).as("requests").isZero();
+    assertThat(server.backend.getQueryService().getCounters().getPendingCount())
+        .as("requests")
+        .isZero();
   }
 }

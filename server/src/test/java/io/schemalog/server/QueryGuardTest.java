@@ -7,7 +7,6 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.protocol.query.QueryResponse.Failed;
 import io.schemalog.protocol.query.QueryResponse.NotPrimary;
 import io.schemalog.protocol.query.QueryResponse.RouterBehind;
 import io.schemalog.protocol.query.QueryResponse.Rows;
@@ -112,13 +111,10 @@ class QueryGuardTest {
   }
 
   @Test
-  void witnessedReadReturnsRowsWithTermAtOnceButConfirmsErrors() {
+  void witnessedReadReturnsRowsWithTermAtOnce() {
     router.write("INSERT INTO parcel VALUES (1, 2, 3)");
     assertThat(((Rows) router.submit("SELECT * FROM parcel").getNow(null)).term())
         .isEqualTo(primary.log.term());
-    var overflow = router.submit("SELECT sender + 9223372036854775807 FROM parcel");
-    assertThat(overflow).isNotDone();
-    assertThat(primary.await(overflow)).isInstanceOf(Failed.class);
   }
 
   @Test

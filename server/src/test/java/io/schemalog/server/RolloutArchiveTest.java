@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.SystemRecord;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -63,5 +65,20 @@ class RolloutArchiveTest {
     assertThat(server.context.rows().getBudget().getHistoryBytes()).isLessThan(archivedBytes - 900);
     assertThat(server.call(new ControlRequest.ListArchivedRollouts()))
         .isEqualTo(new ControlResponse.RolloutIds(List.of("r2")));
+  }
+
+  @Test
+  void storedTextsAreDeletedWithTheirRollout() {
+    for (String key : List.of("text/r1/r1.1", "text/r1/r1.2", "text/r10/r10.1")) {
+      server.call(new ControlRequest.WriteRecord(key, SystemRecord.ABSENT, new byte[1]));
+    }
+    assertThat(server.call(new ControlRequest.ListArchivedRollouts()))
+        .isEqualTo(new ControlResponse.RolloutIds(List.of("r1", "r10")));
+
+    server.call(new ControlRequest.ReleaseRollouts(List.of("r1")));
+
+    assertThat(server.state.getSystemRecords().findByPrefix(StatementTexts.KEY_PREFIX))
+        .extracting(SystemRecord::key)
+        .containsExactly("text/r10/r10.1");
   }
 }

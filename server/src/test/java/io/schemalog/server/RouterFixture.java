@@ -7,6 +7,9 @@ import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.row.RowCodec;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.plan.PlanCodec;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryRequest.Execute;
@@ -26,9 +29,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
@@ -45,6 +50,7 @@ final class RouterFixture implements Connection<QueryMessage> {
   private final ConnectionHandler<QueryMessage> handler;
   private final QueryParser parser = new QueryParser(PLANS, InstantSource.system());
   private final Map<Long, CompletableFuture<QueryResponse>> responses = new HashMap<>();
+  private final Set<Long> relayedIds = new HashSet<>();
   private final long sessionId = LAST_ID.incrementAndGet();
   private long transactionId = QueryRequest.AUTOCOMMIT;
   private boolean beginsTransaction;
@@ -55,14 +61,21 @@ final class RouterFixture implements Connection<QueryMessage> {
 
   RouterFixture(ServerFixture server) {
     this.server = server;
-    this.handler = server.backend.getQueries().newConnectionHandler();
+    this.handler = server.backend.getQueryService().newConnectionHandler();
     handler.onOpen(this);
     server.disconnectActions.add(this::disconnect);
   }
 
-  /** Plans against the schema that the server has now. */
+  /** Plans against the server's schema. A primary gets an autocommit SELECT as a relayed read. */
   Execute plan(String sql) {
-    return plan(sql, server.log.role() == Role.PRIMARY ? ReadMode.TERM_WITNESS : ReadMode.REPLICA);
+    boolean isPrimary = server.log.role() == Role.PRIMARY;
+    Execute request = plan(sql, isPrimary ? ReadMode.READ_INDEX : ReadMode.REPLICA);
+    if (isPrimary
+        && transactionId == QueryRequest.AUTOCOMMIT
+        && PlanCodec.peekKind(request.plan()) == PlanKind.SELECT) {
+      relayedIds.add(request.correlationId());
+    }
+    return request;
   }
 
   Execute plan(String sql, ReadMode mode) {
@@ -74,10 +87,12 @@ final class RouterFixture implements Connection<QueryMessage> {
     Execute request =
         new Execute(
             LAST_ID.incrementAndGet(),
-            query.getTableName(),
-            lastPlan.definition().fingerprint(),
+            List.of(
+                new PlannedTable(
+                    query.getTableName(),
+                    lastPlan.definition().fingerprint(),
+                    view.lastReplacedIndex())),
             view.schemaPosition().index(),
-            view.lastReplacedIndex(),
             mode,
             needsId ? createRequestId() : null,
             transactionId,
@@ -97,10 +112,8 @@ final class RouterFixture implements Connection<QueryMessage> {
   static Execute copyWrite(Execute write, RequestId requestId) {
     return new Execute(
         LAST_ID.incrementAndGet(),
-        write.table(),
-        write.fingerprint(),
+        write.tables(),
         write.viewSchemaIndex(),
-        write.minimumSchemaIndex(),
         write.readMode(),
         requestId,
         write.transactionId(),
@@ -111,7 +124,12 @@ final class RouterFixture implements Connection<QueryMessage> {
   }
 
   CompletableFuture<QueryResponse> submit(Execute request) {
-    return submit(request.correlationId(), request);
+    if (!relayedIds.remove(request.correlationId())) {
+      return submit(request.correlationId(), request);
+    }
+    handler.onMessage(this, new QueryRequest.Identify(sessionId));
+    return submit(
+        request.correlationId(), new QueryRequest.Witnessed(sessionId, server.log.term(), request));
   }
 
   CompletableFuture<QueryResponse> submit(String sql) {

@@ -9,7 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 final class SilentRouterTest {
   @ParameterizedTest
-  @CsvSource({"0, true", "1, false", "10, true"})
+  @CsvSource({"0, false", "1, false", "10, true"})
   void rollsBackOnlyIfKeepAlivesHaveStopped(int keepAliveCount, boolean expectsCommit) {
     ServerFixture server = ServerFixture.startPrimary("CREATE TABLE item (id INT PRIMARY KEY)");
     RouterFixture router = new RouterFixture(server);

@@ -2,11 +2,14 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.control.ControlRequest;
-import io.schemalog.protocol.query.TableIdentity;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two shards on which separate rollouts have created the same tables. */
 final class TableIdentityTest {
@@ -144,6 +147,70 @@ final class TableIdentityTest {
   }
 
   @Test
+  void swapOfTablesWhoseCreationsAreEvictedConflicts() throws IOException {
+    evictHistory(first);
+    evictHistory(second);
+    applyDdl(first, SWAP, "swap");
+    assertThat(hasConflict("live")).isTrue();
+
+    evictHistory(first);
+    ServerFixture restarted =
+        ServerFixture.restoreReplica(first.writeCheckpoint(), first.state.getAppliedPosition());
+    for (String table : List.of("live", "shadow")) {
+      assertThat(restarted.state.getLineages().getIdentity(table))
+          .isEqualTo(first.state.getLineages().getIdentity(table));
+      assertThat(hasConflict(table)).isTrue();
+    }
+  }
+
+  @Test
+  void firstSwapConflictsAfterOnlineCopiesOnOneShard() {
+    for (String table : List.of("live", "shadow")) {
+      applyDdl(second, "CREATE TABLE _%s_gho LIKE %1$s".formatted(table), null);
+      applyDdl(second, "RENAME TABLE %s TO _%1$s_del, _%1$s_gho TO %1$s".formatted(table), null);
+      assertThat(hasConflict(table)).isFalse();
+    }
+    applyDdl(first, SWAP, null);
+    assertThat(hasConflict("live")).isTrue();
+    applyDdl(second, SWAP, null);
+    assertThat(hasConflict("live")).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, live shadow", "1, live", "2, shadow"})
+  void eachSwapConflictsAfterOnlineCopiesOnOneShard(int earlierSwapCount, String copiedTables) {
+    for (int count = 0; count < earlierSwapCount; count++) {
+      applyDdlToBoth("RENAME TABLE live TO previous, shadow TO live", null);
+      applyDdlToBoth("RENAME TABLE previous TO shadow", null);
+    }
+    for (String table : copiedTables.split(" ", -1)) {
+      applyDdl(second, "CREATE TABLE _%s_gho LIKE %1$s".formatted(table), null);
+      applyDdl(second, "RENAME TABLE %s TO _%1$s_del, _%1$s_gho TO %1$s".formatted(table), null);
+      applyDdl(second, "DROP TABLE _%s_del".formatted(table), null);
+    }
+    for (int cycle = 0; cycle < 4; cycle++) {
+      assertThat(List.of("live", "shadow")).as("cycle %d", cycle).noneMatch(this::hasConflict);
+      applyDdl(first, SWAP, null);
+      assertThat(List.of("live", "shadow")).as("cycle %d", cycle).allMatch(this::hasConflict);
+      applyDdl(second, SWAP, null);
+    }
+  }
+
+  @Test
+  void repeatedSwapOfTablesWithUnrelatedOriginsConflicts() {
+    for (String table : List.of("live", "shadow")) {
+      applyDdl(second, "CREATE TABLE %s_new LIKE %1$s".formatted(table), null);
+      applyDdl(second, "DROP TABLE " + table, null);
+      applyDdl(second, "RENAME TABLE %s_new TO %1$s".formatted(table), null);
+    }
+    applyDdlToBoth(SWAP, null);
+
+    applyDdl(first, SWAP, null);
+
+    assertThat(List.of("live", "shadow")).allMatch(this::hasConflict);
+  }
+
+  @Test
   void swapThatOneShardHasEvictedIsNoConflict() {
     applyDdlToBoth(SWAP, "swap");
 
@@ -213,8 +280,8 @@ final class TableIdentityTest {
   }
 
   private boolean hasConflict(String table) {
-    TableIdentity identity = first.state.getTableIdentities().findIdentity(table);
-    return identity.conflictsWith(second.state.getTableIdentities().findIdentity(table));
+    TableIdentity identity = first.state.getLineages().getIdentity(table);
+    return identity.conflictsWith(second.state.getLineages().getIdentity(table));
   }
 
   private static void applyDdl(ServerFixture server, String ddl, String rolloutId) {

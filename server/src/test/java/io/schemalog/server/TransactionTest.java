@@ -270,7 +270,7 @@ class TransactionTest {
     second.disconnect();
     first.write(createIncrement(1));
     assertThat(first.queryRows("SELECT balance FROM account")).containsExactly("1", "0");
-    assertThat(server.backend.getQueries().getCounters().getPendingCount()).isZero();
+    assertThat(server.backend.getQueryService().getCounters().getPendingCount()).isZero();
   }
 
   @Test

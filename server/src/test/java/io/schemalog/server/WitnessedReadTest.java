@@ -27,10 +27,11 @@ final class WitnessedReadTest {
     var _ = router.submit("INSERT INTO parcel VALUES (1)");
     primary.runWithoutCommitting();
     primary.log.commitWithoutApplying();
-    var response = router.submitWitnessed(read, primary.log.term());
-    var routerWitnessed = router.submit(router.plan("SELECT * FROM parcel", ReadMode.TERM_WITNESS));
+    var response =
+        router.submitWitnessed(
+            router.plan("SELECT * FROM parcel", ReadMode.READ_INDEX), primary.log.term());
+
     assertThat(router.decodeRows(primary.await(response))).hasSize(1);
-    assertThat(router.decodeRows(primary.await(routerWitnessed))).hasSize(1);
   }
 
   @ParameterizedTest

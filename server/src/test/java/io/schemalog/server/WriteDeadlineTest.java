@@ -67,6 +67,38 @@ class WriteDeadlineTest {
   }
 
   @Test
+  void refusesAWriteThatWaitedWhileTheMachineWasSuspended() {
+    RouterFixture holder = new RouterFixture(server).begin();
+    holder.write(DEBIT);
+    var response = router.submit(planWithDeadline(DEBIT));
+    server.loop.stepWallClock(TIMEOUT);
+    holder.rollBack();
+
+    assertRefused(server.await(response));
+    assertThat(server.await(router.submit(planWithDeadline(DEBIT))))
+        .isInstanceOf(QueryResponse.Written.class);
+  }
+
+  @Test
+  void refusesASchemaChangeThatArrivesAfterASuspension() {
+    var truncate =
+        addDeadline(ApplySchemaChanges.of(0, List.of(server.resolveDdl("TRUNCATE account"))));
+    server.loop.stepWallClock(TIMEOUT);
+
+    assertThat(server.call(truncate))
+        .isEqualTo(new ControlResponse.ChangeOutcomes(List.of(new ChangeOutcome.Absent())));
+  }
+
+  @Test
+  void wallClockThatIsSetBackExtendsNoDeadline() {
+    Execute write = planWithDeadline(DEBIT);
+    server.loop.stepWallClock(Duration.ofHours(-1));
+    server.loop.runFor(TIMEOUT);
+
+    assertRefused(server.await(router.submit(write)));
+  }
+
+  @Test
   void answersALateRetryOfAnAppliedWrite() {
     Execute write = planWithDeadline(DEBIT);
     QueryResponse first = server.await(router.submit(write));

@@ -117,6 +117,15 @@ class WritePathTest {
   }
 
   @Test
+  void retryOnANewerConnectionClosesTheOlderOne() {
+    Execute write = router.plan("UPDATE account SET balance = 5 WHERE id = 1");
+    server.await(router.submit(write));
+    RouterFixture reconnected = new RouterFixture(server);
+    server.await(reconnected.submit(RouterFixture.createRetry(write, server.log.term())));
+    assertThat(router.isClosed()).isTrue();
+  }
+
+  @Test
   void retryOfForgottenSessionIsNotExecuted() {
     Execute increment = router.plan(INCREMENT);
     server.await(router.submit(increment));
@@ -157,7 +166,7 @@ class WritePathTest {
     assertThat(scans).filteredOn(CompletableFuture::isDone).hasSize(3);
     router.disconnect();
     server.runUntilIdle();
-    assertThat(server.backend.getQueries().getCounters().getPendingCount()).isZero();
+    assertThat(server.backend.getQueryService().getCounters().getPendingCount()).isZero();
   }
 
   /** A witness cannot confirm an error, so the server runs a failing read a second time. */
@@ -192,7 +201,7 @@ class WritePathTest {
             .toList();
     server.runUntilIdle();
     assertThat(reads.stream().filter(read -> read.getNow(null) instanceof Overloaded)).hasSize(8);
-    assertThat(server.backend.getQueries().getCounters().getPendingCount()).isZero();
+    assertThat(server.backend.getQueryService().getCounters().getPendingCount()).isZero();
   }
 
   @Test

@@ -32,7 +32,7 @@ public final class AtomicFile {
   }
 
   /** {@link Path#toRealPath} fails for a link whose target is yet to be created. */
-  private static Path resolveLinks(Path path) throws IOException {
+  static Path resolveLinks(Path path) throws IOException {
     Path file = path;
     for (int linkCount = 0; Files.isSymbolicLink(file); linkCount++) {
       if (linkCount == MAX_LINK_COUNT) {

@@ -82,6 +82,7 @@ public final class ChangeStreamReader implements AutoCloseable {
    * authority's certificate.
    *
    * @throws ForeignPositionException if the checkpoint is from another cluster
+   * @throws IllegalArgumentException if it does not cover the selected shards or tables
    */
   public static ChangeStreamReader open(Path clusterDirectory, ReaderOptions options)
       throws ForeignPositionException {
@@ -125,8 +126,8 @@ public final class ChangeStreamReader implements AutoCloseable {
    * @throws StreamRefusedException if a shard cannot continue. Its earlier events have all been
    *     returned, and every later call throws again.
    * @throws IllegalArgumentException if a start time is over a minute ahead of a primary's clock
-   * @throws IllegalStateException if no server of a shard accepts the reader's credentials, or the
-   *     event loop has failed
+   * @throws IllegalStateException if no server of a shard accepts the reader's credentials, another
+   *     reader has {@linkplain ReaderOptions#resume fenced} it, or the event loop has failed
    */
   public List<ChangeEvent> poll(Duration timeout)
       throws StreamRefusedException, InterruptedException {

@@ -9,6 +9,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,11 +21,21 @@ import org.jspecify.annotations.Nullable;
  * @param shards where each shard continues
  * @param pendingChanges by change id, oldest first: the rollout statements that the reader has
  *     passed on some of its shards
+ * @param tables the globs of the tables that were read, or null if they are not recorded
  */
 public record Checkpoint(
     String clusterId,
     SortedMap<Integer, StartPoint> shards,
-    Map<String, PartlyPassedChange> pendingChanges) {
+    Map<String, PartlyPassedChange> pendingChanges,
+    @Nullable List<String> tables) {
+  /** Creates a checkpoint that any selection of tables may resume. */
+  public Checkpoint(
+      String clusterId,
+      SortedMap<Integer, StartPoint> shards,
+      Map<String, PartlyPassedChange> pendingChanges) {
+    this(clusterId, shards, pendingChanges, null);
+  }
+
   public Checkpoint {
     if (shards.isEmpty() || shards.firstKey() < 0) {
       throw new IllegalArgumentException("expected shard numbers, found " + shards.keySet());
@@ -37,6 +48,7 @@ public record Checkpoint(
     });
     shards = Collections.unmodifiableSortedMap(new TreeMap<>(shards));
     pendingChanges = Collections.unmodifiableMap(new LinkedHashMap<>(pendingChanges));
+    tables = tables == null ? null : List.copyOf(tables);
   }
 
   /** Returns the last consumed position of {@code shard}, or null if it has none yet. */

@@ -9,15 +9,18 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.stream.LogMark;
+import io.schemalog.protocol.stream.TableFilter;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.math.BigInteger;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -27,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The checkpoint file format, which docs/streams.md specifies. */
 final class CheckpointJson {
-  private static final int FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int VERSION_WITHOUT_TABLES = 2;
   private static final String NOW_PREFIX = "now/";
   private static final int MASK_RADIX = 16;
   private static final int MAX_MASK_DIGITS = 1 << 14;
@@ -40,8 +44,16 @@ final class CheckpointJson {
     StringWriter output = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.writeStartObject();
-      json.writeNumberField("version", FORMAT_VERSION);
+      json.writeNumberField(
+          "version", checkpoint.tables() == null ? VERSION_WITHOUT_TABLES : FORMAT_VERSION);
       json.writeStringField("cluster_id", checkpoint.clusterId());
+      if (checkpoint.tables() != null) {
+        json.writeArrayFieldStart("tables");
+        for (String glob : checkpoint.tables()) {
+          json.writeString(glob);
+        }
+        json.writeEndArray();
+      }
       json.writeObjectFieldStart("shards");
       for (Map.Entry<Integer, StartPoint> shard : checkpoint.shards().entrySet()) {
         json.writeStringField(shard.getKey().toString(), formatStart(shard.getValue()));
@@ -109,6 +121,7 @@ final class CheckpointJson {
   private static Checkpoint readCheckpoint(JsonParser json) throws IOException {
     int version = 0;
     String clusterId = null;
+    List<String> tables = null;
     SortedMap<Integer, StartPoint> shards = new TreeMap<>();
     Map<String, PartlyPassedChange> pendingChanges = new LinkedHashMap<>();
     Map<Integer, Long> checksums = new HashMap<>();
@@ -123,6 +136,7 @@ final class CheckpointJson {
           }
         }
         case "cluster_id" -> clusterId = readString(json);
+        case "tables" -> tables = readGlobs(json);
         case "shards" -> readShardValues(json, CheckpointJson::parseStart, shards);
         case "checksums" -> readShardValues(json, HexFormat::fromHexDigitsToLong, checksums);
         case "not_before" -> readShardValues(json, Instant::parse, notBeforeTimes);
@@ -148,7 +162,19 @@ final class CheckpointJson {
     if (!checksums.isEmpty() || !notBeforeTimes.isEmpty()) {
       throw new IllegalArgumentException("checksums or not_before has a shard without a position");
     }
-    return new Checkpoint(clusterId, shards, pendingChanges);
+    return new Checkpoint(clusterId, shards, pendingChanges, tables);
+  }
+
+  private static List<String> readGlobs(JsonParser json) throws IOException {
+    List<String> globs = new ArrayList<>();
+    expectToken(json, JsonToken.START_ARRAY);
+    while (json.nextToken() == JsonToken.VALUE_STRING) {
+      globs.add(json.getText());
+    }
+    if (json.currentToken() != JsonToken.END_ARRAY) {
+      throw new IllegalArgumentException("tables must be an array of strings");
+    }
+    return new TableFilter(globs).listGlobs();
   }
 
   private static <T> void readShardValues(

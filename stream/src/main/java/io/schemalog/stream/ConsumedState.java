@@ -20,10 +20,12 @@ final class ConsumedState {
   private final String clusterId;
   private final SortedMap<Integer, StartPoint> shards;
   private final SequencedMap<String, PartlyPassedChange> pendingChanges;
+  private final @Nullable List<String> tables;
   private volatile @Nullable Instant startTime;
 
   ConsumedState(Checkpoint start) {
     clusterId = start.clusterId();
+    tables = start.tables();
     shards = new TreeMap<>(start.shards());
     pendingChanges = new LinkedHashMap<>(start.pendingChanges());
   }
@@ -71,7 +73,7 @@ final class ConsumedState {
   }
 
   Checkpoint toCheckpoint() {
-    return new Checkpoint(clusterId, shards, pendingChanges);
+    return new Checkpoint(clusterId, shards, pendingChanges, tables);
   }
 
   /**

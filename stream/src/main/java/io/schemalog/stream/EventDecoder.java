@@ -2,7 +2,6 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.FillValue;
 import io.schemalog.catalog.Fingerprint;
-import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,21 +95,22 @@ final class EventDecoder {
   }
 
   /**
-   * Returns the refusal of {@code ddl} for a reader that accepts unlogged changes only of the
-   * tables {@code accepted}, or null. Null means nothing if a fingerprint is added to {@code
-   * unknown}.
+   * Returns the refusal of {@code ddl} for a reader with {@code options}, or null. Null means
+   * nothing if a fingerprint is added to {@code unknown}.
    */
   @Nullable UnloggedChangeException findRefusal(
-      StreamRecord.Ddl ddl, Predicate<String> accepted, Set<Fingerprint> unknown) {
+      StreamRecord.Ddl ddl, ReaderOptions.Subscription options, Set<Fingerprint> unknown) {
     for (StreamRecord.TableEffect table : ddl.tables()) {
-      if (table.after() != null && filter.matches(table.name()) && !accepted.test(table.name())) {
+      if (table.after() != null
+          && filter.matches(table.name())
+          && !options.acceptsUnlogged().test(table.name())) {
         String cause = FillValue.findUnloggedCause(table.fillValues());
         TableDefinition after = cache.get(table.after());
-        if (cause != null) {
+        if (cause != null && !options.handlesUnlogged().test(table.name())) {
           return UnloggedChangeException.forStatement(table.name(), cause, ddl.position());
         } else if (after == null) {
           unknown.add(table.after());
-        } else if (after.hasCascadingKey() || MergeTables.hasExternalRows(after)) {
+        } else if (after.mayChangeWithoutEvents()) {
           return UnloggedChangeException.forCascade(table.name());
         }
       }

@@ -3,8 +3,10 @@ package io.schemalog.stream;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.protocol.stream.ReaderClaim;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.TableFilter;
+import java.security.SecureRandom;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +15,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class ReaderOptions {
   public static final int DEFAULT_BUFFER_BYTES = 64 << 20;
 
+  /** Orders the claims of this process, also within one millisecond. */
+  private static final AtomicLong LAST_START_MILLIS = new AtomicLong();
+
   private String name;
   private @Nullable StartPoint start;
   private @Nullable SortedMap<Integer, StartPoint> positions;
@@ -31,6 +37,10 @@ public final class ReaderOptions {
   private @Nullable SortedSet<Integer> shards;
   private TableFilter filter = TableFilter.ALL;
   private Predicate<String> acceptsUnlogged = _ -> false;
+  private boolean keepsCheckpoint;
+  private boolean checksResume = true;
+  private boolean acceptsAddedTables;
+  private Predicate<String> handlesUnlogged = _ -> false;
   private boolean newNames;
   private boolean untilNow;
   private boolean snapshotDefinitions;
@@ -70,9 +80,32 @@ public final class ReaderOptions {
     return this;
   }
 
-  /** Resumes the shards of {@code checkpoint}, in place of any other start, unless it is null. */
+  /**
+   * Resumes the shards of {@code checkpoint}, in place of any other start, unless it is null.
+   * Either way, a named reader then fences the readers that have its name on those shards and also
+   * keep a checkpoint, on any machine.
+   */
   public ReaderOptions resume(@Nullable Checkpoint checkpoint) {
     this.checkpoint = checkpoint;
+    this.keepsCheckpoint = true;
+    return this;
+  }
+
+  /**
+   * Resumes although {@link #tables} selects tables that the checkpoint's reader did not. Their
+   * earlier rows are not delivered. The default is false, which refuses that.
+   */
+  public ReaderOptions acceptAddedTables(boolean acceptsAddedTables) {
+    this.acceptsAddedTables = acceptsAddedTables;
+    return this;
+  }
+
+  /**
+   * Pass false for a consumer that itself fences its instances and snapshots added tables, as the
+   * Kafka connector does. The reader then fences no other, and its checkpoints list no tables.
+   */
+  public ReaderOptions checkResume(boolean checksResume) {
+    this.checksResume = checksResume;
     return this;
   }
 
@@ -103,6 +136,16 @@ public final class ReaderOptions {
    */
   public ReaderOptions acceptUnloggedChanges(List<String> globs) {
     this.acceptsUnlogged = globs.isEmpty() ? _ -> false : new TableFilter(globs)::matches;
+    return this;
+  }
+
+  /**
+   * Delivers a statement that changes rows without events if its table satisfies {@code test},
+   * since the consumer then reads that table again; see {@link TableOperation#findUnloggedCause}. A
+   * table whose rows can change without events at any time is still refused.
+   */
+  public ReaderOptions handleUnloggedStatements(Predicate<String> test) {
+    this.handlesUnlogged = test;
     return this;
   }
 
@@ -139,20 +182,32 @@ public final class ReaderOptions {
       String readerName,
       TableFilter filter,
       Predicate<String> acceptsUnlogged,
+      Predicate<String> handlesUnlogged,
       boolean untilNow,
       boolean snapshotDefinitions,
       int windowBytes,
-      boolean resumed) {}
+      boolean resumed,
+      @Nullable ReaderClaim claim) {}
 
   Subscription resolveSubscription(int shardCount) {
     return new Subscription(
         name,
         filter.withNewNames(newNames),
         acceptsUnlogged,
+        handlesUnlogged,
         untilNow,
         snapshotDefinitions,
         Math.max(1, bufferBytes / shardCount),
-        checkpoint != null);
+        checkpoint != null,
+        keepsCheckpoint && checksResume && !name.equals(ReaderRecord.DEFAULT_NAME)
+            ? createClaim()
+            : null);
+  }
+
+  private ReaderClaim createClaim() {
+    long startMillis =
+        LAST_START_MILLIS.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
+    return new ReaderClaim(name, startMillis, new SecureRandom().nextLong());
   }
 
   /** Returns the checkpoint at which a reader of the given cluster starts. */
@@ -180,7 +235,32 @@ public final class ReaderOptions {
       throw new ForeignPositionException(
           "a position of shard " + highestShard, "the cluster has " + shardCount + " shards");
     }
-    return resolved;
+    checkTables(resolved);
+    return new Checkpoint(
+        clusterId,
+        resolved.shards(),
+        resolved.pendingChanges(),
+        checksResume ? filter.listGlobs() : null);
+  }
+
+  /** A shard without a position has delivered nothing that the consumer may keep. */
+  private void checkTables(Checkpoint start) {
+    if (start.tables() == null
+        || !checksResume
+        || acceptsAddedTables
+        || start.shards().values().stream().noneMatch(StartPoint.After.class::isInstance)) {
+      return;
+    }
+    TableFilter previous = new TableFilter(start.tables());
+    List<String> added =
+        filter.listGlobs().stream().filter(glob -> !previous.includesGlob(glob)).limit(10).toList();
+    if (!added.isEmpty()) {
+      throw new IllegalArgumentException(
+          ("the checkpoint does not cover the tables %s, so their existing rows would be missing."
+                  + " Read them from a snapshot with a new checkpoint, or accept only their later"
+                  + " changes with --accept-added-tables (ReaderOptions.acceptAddedTables)")
+              .formatted(added));
+    }
   }
 
   private static Checkpoint prepareResume(Checkpoint checkpoint) {
@@ -192,7 +272,8 @@ public final class ReaderOptions {
           case StartPoint.Snapshot _ -> new StartPoint.Snapshot(true);
           default -> start;
         });
-    return new Checkpoint(checkpoint.clusterId(), starts, checkpoint.pendingChanges());
+    return new Checkpoint(
+        checkpoint.clusterId(), starts, checkpoint.pendingChanges(), checkpoint.tables());
   }
 
   private SortedMap<Integer, StartPoint> createStarts(int shardCount) {

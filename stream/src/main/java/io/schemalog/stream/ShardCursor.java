@@ -112,7 +112,7 @@ final class ShardCursor {
     subscription = null;
     locator = needsPrimary() ? new StartLocator(next) : null;
     if (locator != null) {
-      return locator.createFirstRequest();
+      return locator.createFirstRequest(options.untilNow());
     }
     Origin origin = isInSnapshot() ? Origin.SNAPSHOT : Origin.EARLIEST;
     LogMark mark =
@@ -263,8 +263,7 @@ final class ShardCursor {
     Supplier<List<ChangeEvent>> events =
         decoder.prepare(records, isInSnapshot(), unknown, changes::add);
     for (StreamRecord.Ddl change : changes) {
-      UnloggedChangeException found =
-          decoder.findRefusal(change, options.acceptsUnlogged(), unknown);
+      UnloggedChangeException found = decoder.findRefusal(change, options, unknown);
       if (found != null && unknown.isEmpty()) {
         return deliverAndRefuse(batch, change.position().index(), found);
       }

@@ -1,5 +1,7 @@
 package io.schemalog.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
@@ -24,7 +26,9 @@ import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -51,9 +55,16 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private final ShardCursor cursor;
   private final ServerRotation rotation;
   private final Set<NodeName> rejectingServers = new HashSet<>();
+
+  /**
+   * By server name. Only one of the servers may know the cause, as the leader does for a snapshot.
+   */
+  private final Map<String, String> lastProblems = new TreeMap<>();
+
   private ServerRotation.Attempt attempt;
   private @Nullable Connection<StreamMessage> connection;
-  private String lastProblem = "";
+
+  private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean subscribed;
   private boolean stopped;
   private int silentTicks;
@@ -68,7 +79,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     this.window =
         new ReceiveWindow(shard, group.options.windowBytes(), () -> loop.execute(this::sendCredit));
     this.cursor = new ShardCursor(start, group.options, window, group.decoder, deliveries::add);
-    this.rotation = new ServerRotation(shard, cursor.needsPrimary());
+    this.rotation = new ServerRotation(shard, needsClaim() || cursor.needsPrimary());
     this.attempt = rotation.nextAttempt();
   }
 
@@ -83,8 +94,19 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
+    if (needsClaim()) {
+      connection.send(new StreamMessage.Claim(requireNonNull(group.options.claim())));
+      return;
+    }
+    if (heldClaim != null) {
+      connection.send(heldClaim);
+    }
     connection.send(
         cursor.startConnection(attempt.acceptsFallback(), group.getCreditLimit(window)));
+  }
+
+  private boolean needsClaim() {
+    return group.options.claim() != null && heldClaim == null;
   }
 
   void stop() {
@@ -115,7 +137,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     unsubscribedTicks = subscribed ? 0 : unsubscribedTicks + 1;
     if (unsubscribedTicks > 0 && unsubscribedTicks % WARNING_INTERVAL_TICKS == 0) {
       LoggerFactory.getLogger(ShardReader.class)
-          .warn("shard {} is unavailable, still retrying: {}", shard, lastProblem);
+          .warn(
+              "shard {} is unavailable, still retrying: {}",
+              shard,
+              String.join("; ", lastProblems.values()));
     }
   }
 
@@ -144,11 +169,19 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     try {
       switch (message) {
         case Clock clock -> onClock(clock, source);
+        case StreamMessage.Claimed(long index) when needsClaim() -> onClaimed(index);
+        case StreamMessage.Fenced _ ->
+            finish(
+                new Delivery.Failed(
+                    new IllegalStateException(
+                        "another reader named '%s' has started on shard %d; give each consumer its own name"
+                            .formatted(group.options.readerName(), shard))));
         case Located located -> onLocated(located);
         case Subscribed accepted when cursor.isForeign(accepted) ->
             onRefusal(new ForeignPositionException(cursor.describe(), LogMark.MISMATCH_REASON));
         case Subscribed accepted -> {
           subscribed = true;
+          lastProblems.clear();
           // A new server assumes that the consumer has polled everything before the start.
           if (window.getOldestUnpolledMillis() != Credit.NONE_UNPOLLED) {
             sendCredit();
@@ -167,6 +200,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case Heartbeat _, LogEnd _ -> {}
         case Pruned pruned ->
             onRefusal(new PositionPrunedException(cursor.describe(), pruned.oldestPosition()));
+        case StreamMessage.AmbiguousTime(String reason) ->
+            onRefusal(new AmbiguousTimeException(cursor.describe(), reason));
         case Foreign foreign ->
             onRefusal(new ForeignPositionException(cursor.describe(), foreign.reason()));
         case StreamMessage.SnapshotRefused(String reason) ->
@@ -174,10 +209,15 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
                 new Delivery.Failed(
                     new IllegalStateException(
                         "shard " + shard + " cannot give a snapshot: " + reason)));
+        case StreamMessage.EndRefused(String reason) ->
+            finish(
+                new Delivery.Failed(
+                    new IllegalStateException(
+                        "the end of shard " + shard + " is unknown: " + reason)));
         case Unavailable unavailable when unavailable.isFallback() ->
             onFallback(unavailable.reason());
         case Unavailable unavailable -> moveToNextServer(unavailable.reason());
-        case Request _, StreamMessage.ReaderDescription _, StreamMessage.TableList _ ->
+        case Request _, StreamMessage.Claimed _, StreamMessage.ConnectorReply _ ->
             throw new MalformedDataException("a server sent " + message.getClass());
       }
     } catch (MalformedDataException e) {
@@ -213,7 +253,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void onClock(Clock clock, Connection<StreamMessage> source) {
     try {
-      source.send(cursor.getLocator().onClock(clock, source.getPeerRevision()));
+      source.send(cursor.getLocator().onClock(clock));
     } catch (IllegalArgumentException e) {
       finish(new Delivery.InvalidStart(e));
     }
@@ -221,6 +261,20 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void onLocated(Located located) {
     cursor.onLocated(located);
+    moveToReplica();
+  }
+
+  private void onClaimed(long index) {
+    heldClaim = new StreamMessage.HoldClaim(requireNonNull(group.options.claim()), index);
+    if (cursor.needsPrimary()) {
+      disconnect();
+      connect();
+    } else {
+      moveToReplica();
+    }
+  }
+
+  private void moveToReplica() {
     disconnect();
     rotation.restartWithPrimary(attempt.server());
     attempt = rotation.nextAttempt();
@@ -242,7 +296,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void sendCredit(long oldestUnpolledMillis, long polledIndex) {
     ticksSinceCredit = 0;
-    if (connection != null && !cursor.needsPrimary()) {
+    if (connection != null && !needsClaim() && !cursor.needsPrimary()) {
       connection.send(new Credit(group.getCreditLimit(window), oldestUnpolledMillis, polledIndex));
     }
   }
@@ -252,7 +306,9 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       rotation.restart(attempt.server());
     }
     rotation.addFallback(attempt.server());
-    scheduleNextAttempt(reason);
+    // What the server has last answered as a fallback says more.
+    lastProblems.putIfAbsent(attempt.server().toString(), attempt.server() + ": " + reason);
+    scheduleNextAttempt();
   }
 
   private void moveToNextServer(String problem) {
@@ -260,11 +316,11 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     if (subscribed && cursor.hasAdvancedOnConnection()) {
       rotation.restartAfterFailure(attempt);
     }
-    scheduleNextAttempt(problem);
+    lastProblems.put(attempt.server().toString(), attempt.server() + ": " + problem);
+    scheduleNextAttempt();
   }
 
-  private void scheduleNextAttempt(String problem) {
-    lastProblem = attempt.server() + ": " + problem;
+  private void scheduleNextAttempt() {
     disconnect();
     attempt = rotation.nextAttempt();
     loop.schedule(attempt.delay(), this::connect);

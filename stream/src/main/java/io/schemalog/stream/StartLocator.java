@@ -32,7 +32,11 @@ final class StartLocator {
     return start instanceof StartPoint.Time || start instanceof StartPoint.Now;
   }
 
-  Request createFirstRequest() {
+  /** {@code isBounded} is whether the reader stops at the end that it locates. */
+  Request createFirstRequest(boolean isBounded) {
+    if (isBounded) {
+      return new StreamMessage.AwaitEnd();
+    }
     return isTime(start) ? new ReadClock() : new Locate(null);
   }
 
@@ -41,7 +45,7 @@ final class StartLocator {
    *
    * @throws IllegalArgumentException if the start time is too far in the primary's future
    */
-  Request onClock(Clock clock, int peerRevision) {
+  Request onClock(Clock clock) {
     Instant serverTime = Instant.EPOCH.plus(clock.epochMicros(), ChronoUnit.MICROS);
     if (estimate != null) {
       return estimate.addSample(serverTime)
@@ -55,9 +59,7 @@ final class StartLocator {
       throw new IllegalArgumentException(
           "start time " + time + " is in the future: the primary's clock shows " + serverTime);
     }
-    return peerRevision >= 2
-        ? new StreamMessage.LocateCommit(time.toEpochMilli())
-        : new Locate(time.toEpochMilli());
+    return new StreamMessage.LocateCommit(time.toEpochMilli());
   }
 
   /** Returns the instant of a {@link StartPoint.Now} by the primary's clock, and else null. */
@@ -69,11 +71,8 @@ final class StartLocator {
     if (!isTime(start)) {
       return start;
     }
-    // Unless an entry follows, the next ones may still be logged before the start time.
     boolean atEnd = located.start().equals(located.end().position());
     return new StartPoint.After(
-        located.start(),
-        atEnd ? located.end().checksum() : LogMark.NO_CHECKSUM,
-        atEnd && start instanceof StartPoint.Time(Instant time) ? time : null);
+        located.start(), atEnd ? located.end().checksum() : LogMark.NO_CHECKSUM, null);
   }
 }

@@ -62,7 +62,8 @@ public sealed interface StartPoint {
    * The changes after {@code position}.
    *
    * @param checksum of the entry at {@code position}, which is verified on resuming; 0 if unknown
-   * @param notBefore if not null, changes logged before this time are skipped
+   * @param notBefore if not null, changes logged before this time are skipped. Only checkpoints of
+   *     releases before 0.5.0 have it.
    */
   record After(LogPosition position, long checksum, @Nullable Instant notBefore)
       implements StartPoint {

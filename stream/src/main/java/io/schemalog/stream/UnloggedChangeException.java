@@ -21,14 +21,14 @@ public final class UnloggedChangeException extends StreamRefusedException {
   static UnloggedChangeException forCascade(String table) {
     return new UnloggedChangeException(
         table,
-        "it has a cascading foreign key or an unknown definition, or may share its rows through a MERGE or FEDERATED table, and MySQL logs no events for the changes that those make",
+        "it has a cascading foreign key, another engine than InnoDB or an unknown definition, so its rows can change without events",
         "select other tables");
   }
 
   static UnloggedChangeException forStatement(String table, String cause, LogPosition position) {
     return new UnloggedChangeException(
         table,
-        cause + " at position " + position + " changed rows for which MySQL logs no events",
+        cause + " at position " + position + " changed rows without events",
         "start again from a snapshot");
   }
 

@@ -85,8 +85,8 @@ class CheckpointTest {
 
   @Test
   void namesTheCauseOfARefusal() {
-    assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace(":1,", ":3,")))
-        .hasMessageContaining("unsupported version 3");
+    assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace(":1,", ":4,")))
+        .hasMessageContaining("unsupported version 4");
     assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace("0:3:902", "1:3:902")))
         .hasMessageContaining("1:3:902 is not of shard 0");
     assertThatThrownBy(() -> Checkpoint.parse(VERSION_1.replace("\"1\":", "\"0\":")))

@@ -115,7 +115,8 @@ public final class ClusterView {
 
   /**
    * Returns a future that completes, on the subscriber's loop, with a description of the first
-   * shard that is restored from a backup. Its view cannot follow it, and stays disconnected.
+   * shard whose log has lost a position that it reported. Its view cannot follow it, and stays
+   * disconnected.
    */
   public CompletableFuture<String> getRestoreNotice() {
     return restoreNotice;

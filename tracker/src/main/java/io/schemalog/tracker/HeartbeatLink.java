@@ -60,6 +60,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
   private int silentTickCount;
 
   private int suspicionTickCount;
+  private boolean isLogVerified;
   private boolean refusalLogged;
   private boolean closed;
 
@@ -92,9 +93,19 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     return suspicionTickCount;
   }
 
+  /** Returns whether the process on the current connection has the log that the view follows. */
+  boolean isLogVerified() {
+    return isLogVerified;
+  }
+
+  void setLogVerified() {
+    isLogVerified = true;
+  }
+
   void connect() {
     if (!closed) {
       silentTickCount = 0;
+      isLogVerified = false;
       connection = loop.connect(node, TrackerMessage.PROTOCOL, this);
     }
   }
@@ -115,16 +126,6 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     }
   }
 
-  /**
-   * Treats the server as unreachable until a new connection brings a heartbeat that is admitted.
-   */
-  void disconnect() {
-    if (connection != null) {
-      connection.close();
-    }
-    markUnreachable();
-  }
-
   void close() {
     closed = true;
     if (connection != null) {
@@ -134,7 +135,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
 
   @Override
   public void onOpen(Connection<TrackerMessage> opened) {
-    if (getSkippedHeartbeatCount(opened) > 0) {
+    if (skippedHeartbeatCount > 0) {
       opened.send(new TrackerMessage.LimitHeartbeats(skippedHeartbeatCount));
     }
   }
@@ -152,7 +153,7 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
         !status.reachable() || next.role() != heartbeat.role() || next.term() != heartbeat.term();
     heartbeat = next;
     status = ServerStatus.of(node, true, next);
-    silentTickCount = -getSkippedHeartbeatCount(source) * TICKS_PER_HEARTBEAT;
+    silentTickCount = -skippedHeartbeatCount * TICKS_PER_HEARTBEAT;
     backoff.reset();
     refusalLogged = false;
     listener.onHeartbeat(this, roleChanged);
@@ -171,10 +172,6 @@ final class HeartbeatLink implements ConnectionHandler<TrackerMessage> {
     }
     loop.schedule(backoff.nextDelay(), () -> connectionQueue.addLink(this));
     markUnreachable();
-  }
-
-  private int getSkippedHeartbeatCount(Connection<TrackerMessage> opened) {
-    return opened.getPeerRevision() >= 1 ? skippedHeartbeatCount : 0;
   }
 
   private void markUnreachable() {

@@ -1,6 +1,8 @@
 package io.schemalog.tracker;
 
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The server that a {@link SchemaPublisher} speaks for. Called on the publisher's event loop. */
@@ -15,10 +17,8 @@ public interface PublisherHost {
 
   Heartbeat getHeartbeat();
 
-  /** Returns a term since which no restore has raised the server's term. */
-  default long getLastJumpTerm() {
-    return getHeartbeat().term();
-  }
+  /** Returns whether the committed log has {@code position}, unless this server cannot tell. */
+  Optional<Boolean> containsPosition(LogPosition position);
 
   /**
    * Runs a read barrier. Passes true once this server is confirmed as the primary and has applied

@@ -5,19 +5,21 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.CatalogManifest;
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
-import io.schemalog.tracker.TrackerMessage.ElectedTerms;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
+import io.schemalog.tracker.TrackerMessage.PositionChecked;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
@@ -96,13 +98,14 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       case Subscribe subscribe -> onSubscribe(subscribe);
       case Fetch fetch -> source.send(readChunk(fetch));
       case Confirm confirm -> confirm(source, confirm);
+      case CheckPosition(LogPosition position) -> checkPosition(source, position);
       case LimitHeartbeats limit -> maxSkippedHeartbeatCount = limit.skipCount();
       case DeclineCompact _ -> {
         remainingFullDeltaCount = FULL_DELTAS_AFTER_DECLINE;
         expectedAcknowledgements.clear();
         subscription = null;
       }
-      case Heartbeat _, ElectedTerms _, Update _, CompactDelta _, Fetched _, Confirmed _ ->
+      case Heartbeat _, PositionChecked _, Update _, CompactDelta _, Fetched _, Confirmed _ ->
           source.close();
     }
     if (!source.isWritable()) {
@@ -145,11 +148,10 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
       expectedAcknowledgements.add(subscription);
     }
     updateAwaitsAcknowledgement = false;
-    boolean compacts =
-        requireNonNull(connection).getPeerRevision() > 0 && remainingFullDeltaCount == 0;
+    boolean compacts = remainingFullDeltaCount == 0;
     remainingFullDeltaCount = Math.max(0, remainingFullDeltaCount - 1);
-    connection.send(
-        compacts && update instanceof Delta delta ? CompactDelta.compact(delta) : update);
+    requireNonNull(connection)
+        .send(compacts && update instanceof Delta delta ? CompactDelta.compact(delta) : update);
   }
 
   void sendHeartbeat(Heartbeat heartbeat) {
@@ -165,12 +167,6 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
   }
 
   private void writeHeartbeat(Connection<TrackerMessage> subscriber, Heartbeat heartbeat) {
-    long distantTerm = heartbeat.term() - ShardSubscription.MIN_RESTORE_TERM_GAP;
-    if ((lastHeartbeat == null ? 0 : lastHeartbeat.term()) <= distantTerm
-        && host.getLastJumpTerm() <= distantTerm
-        && subscriber.getPeerRevision() >= 2) {
-      subscriber.send(new ElectedTerms(host.getLastJumpTerm(), heartbeat.term()));
-    }
     lastHeartbeat = heartbeat;
     subscriber.send(heartbeat);
   }
@@ -199,8 +195,34 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     }
   }
 
+  /** That an index lies beyond the log, only a confirmed primary can tell. */
+  private void checkPosition(Connection<TrackerMessage> source, LogPosition position) {
+    Runnable sendReply =
+        () -> {
+          boolean isInLog = host.containsPosition(position).orElse(false);
+          source.send(new PositionChecked(position, isInLog));
+          if (isInLog) {
+            writeHeartbeat(source, host.getHeartbeat());
+          }
+        };
+    if (host.containsPosition(position).isPresent()) {
+      sendReply.run();
+    } else {
+      runAsConfirmedPrimary(sendReply);
+    }
+  }
+
   /** Sends no refusal: the subscriber repeats the request to whichever server then leads. */
   private void confirm(Connection<TrackerMessage> source, Confirm request) {
+    runAsConfirmedPrimary(() ->
+        source.send(
+            new Confirmed(
+                request.requestId(),
+                host.getHistory().schemaPosition().index(),
+                host.getLineage(request.table()))));
+  }
+
+  private void runAsConfirmedPrimary(Runnable action) {
     if (pendingConfirmationCount == MAX_PENDING_CONFIRMATIONS) {
       return;
     }
@@ -208,12 +230,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     host.confirmLeadership(confirmed -> {
       pendingConfirmationCount--;
       if (confirmed) {
-        SchemaHistory history = host.getHistory();
-        source.send(
-            new Confirmed(
-                request.requestId(),
-                history.schemaPosition().index(),
-                host.getLineage(request.table())));
+        action.run();
       }
     });
   }

@@ -3,24 +3,24 @@ package io.schemalog.tracker;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.tracker.TrackerMessage.CheckPosition;
 import io.schemalog.tracker.TrackerMessage.Confirm;
 import io.schemalog.tracker.TrackerMessage.Confirmed;
 import io.schemalog.tracker.TrackerMessage.DeclineCompact;
 import io.schemalog.tracker.TrackerMessage.Delta;
-import io.schemalog.tracker.TrackerMessage.ElectedTerms;
 import io.schemalog.tracker.TrackerMessage.Fetch;
 import io.schemalog.tracker.TrackerMessage.Fetched;
 import io.schemalog.tracker.TrackerMessage.LimitHeartbeats;
+import io.schemalog.tracker.TrackerMessage.PositionChecked;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
 import io.schemalog.tracker.TrackerMessage.Subscribe;
 import io.schemalog.tracker.TrackerMessage.Update;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,9 +40,6 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   private static final long MAX_SOURCE_LAG_MILLIS = 1000;
   private static final int MAX_SMALL_DELTA_SIZE = 4;
 
-  /** A restore raises the term by at least this much, and an election by at most 1,000. */
-  static final long MIN_RESTORE_TERM_GAP = 100_000;
-
   private final int shard;
   private final SubscriptionMode mode;
   private final ClusterView cluster;
@@ -57,14 +54,11 @@ final class ShardSubscription implements HeartbeatLink.Listener {
           .thenComparingInt(HeartbeatLink::getSuspicion)
           .thenComparing(link -> !link.equals(findPrimary()));
 
-  /** The servers whose last heartbeat had a term from before a restore or a move of their data. */
-  private final Set<HeartbeatLink> outdatedLinks = new HashSet<>();
-
   /** The lowest schema index that the next view may have. */
   private long minimumIndex = UNCONFIRMED;
 
-  /** The highest admitted term, or 0 until a server has finished recovering. */
-  private long highestTerm;
+  /** The latest committed position that a server has reported. */
+  private @Nullable LogPosition latestPosition;
 
   private boolean acceptsDelta;
   private boolean loading;
@@ -141,53 +135,45 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   /**
-   * Log indexes from before and after a restore are not comparable, so a view must not mix them.
+   * The indexes of different logs are not comparable, so a view must not mix them. A server gets
+   * another log only by a restart, so each connection is verified once, when its server has
+   * recovered. A term belongs to one log.
    */
   @Override
   public boolean admitHeartbeat(HeartbeatLink sender, Heartbeat heartbeat) {
-    long termGap = highestTerm == 0 ? 0 : heartbeat.term() - highestTerm;
-    outdatedLinks.remove(sender);
-    if (termGap >= MIN_RESTORE_TERM_GAP && minimumIndex == UNCONFIRMED) {
-      // Only an unrestored server has answered so far, and no view is based on it.
-      if (heartbeat.role() != ServerRole.RECOVERING) {
-        highestTerm = heartbeat.term();
-        links.stream()
-            .filter(link -> link.getStatus().isServing())
-            .forEach(HeartbeatLink::disconnect);
-      }
+    if (heartbeat.role() == ServerRole.RECOVERING) {
       return true;
     }
-    if (termGap >= MIN_RESTORE_TERM_GAP) {
-      if (heartbeat.role() == ServerRole.RECOVERING
-          && links.stream().anyMatch(link -> link.getStatus().isServing())) {
-        // A restored disk that joins a serving shard adopts the term of its peers.
-        return false;
-      }
-      cluster
-          .getRestoreNotice()
-          .complete(
-              "shard %d was restored from a backup: its term rose from %d to %d"
-                  .formatted(shard, highestTerm, heartbeat.term()));
+    if (!sender.isLogVerified()
+        && latestPosition != null
+        && latestPosition.term() != heartbeat.term()) {
+      sender.send(new CheckPosition(latestPosition));
       return false;
     }
-    if (heartbeat.role() == ServerRole.RECOVERING) {
-      // Each restart of all servers skips terms, which must not add up to the gap of a restore.
-      highestTerm += Math.max(0, termGap);
-      return true;
+    sender.setLogVerified();
+    if (heartbeat.role() == ServerRole.PRIMARY) {
+      // A primary has applied the first entry of its term.
+      observePosition(new LogPosition(shard, heartbeat.term(), heartbeat.appliedIndex()));
     }
-    highestTerm = Math.max(highestTerm, heartbeat.term());
-    if (termGap > -MIN_RESTORE_TERM_GAP) {
-      return true;
+    return true;
+  }
+
+  private void observePosition(LogPosition position) {
+    if (latestPosition == null || position.index() > latestPosition.index()) {
+      latestPosition = position;
     }
-    outdatedLinks.add(sender);
-    if (outdatedLinks.size() == links.size()) {
+  }
+
+  private void onPositionChecked(HeartbeatLink link, PositionChecked reply) {
+    if (reply.isInLog()) {
+      link.setLogVerified();
+    } else {
       cluster
           .getRestoreNotice()
           .complete(
-              "shard %d was restored from earlier data directories: its term fell from %d to %d"
-                  .formatted(shard, highestTerm, heartbeat.term()));
+              "shard %d was restored from earlier data: the log of %s lacks position %s"
+                  .formatted(shard, link.getStatus().node(), reply.position()));
     }
-    return false;
   }
 
   @Override
@@ -219,12 +205,14 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       case CompactDelta delta -> onCompactDelta(link, delta);
       case Fetched reply -> fetcher.onFetched(reply);
       case Confirmed reply -> pending.onConfirmed(link, reply);
-      case ElectedTerms terms -> {
-        if (highestTerm > 0 && highestTerm >= terms.firstTerm()) {
-          highestTerm = Math.max(highestTerm, terms.lastTerm());
-        }
-      }
-      case Heartbeat _, Subscribe _, Fetch _, Confirm _, DeclineCompact _, LimitHeartbeats _ ->
+      case PositionChecked reply -> onPositionChecked(link, reply);
+      case Heartbeat _,
+          Subscribe _,
+          Fetch _,
+          Confirm _,
+          DeclineCompact _,
+          LimitHeartbeats _,
+          CheckPosition _ ->
           LOG.warn(
               "{} sent an unexpected {}",
               link.getStatus().node(),
@@ -317,6 +305,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
             && (!acceptsDelta || delta.previousIndex() >= minimumIndex))) {
       return;
     }
+    observePosition(update.position());
     loading = true;
     boolean small = update instanceof Delta delta && delta.tables().size() <= MAX_SMALL_DELTA_SIZE;
     fetcher.run(

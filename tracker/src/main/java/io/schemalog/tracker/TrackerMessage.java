@@ -18,7 +18,8 @@ public sealed interface TrackerMessage
         CompactDelta,
         TrackerMessage.DeclineCompact,
         TrackerMessage.LimitHeartbeats,
-        TrackerMessage.ElectedTerms,
+        TrackerMessage.CheckPosition,
+        TrackerMessage.PositionChecked,
         TrackerMessage.Subscribe,
         TrackerMessage.Update,
         TrackerMessage.Fetch,
@@ -40,7 +41,8 @@ public sealed interface TrackerMessage
               .add(9, CompactDelta.class, CompactDelta::encode, CompactDelta::decode)
               .add(10, DeclineCompact.class, (_, _) -> {}, _ -> new DeclineCompact())
               .add(11, LimitHeartbeats.class, LimitHeartbeats::encode, LimitHeartbeats::decode)
-              .add(113, ElectedTerms.class, ElectedTerms::encode, ElectedTerms::decode)
+              .add(12, CheckPosition.class, CheckPosition::encode, CheckPosition::decode)
+              .add(13, PositionChecked.class, PositionChecked::encode, PositionChecked::decode)
               .build());
 
   /**
@@ -67,18 +69,26 @@ public sealed interface TrackerMessage
    */
   record DeclineCompact() implements TrackerMessage {}
 
-  /**
-   * States that elections alone have raised the server's term from {@code firstTerm} to {@code
-   * lastTerm}. Precedes a heartbeat that could be taken for a restore. From revision 2.
-   */
-  record ElectedTerms(long firstTerm, long lastTerm) implements TrackerMessage {
+  /** Asks whether the log has a committed position. A server that cannot tell does not reply. */
+  record CheckPosition(LogPosition position) implements TrackerMessage {
     private void encode(ByteWriter writer) {
-      writer.writeVarLong(firstTerm);
-      writer.writeVarLong(lastTerm);
+      position.encode(writer);
     }
 
-    private static ElectedTerms decode(ByteReader reader) {
-      return new ElectedTerms(reader.readVarLong(), reader.readVarLong());
+    private static CheckPosition decode(ByteReader reader) {
+      return new CheckPosition(LogPosition.decode(reader));
+    }
+  }
+
+  /** Answers {@link CheckPosition}. A {@link Heartbeat} follows if {@code isInLog}. */
+  record PositionChecked(LogPosition position, boolean isInLog) implements TrackerMessage {
+    private void encode(ByteWriter writer) {
+      position.encode(writer);
+      writer.writeBoolean(isInLog);
+    }
+
+    private static PositionChecked decode(ByteReader reader) {
+      return new PositionChecked(LogPosition.decode(reader), reader.readBoolean());
     }
   }
 

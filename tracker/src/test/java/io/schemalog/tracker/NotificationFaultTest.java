@@ -245,6 +245,7 @@ class NotificationFaultTest {
     List<TrackerMessage> messages =
         List.of(
             new Heartbeat(3, ServerRole.PRIMARY, 900, 800, 0),
+            new TrackerMessage.PositionChecked(new LogPosition(0, 1, 2), true),
             new Delta(
                 1,
                 new LogPosition(0, 1, 2),

@@ -8,12 +8,14 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.replication.LogEntry;
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.simulation.SimulatedProcess;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A replicated history with its publisher. An entry is a prune floor and a change. */
@@ -82,6 +84,16 @@ class SimulatedServer implements StateMachine, PublisherHost {
   @Override
   public SchemaHistory getHistory() {
     return history;
+  }
+
+  @Override
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    long index = position.index();
+    long term = member.reader().findTerm(index);
+    if (term == ReplicatedLog.NO_TERM && index <= member.appliedIndex()) {
+      term = process.getCommittedTerm(index);
+    }
+    return term == ReplicatedLog.NO_TERM ? Optional.empty() : Optional.of(term == position.term());
   }
 
   @Override

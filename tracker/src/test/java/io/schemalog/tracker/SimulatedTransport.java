@@ -37,9 +37,6 @@ final class SimulatedTransport {
 
   int connectionAttemptCount;
 
-  /** What each end of a connection takes the other's revision for. */
-  int peerRevision = Protocol.REVISION;
-
   private final Timeline timeline;
   private final LongSupplier latencyMillis;
   private final Map<NodeName, Listener> listeners = new HashMap<>();
@@ -135,11 +132,6 @@ final class SimulatedTransport {
       super(TrackerMessage.PROTOCOL.codec(), handler, peerName);
       this.loop = loop;
       endpoints.add(this);
-    }
-
-    @Override
-    public int getPeerRevision() {
-      return peerRevision;
     }
 
     @Override

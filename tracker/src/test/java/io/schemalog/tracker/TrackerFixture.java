@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -144,10 +145,6 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
         .toList();
   }
 
-  void setPeerRevision(int revision) {
-    transport.peerRevision = revision;
-  }
-
   int getConnectionAttemptCount() {
     return transport.connectionAttemptCount;
   }
@@ -211,6 +208,11 @@ final class TrackerFixture implements SimulatedTransport.Timeline {
     @Override
     public SchemaHistory getHistory() {
       return history;
+    }
+
+    @Override
+    public Optional<Boolean> containsPosition(LogPosition position) {
+      return position.index() <= history.knownIndex() ? Optional.of(true) : Optional.empty();
     }
 
     @Override

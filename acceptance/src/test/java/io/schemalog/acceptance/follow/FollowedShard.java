@@ -31,6 +31,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -96,7 +97,10 @@ final class FollowedShard implements AutoCloseable {
   static void grantRollouts(ReplicaSet mysql) throws SQLException {
     mysql
         .getPrimary()
-        .execute("GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog");
+        .execute(
+            "GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON shop.* TO schemalog",
+            "GRANT SESSION_VARIABLES_ADMIN ON *.* TO schemalog",
+            "GRANT ALL ON schemalog_scratch.* TO schemalog");
   }
 
   /**
@@ -140,6 +144,17 @@ final class FollowedShard implements AutoCloseable {
         .replaceFirst(":\\d+-(\\d+)$", ":$1");
   }
 
+  /**
+   * Returns a session that owns a GTID on the primary, as a committing transaction does. No
+   * snapshot gets its position until the session commits or ends.
+   */
+  MysqlSession startUnfinishedCommit() throws SQLException {
+    MysqlSession session = new MysqlSession(mysql.getPrimary());
+    session.execute("SET gtid_next = '" + UUID.randomUUID() + ":1'");
+    session.execute("BEGIN");
+    return session;
+  }
+
   void executeOnReplicas(String... statements) throws SQLException {
     for (LocalMysql replica : mysql.getReplicas()) {
       replica.execute(statements);
@@ -147,10 +162,14 @@ final class FollowedShard implements AutoCloseable {
   }
 
   SourceStatus getStatus() {
+    return getStatus(cluster, 0);
+  }
+
+  static SourceStatus getStatus(Path cluster, int shard) {
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(cluster), Credential.ADMIN, "test")) {
       return new ControlClient(loop)
-          .callPrimary(0, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+          .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
           .status();
     }
   }

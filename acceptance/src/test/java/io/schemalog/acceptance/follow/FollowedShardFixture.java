@@ -6,10 +6,13 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.ServerRecord;
+import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.NettyEventLoop;
@@ -24,6 +27,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
@@ -131,7 +135,55 @@ abstract class FollowedShardFixture {
     shard.waitForStatus(status ->
         status.servers().stream()
             .anyMatch(server ->
-                String.valueOf(server.problem()).contains(gtid + " under a replication filter")));
+                String.valueOf(server.problem()).matches(".* " + gtid + " .*; rebuild it")));
+  }
+
+  /** Waits until the leader has logged that both replicas are compared with the primary. */
+  final void waitUntilCompared() throws Exception {
+    GtidSet executed = ReplicaSet.queryExecutedSet(shard.mysql.getPrimary());
+    for (LocalMysql server : shard.mysql.getReplicas()) {
+      try (MysqlSession session = new MysqlSession(server)) {
+        String uuid = session.queryValue("SELECT @@server_uuid");
+        String fileName = session.queryValue("SHOW BINARY LOG STATUS");
+        FollowedShard.waitUntil(() -> {
+          ServerRecord record = readRecords().getRecord(uuid);
+          return record.compared().containsAll(executed)
+              && record.logMark() != null
+              && record.logMark().fileName().equals(fileName);
+        });
+      }
+    }
+  }
+
+  private ServerRecords readRecords() {
+    try (NettyEventLoop loop =
+        NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
+      ServerRecords records = new ServerRecords();
+      new ControlClient(loop)
+          .callPrimary(
+              0, new ControlRequest.ReadRecords(ServerRecords.KEY), ControlResponse.Records.class)
+          .records()
+          .forEach(logged -> records.decodeRecords(logged.value()));
+      return records;
+    }
+  }
+
+  /** Lets the leader poll {@code server}, which reports {@code gtid}, for another second. */
+  final void assertPending(String gtid, LocalMysql server) throws SQLException {
+    GtidSet expected = GtidSet.parse(gtid);
+    ReplicaSet.waitUntilExecuted(server, expected);
+    long minPendingMillis = shard.getStatus().pendingMillis() + 1_000;
+    Predicate<SourceStatus> isSaved =
+        status -> GtidSet.parse(status.savedGtids()).containsAll(expected);
+    assertThat(shard.waitForStatus(isSaved.or(status -> status.pendingMillis() > minPendingMillis)))
+        .matches(isSaved.negate(), gtid + " is pending");
+  }
+
+  final void purgeBinaryLogs() throws Exception {
+    shard.mysql.waitForReplicas();
+    for (LocalMysql server : List.of(primary, replica, otherReplica)) {
+      purgeBinaryLog(server);
+    }
   }
 
   static void purgeBinaryLog(LocalMysql server) throws Exception {

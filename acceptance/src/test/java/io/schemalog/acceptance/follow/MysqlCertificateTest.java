@@ -39,6 +39,12 @@ final class MysqlCertificateTest extends FollowedShardFixture {
       shard.execute("INSERT item (id) SELECT COUNT(*) FROM item");
       shard.waitUntilSaved();
     }
+
+    shard.run("cluster", "down").requireSuccess();
+    shard.execute("ALTER USER schemalog REQUIRE SSL");
+    shard.mysql.waitForReplicas();
+    runClusterUp("127.0.0.1", "ssl_mode: REQUIRED").requireSuccess();
+    shard.waitUntilSaved();
   }
 
   private CommandResult runClusterUp(String host, String options) throws IOException {

@@ -6,10 +6,8 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.protocol.control.SourceStatus;
-import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -84,43 +82,6 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
-  void earlierFilteredRowFollowsItsTable() throws Exception {
-    replica.execute(
-        "STOP REPLICA",
-        "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = (shop.item, shop.scratch)",
-        "START REPLICA");
-    String filtered =
-        shard.execute(
-            "CREATE TABLE scratch SELECT 1 AS n",
-            "DROP TABLE scratch",
-            "INSERT item VALUES (1, 'one')");
-    shard.mysql.waitForReplicas();
-    replica.execute(
-        "STOP REPLICA", "CHANGE REPLICATION FILTER REPLICATE_IGNORE_TABLE = ()", "START REPLICA");
-    shard.execute("RENAME TABLE item TO product");
-    shard.mysql.waitForReplicas();
-
-    shard.startCluster();
-
-    waitUntilRebuildIsRequested(filtered);
-  }
-
-  @Test
-  @Timeout(180)
-  void earlierStatementThatThePrimaryLoggedAsRowsIsComplete() throws Exception {
-    otherReplica.execute("STOP REPLICA", "SET GLOBAL binlog_format = MIXED", "START REPLICA");
-    shard.execute("SET binlog_format = MIXED", "INSERT item VALUES (1, 'one')");
-    shard.mysql.waitForReplicas();
-    otherReplica.execute("STOP REPLICA", "SET GLOBAL binlog_format = ROW", "START REPLICA");
-    switchPrimary(replica);
-    shard.startCluster();
-
-    try (ChangeStreamReader reader = openSnapshot("item")) {
-      assertThat(countSnapshotRows(reader, "item")).isOne();
-    }
-  }
-
-  @Test
   void rowThatWasAppliedWithOtherLabelsIsDetected() throws Exception {
     shard.execute("ALTER TABLE item MODIFY name ENUM('new', 'paid')");
     shard.mysql.waitForReplicas();
@@ -146,6 +107,35 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
+  void valueThatALossyConversionHasTruncatedIsDetected() throws Exception {
+    replica.execute(
+        "SET GLOBAL super_read_only = OFF, replica_type_conversions = 'ALL_LOSSY'",
+        "SET sql_log_bin = 0",
+        "ALTER TABLE shop.item MODIFY name VARCHAR(3)");
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'tea')");
+
+    waitUntilRebuildIsRequested(shard.execute("INSERT item VALUES (2, 'coffee')"));
+  }
+
+  @Test
+  void changesOfATableThatIsRenamedBeforeTheirComparisonAreDetected() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    String errant = commitErrantAndInject(otherReplica, "UPDATE shop.item SET name = 'errant'");
+    String skipped = skipOnReplica("TRUNCATE item");
+    shard.execute("RENAME TABLE item TO product");
+    shard.mysql.waitForReplicas();
+
+    shard.run("cluster", "up").requireSuccess();
+
+    waitUntilRebuildIsRequested(errant);
+    waitUntilRebuildIsRequested(skipped);
+  }
+
+  @Test
   void separatelyComputedDefaultIsDetected() throws Exception {
     shard.execute("INSERT item VALUES (1, 'one')");
     shard.startCluster();
@@ -157,7 +147,7 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
 
   @Test
   @Timeout(240)
-  void replicaThatRepeatedSkippedDdlGivesSnapshotsAndIsNoFork() throws Exception {
+  void replicaThatRepeatedSkippedDdlIsNoFork() throws Exception {
     shard.startCluster();
     String sql = "ALTER TABLE shop.item ADD note INT INVISIBLE, ADD KEY (name)";
     skipOnReplica(sql);
@@ -170,9 +160,6 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
                         || GtidSet.parse(status.savedGtids()).containsAll(injected))
                 .state())
         .isNotEqualTo(SourceStatus.State.STOPPED);
-    otherReplica.execute("STOP REPLICA");
-    runSnapshot("item").requireSuccess();
-    otherReplica.execute("START REPLICA");
 
     switchPrimary(replica);
 
@@ -180,7 +167,12 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"DROP total", "DROP previous, RENAME COLUMN total TO previous"})
+  @ValueSource(
+      strings = {
+        "DROP total, ADD total INT",
+        "DROP previous, RENAME COLUMN total TO previous, ADD total INT",
+        "CHANGE total previous INT AFTER name, CHANGE previous total INT AFTER previous"
+      })
   void skippedReplacementOfAColumnIsDetected(String clauses) throws Exception {
     shard.execute(
         "ALTER TABLE item ADD previous INT, ADD total INT",
@@ -189,7 +181,7 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
     shard.startCluster();
     otherReplica.execute("STOP REPLICA");
 
-    String skipped = skipOnReplica("ALTER TABLE item " + clauses + ", ADD total INT");
+    String skipped = skipOnReplica("ALTER TABLE item " + clauses);
 
     shard.waitUntilSaved();
     waitUntilRebuildIsRequested(skipped);
@@ -210,38 +202,20 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   }
 
   @Test
-  void separatelyAppliedRenameAndAdditionIsNoFork() throws Exception {
+  void separatelyAppliedRenameAndDropAreNoFork() throws Exception {
+    shard.execute("ALTER TABLE item ADD total INT");
+    shard.mysql.waitForReplicas();
     shard.startCluster();
-    String sql = "ALTER TABLE shop.item RENAME COLUMN name TO title, ADD name TEXT";
+    String sql = "ALTER TABLE shop.item RENAME COLUMN name TO title, DROP total";
     replica.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
     otherReplica.execute("STOP REPLICA");
     skipOnReplica(sql);
     shard.waitUntilSaved();
     otherReplica.execute("START REPLICA");
-    shard.execute("ALTER TABLE item DROP title");
-    shard.mysql.waitForReplicas();
-    shard.waitUntilSaved();
 
     switchPrimary(replica);
 
-    assertThat(writeAndAwaitOutcome().problem()).isNull();
-  }
-
-  @Test
-  void separatelyAppliedCutOverOfAColumnInTwoStatementsIsNoFork() throws Exception {
-    shard.execute("ALTER TABLE item ADD title TEXT");
-    shard.mysql.waitForReplicas();
-    shard.startCluster();
-    String dropSql = "ALTER TABLE shop.item DROP name";
-    String renameSql = "ALTER TABLE shop.item RENAME COLUMN title TO name";
-    replica.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", dropSql, renameSql);
-    skipOnReplica(dropSql);
-    skipOnReplica(renameSql);
-    shard.waitUntilSaved();
-
-    switchPrimary(replica);
-
-    assertThat(writeAndAwaitOutcome().problem()).isNull();
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
   }
 
   @Test
@@ -252,8 +226,6 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
         "STOP REPLICA", "SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
     otherReplica.execute("SET gtid_next = '" + skipOnReplica(sql) + "'", "BEGIN", "COMMIT");
     shard.waitUntilSaved();
-    // Only the replica whose applier runs gives it, once the leader has compared that replica.
-    runSnapshot("item").requireSuccess();
 
     primary.kill();
     shard.mysql.promote(replica);
@@ -279,70 +251,30 @@ final class MysqlDivergenceTest extends FollowedShardFixture {
   void rowsThatUseNoLateLabelOrColumnNeedNoRebuild() throws Exception {
     shard.execute("ALTER TABLE item MODIFY name ENUM('new', 'paid')");
     shard.mysql.waitForReplicas();
+    shard.startCluster();
     String sql = "ALTER TABLE shop.item MODIFY name ENUM('new', 'paid', 'refunded'), ADD total INT";
     skipOnReplica(sql);
     shard.execute("INSERT item VALUES (1, 'paid', NULL)");
     shard.mysql.waitForReplicas();
     replica.execute("SET sql_log_bin = 0", sql);
-    otherReplica.execute("STOP REPLICA");
-    shard.startCluster();
 
-    try (ChangeStreamReader reader = openSnapshot("item")) {
-      while (!reader.isFinished()) {
-        var _ = reader.poll(Duration.ofSeconds(1));
-        assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
-      }
-    }
-  }
+    waitUntilCompared();
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void injectedMemoryTruncationIsAForkOnlyIfItLostRows(boolean hasRow) throws Exception {
-    shard.execute(
-        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY",
-        hasRow ? "INSERT cart VALUES (1)" : "DO 0");
-    shard.mysql.waitForReplicas();
-    replica.restart();
-    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
-    shard.startCluster();
-
-    switchPrimary(replica);
-
-    assertThat(writeAndAwaitOutcome().state() == SourceStatus.State.STOPPED).isEqualTo(hasRow);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void injectedTruncationOfAFlushedMemoryTableIsAForkOnlyIfItLostRows(boolean hasRow)
-      throws Exception {
-    shard.execute(
-        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY",
-        hasRow ? "INSERT cart VALUES (1)" : "DO 0");
-    shard.mysql.waitForReplicas();
-    replica.restart();
-    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
-    shard.startCluster();
-    primary.execute("FLUSH LOCAL TABLES");
-    otherReplica.execute("FLUSH LOCAL TABLES");
-
-    switchPrimary(replica);
-
-    assertThat(writeAndAwaitOutcome().state() == SourceStatus.State.STOPPED).isEqualTo(hasRow);
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
   }
 
   @Test
-  void separatelyAppliedCutOverOfAColumnIsNoFork() throws Exception {
-    shard.execute("ALTER TABLE item ADD title TEXT");
+  void injectedMemoryTruncationIsNoFork() throws Exception {
+    shard.execute("CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY");
     shard.mysql.waitForReplicas();
+    replica.restart();
+    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
     shard.startCluster();
-    String sql = "ALTER TABLE shop.item DROP name, RENAME COLUMN title TO name";
-    replica.execute("SET GLOBAL super_read_only = OFF", "SET sql_log_bin = 0", sql);
-    skipOnReplica(sql);
-    shard.waitUntilSaved();
 
     switchPrimary(replica);
 
-    assertThat(writeAndAwaitOutcome().problem()).isNull();
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
   }
 
   @Test

@@ -160,6 +160,7 @@ final class MysqlFollowTest {
           "ALTER DATABASE shop CHARSET latin1",
           "ALTER TABLE item CONVERT TO CHARSET latin1",
           child);
+      FollowedShard.grantRollouts(shard.mysql);
       shard.startCluster();
       Path schema =
           Files.writeString(

@@ -96,9 +96,11 @@ final class MysqlForkTest extends FollowedShardFixture {
   @Test
   void reusedGtidThatAllServersHavePurgedStopsTheShard() throws Exception {
     shard.startCluster();
-    commitForkedTransaction();
+    replica.execute("STOP REPLICA");
+    String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
     shard.waitUntilSaved();
     shard.run("cluster", "down").requireSuccess();
+    reuseGtid(gtid);
 
     switchPrimary(replica);
     purgeBinaryLogs();
@@ -111,9 +113,11 @@ final class MysqlForkTest extends FollowedShardFixture {
   @Test
   void unobservedPurgeWithoutARestartStopsTheShard() throws Exception {
     shard.startCluster();
-    commitForkedTransaction();
+    replica.execute("STOP REPLICA");
+    String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
     shard.waitUntilSaved();
     shard.run("cluster", "down").requireSuccess();
+    reuseGtid(gtid);
     switchPrimary(replica);
     purgeBinaryLogs();
     shard.run("cluster", "up").requireSuccess();
@@ -159,10 +163,8 @@ final class MysqlForkTest extends FollowedShardFixture {
     shard.startCluster();
     shard.execute("INSERT item VALUES (1, 'one')");
     shard.waitUntilSaved();
-    long appliedIndex = getAppliedIndex();
-
     purgeBinaryLogs();
-    FollowedShard.waitUntil(() -> getAppliedIndex() > appliedIndex);
+    waitUntilCompared();
     restartPrimary();
     shard.execute("INSERT item VALUES (2, 'two')");
 
@@ -174,7 +176,7 @@ final class MysqlForkTest extends FollowedShardFixture {
   void stoppedReplicaIsASecondPrimaryOnlyAfterAnotherWrite() throws Exception {
     replica.execute("SET GLOBAL read_only = OFF", "CREATE DATABASE reports");
     shard.startCluster();
-    runSnapshot("item").requireSuccess();
+    waitUntilCompared();
     shard.run("cluster", "down").requireSuccess();
     replica.execute("STOP REPLICA");
     shard.run("cluster", "up").requireSuccess();
@@ -207,35 +209,25 @@ final class MysqlForkTest extends FollowedShardFixture {
   private String commitForkedTransaction() throws SQLException {
     replica.execute("STOP REPLICA");
     String gtid = shard.execute("INSERT item VALUES (1, 'saved')");
+    reuseGtid(gtid);
+    return gtid;
+  }
+
+  private void reuseGtid(String gtid) throws SQLException {
     replica.execute(
         "SET GLOBAL super_read_only = OFF",
         "SET gtid_next = '" + gtid + "'",
         "INSERT shop.item VALUES (1, 'reused')");
     replica.replicateFrom(primary);
-    return gtid;
   }
 
   private void assertStopsAtNextWrite(String expectedCause) throws SQLException {
     assertThat(writeAndAwaitOutcome().problem()).contains(expectedCause);
   }
 
-  private void purgeBinaryLogs() throws Exception {
-    shard.mysql.waitForReplicas();
-    for (LocalMysql server : List.of(primary, replica, otherReplica)) {
-      purgeBinaryLog(server);
-    }
-  }
-
   /** MySQL reports its start in whole seconds, so this first lets the current second end. */
   private void restartPrimary() throws Exception {
     Thread.sleep(Duration.ofSeconds(2));
     shard.mysql.getPrimary().restart();
-  }
-
-  private long getAppliedIndex() {
-    return getServerStatuses().values().stream()
-        .mapToLong(status -> status.appliedPosition().index())
-        .max()
-        .orElseThrow();
   }
 }

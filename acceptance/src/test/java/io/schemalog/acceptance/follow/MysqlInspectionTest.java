@@ -77,6 +77,9 @@ final class MysqlInspectionTest {
       assertThat(shard.run("rollout", "resume", id, "--wait").errors())
           .contains("other DDL has changed index by_code");
       shard.execute("ALTER TABLE payment ADD KEY by_code (code), ADD unrelated INT");
+      assertThat(shard.run("rollout", "resume", id, "--wait").errors())
+          .contains("other DDL has changed column unrelated", "no replica has executed");
+      shard.execute("ALTER TABLE payment DROP unrelated");
       shard.run("rollout", "resume", id, "--wait").requireSuccess();
     } finally {
       shard.executeOnReplicas("START REPLICA SQL_THREAD");
@@ -88,12 +91,12 @@ final class MysqlInspectionTest {
       delimiter = '|',
       textBlock =
           """
-          h1 | FULLTEXT f (c)                   | DROP KEY f, ADD FULLTEXT f (c) WITH PARSER ngram, ALGORITHM = COPY | DROP KEY f | index f
-          h2 | g INT AS (NOT n BETWEEN 1 AND 5) | MODIFY g INT AS ((NOT n) BETWEEN 1 AND 5) | DROP g | column g
-          h3 | g DOUBLE AS (CAST(n AS REAL))    | MODIFY g DOUBLE AS (CAST(n AS FLOAT))     | DROP g | column g
+          h1 | FULLTEXT f (c)                   | DROP KEY f, ADD FULLTEXT f (c) WITH PARSER ngram, ALGORITHM = COPY | DROP KEY f
+          h2 | g INT AS (NOT n BETWEEN 1 AND 5) | MODIFY g INT AS ((NOT n) BETWEEN 1 AND 5) | DROP g
+          h3 | g DOUBLE AS (CAST(n AS REAL))    | MODIFY g DOUBLE AS (CAST(n AS FLOAT))     | DROP g
           """)
   void revertWritesOnlyADefinitionThatMysqlHad(
-      String table, String element, String unlogged, String clause, String part) throws Exception {
+      String table, String element, String unlogged, String clause) throws Exception {
     createTable(table + " (n INT, c TEXT, " + element + ")");
     String alter = "ALTER TABLE " + table + " ";
     shard
@@ -102,11 +105,30 @@ final class MysqlInspectionTest {
 
     // This leaves the history as release 0.4.0 recorded such a table.
     shard.execute("SET sql_log_bin = 0", alter + unlogged);
-    CommandResult revert =
-        shard.run(
-            "rollout", "revert", runRollout(alter + clause).requireSuccess().strip(), "--wait");
-    assertThat(revert.errors())
-        .contains("cannot revert", "MySQL's definition of " + part + " differed");
+    String expected = FollowedShard.readDefinitions(shard.mysql.getPrimary()).get(table);
+
+    shard
+        .run("rollout", "revert", runRollout(alter + clause).requireSuccess().strip(), "--wait")
+        .requireSuccess();
+
+    assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary()))
+        .containsEntry(table, expected);
+  }
+
+  @Test
+  void auditAcceptsARewrittenExpressionWhileTheReplicasLag() throws Exception {
+    createTable("memo (id INT AUTO_INCREMENT PRIMARY KEY, s TEXT, g INT AS (s NOT LIKE 'a%'))");
+    createTable("latch (id INT AUTO_INCREMENT PRIMARY KEY)");
+    String id = runUntilFailure("ALTER TABLE memo ADD n INT; ALTER TABLE latch AUTO_INCREMENT = 9");
+    shard.execute("ALTER TABLE latch AUTO_INCREMENT = 1");
+    assertThat(shard.run("rollout", "resume", id, "--wait").exitStatus()).isOne();
+    shard.executeOnReplicas("STOP REPLICA SQL_THREAD");
+    try {
+      shard.execute("ALTER TABLE latch AUTO_INCREMENT = 9");
+      shard.run("rollout", "resume", id, "--wait").requireSuccess();
+    } finally {
+      shard.executeOnReplicas("START REPLICA SQL_THREAD");
+    }
   }
 
   @Test
@@ -149,21 +171,16 @@ final class MysqlInspectionTest {
       delimiter = '|',
       textBlock =
           """
-          u1 | n INT                      | MODIFY n INT COLUMN_FORMAT FIXED | column n | MODIFY n INT
-          u2 | n INT COLUMN_FORMAT FIXED  | CHANGE n m INT, ADD note INT     | column m | MODIFY m INT COLUMN_FORMAT FIXED
-          u3 | n INT, KEY (n) USING BTREE | DROP KEY n, ADD KEY (n)          | index n  | DROP KEY n, ADD KEY (n) USING BTREE
+          u1 | n INT                      | MODIFY n INT COLUMN_FORMAT FIXED
+          u2 | n INT COLUMN_FORMAT FIXED  | CHANGE n m INT, ADD note INT
+          u3 | n INT, KEY (n) USING BTREE | DROP KEY n, ADD KEY (n)
           """)
-  void revertIsRefusedWhileItWouldKeepAChangedClause(
-      String table, String elements, String clause, String part, String undo) throws Exception {
+  void revertRestoresAClauseThatOnlyTheTextShows(String table, String elements, String clause)
+      throws Exception {
     createTable(table + " (" + elements + ")");
     String expected = FollowedShard.readDefinitions(shard.mysql.getPrimary()).get(table);
     String id = runRollout("ALTER TABLE " + table + " " + clause).requireSuccess().strip();
 
-    assertThat(shard.run("rollout", "revert", id, "--wait").errors())
-        .contains("cannot restore the clauses of " + part + " of table " + table);
-
-    shard.execute("ALTER TABLE " + table + " " + undo);
-    shard.waitUntilSaved();
     shard.run("rollout", "revert", id, "--wait").requireSuccess();
     assertThat(FollowedShard.readDefinitions(shard.mysql.getPrimary()))
         .containsEntry(table, expected);

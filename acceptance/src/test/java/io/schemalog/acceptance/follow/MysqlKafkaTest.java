@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
 import io.schemalog.acceptance.kafka.ConnectCluster;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Files;
@@ -65,6 +67,28 @@ final class MysqlKafkaTest {
           "INSERT invoice (id, k) WITH RECURSIVE s (n) AS (SELECT 101 UNION ALL SELECT n + 1 FROM s"
               + " WHERE n < 200) SELECT n, REPEAT('x', 20000) FROM s");
       assertThat(connect.waitUntilMirrored(source, QUERY, target, QUERY)).hasSize(103);
+
+      statement.execute("ALTER TABLE invoice ADD y INT NOT NULL DEFAULT 5");
+      // Only a row that is sent again would undo this.
+      statement.execute("UPDATE invoice SET a = 5 WHERE id = 1");
+      shard.execute(
+          "CREATE TABLE _invoice_gho LIKE invoice",
+          "ALTER TABLE _invoice_gho ADD y INT NOT NULL DEFAULT 5, ADD UNIQUE KEY (id, a),"
+              + " ADD CHECK (b > 0)",
+          "INSERT IGNORE _invoice_gho SELECT *, 5 FROM invoice",
+          "RENAME TABLE invoice TO _invoice_del, _invoice_gho TO invoice",
+          "DROP TABLE _invoice_del",
+          "INSERT invoice (id) VALUES (5)");
+      String added = "SELECT id, y FROM invoice ORDER BY id";
+      assertThat(connect.waitUntilMirrored(source, added, target, added)).hasSize(104);
+      shard.execute(
+          "CREATE TABLE _invoice_gho LIKE invoice",
+          "ALTER TABLE _invoice_gho ADD UNIQUE KEY (b)",
+          "INSERT IGNORE _invoice_gho SELECT * FROM invoice",
+          "RENAME TABLE invoice TO _invoice_del, _invoice_gho TO invoice");
+      assertThat(connect.waitUntilFailed("source")).contains("104 rows sent, 102 in the table");
+      assertThat(TestCluster.queryRows(target, "SELECT a FROM invoice WHERE id = 1"))
+          .containsExactly("5");
     }
   }
 
@@ -119,7 +143,8 @@ final class MysqlKafkaTest {
   }
 
   @Test
-  void changesContinueWhileARefreshCannotStart(@TempDir Path directory) throws Exception {
+  void changesContinueWhileARefreshCannotStartAndUnloggedOnesAreCompared(@TempDir Path directory)
+      throws Exception {
     try (var connect = new ConnectCluster(directory.resolve("kafka"));
         var shard = new FollowedShard(Files.createDirectory(directory.resolve("shard")));
         Connection source = connectToDatabase(shard, "shop");
@@ -133,7 +158,7 @@ final class MysqlKafkaTest {
       String ids = "SELECT id FROM %s ORDER BY id";
       connect.waitUntilMirrored(source, ids.formatted("invoice"), target, ids.formatted("copy"));
 
-      setReplicaRetries(shard, 0); // A snapshot needs at least 10.
+      MysqlSession committing = shard.startUnfinishedCommit();
       shard.execute("ALTER TABLE invoice ADD severity INT DEFAULT 1");
       for (int id = 2; id <= 3; id++) {
         shard.execute("INSERT invoice VALUES (" + id + ", 5)");
@@ -142,15 +167,22 @@ final class MysqlKafkaTest {
                     source, ids.formatted("invoice"), target, ids.formatted("copy")))
             .hasSize(id);
       }
-      setReplicaRetries(shard, 10);
+      committing.close();
       assertThat(connect.waitUntilMirrored(source, QUERY, target, "SELECT * FROM copy ORDER BY id"))
           .contains("1|1");
-    }
-  }
 
-  private static void setReplicaRetries(FollowedShard shard, int count) throws SQLException {
-    for (var replica : shard.mysql.getReplicas()) {
-      replica.execute("SET GLOBAL replica_transaction_retries = " + count);
+      shard.execute(
+          "ALTER TABLE invoice TABLESPACE innodb_file_per_table",
+          "ALTER TABLE invoice PARTITION BY RANGE (id) (PARTITION a VALUES LESS THAN (0),"
+              + " PARTITION b VALUES LESS THAN (2), PARTITION c VALUES LESS THAN MAXVALUE)",
+          "SET sql_log_bin = 0",
+          "UPDATE invoice SET severity = 7",
+          "SET sql_log_bin = 1",
+          "ALTER TABLE invoice TRUNCATE PARTITION a");
+      assertThat(connect.waitUntilMirrored(source, QUERY, target, "SELECT * FROM copy ORDER BY id"))
+          .contains("1|7");
+      shard.execute("ALTER TABLE invoice DROP PARTITION b");
+      assertThat(connect.waitUntilFailed("source")).contains("3 rows sent, 2 in the table");
     }
   }
 

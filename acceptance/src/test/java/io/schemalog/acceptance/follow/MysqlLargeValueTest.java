@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
@@ -94,14 +93,12 @@ final class MysqlLargeValueTest extends FollowedShardFixture {
   }
 
   @Test
-  void jsonThatTheReplicaCannotSendIsRefused() throws Exception {
+  void jsonThatThePrimaryCannotSendIsRefused() throws Exception {
     shard.execute(
         "CREATE TABLE segment (members JSON)",
         "INSERT segment VALUES (JSON_ARRAY(REPEAT(CHAR(1 USING utf8mb4), 100000), 1))");
     shard.mysql.waitForReplicas();
-    for (LocalMysql server : shard.mysql.getReplicas()) {
-      server.execute("SET GLOBAL max_allowed_packet = 262144");
-    }
+    primary.execute("SET GLOBAL max_allowed_packet = 262144");
     shard.startCluster();
 
     CommandResult result = runSnapshot("segment");

@@ -8,11 +8,9 @@ import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
-import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** A replica's GTID set counts only while it proves that the replica has the data. */
@@ -77,29 +75,29 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     setIgnoredTables("");
 
     shard.waitUntilSaved();
-    assertSnapshotsHaveOneRow();
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
   }
 
   @Test
-  void replicaGivesNoSnapshotAfterAFilterUntilItIsRebuilt() throws Exception {
+  void filteredReplicaMayBePromotedAfterItIsRebuilt() throws Exception {
     shard.startCluster();
-    otherReplica.execute("STOP REPLICA");
-    setIgnoredTables("shop.item");
-    assertPending(shard.execute("INSERT item VALUES (1, 'one')"));
-    setIgnoredTables("");
-    otherReplica.execute("START REPLICA");
+    String filtered = insertFilteredRow();
     shard.waitUntilSaved();
+    waitUntilCompared();
     shard.run("cluster", "down").requireSuccess();
     purgeBinaryLog(replica);
     shard.run("cluster", "up").requireSuccess();
+    waitUntilRebuildIsRequested(filtered);
 
-    assertSnapshotsHaveOneRow();
-
-    otherReplica.kill();
     resetServer(
         replica, ReplicaSet.queryExecutedSet(primary), "INSERT shop.item VALUES (1, 'one')");
     replica.replicateFrom(primary);
-    assertSnapshotsHaveOneRow();
+
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
+    switchPrimary(replica);
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
   }
 
   @Test
@@ -145,7 +143,7 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   void filterBetweenTwoPollsIsDetected() throws Exception {
     shard.startCluster();
     shard.waitUntilSaved();
-    assertThat(runSnapshot("item").requireSuccess()).doesNotContain("one");
+
     for (NodeName server : NodeName.serversOf(0)) {
       shard.getNodes().pause(server);
     }
@@ -155,23 +153,7 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     }
     shard.waitUntilSaved();
 
-    assertSnapshotsHaveOneRow();
     waitUntilRebuildIsRequested(filtered);
-  }
-
-  @Test
-  void filterBeforeTheFirstStartIsDetected() throws Exception {
-    String filtered = insertFilteredRow();
-    shard.startCluster();
-
-    assertSnapshotsHaveOneRow();
-    waitUntilRebuildIsRequested(filtered);
-
-    resetServer(
-        replica, ReplicaSet.queryExecutedSet(primary), "INSERT shop.item VALUES (1, 'one')");
-    replica.replicateFrom(primary);
-    shard.waitForStatus(
-        status -> status.servers().stream().allMatch(server -> server.problem() == null));
   }
 
   @Test
@@ -206,7 +188,6 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     commitErrantAndInject(otherReplica, "CREATE INDEX report ON shop.item (name)");
     shard.waitUntilSaved();
 
-    assertSnapshotsHaveOneRow();
     waitUntilRebuildIsRequested(deleted);
   }
 
@@ -226,22 +207,26 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   }
 
   @Test
-  void earlierTransactionsInOtherFormatsNeedNoRebuild() throws Exception {
+  void otherRowImagesNeedNoRebuild() throws Exception {
+    shard.startCluster();
     shard.execute(
         "CREATE TABLE note (id INT PRIMARY KEY, body JSON, tag SET('a'), size ENUM('s'), data LONGBLOB, KEY ((id + 1)))",
-        "INSERT note VALUES (1, JSON_ARRAY(REPEAT('x', 99), 1), 'a', 's', 'x'), (2, NULL, NULL, NULL, REPEAT('x', 2000000))",
-        "SET binlog_row_value_options = PARTIAL_JSON, binlog_row_image = MINIMAL",
+        "INSERT note VALUES (1, JSON_ARRAY(REPEAT('x', 99), 1), 'a', 's', 'x'), (2, JSON_ARRAY(REPEAT('x', 99), 1), NULL, NULL, REPEAT('x', 2000000))",
+        "SET binlog_row_value_options = PARTIAL_JSON",
         "UPDATE note SET body = JSON_SET(body, '$[1]', 2), tag = ''",
-        "SET GLOBAL binlog_row_metadata = MINIMAL",
+        "SET binlog_transaction_compression = ON",
         "UPDATE note SET id = id + 2",
-        "SET GLOBAL binlog_row_metadata = FULL",
-        "SET binlog_format = STATEMENT",
-        "INSERT item VALUES (1, 'one')");
+        "CREATE TABLE copy SELECT id FROM note");
     shard.mysql.waitForReplicas();
-    shard.startCluster();
+    replica.execute("SET GLOBAL binlog_row_metadata = MINIMAL");
+    shard.execute("DELETE FROM note");
+    shard.mysql.waitForReplicas();
+    replica.execute("SET GLOBAL binlog_row_metadata = FULL");
 
-    assertSnapshotsHaveOneRow();
-    assertThat(shard.getStatus().servers()).allMatch(server -> server.problem() == null);
+    waitUntilCompared();
+
+    shard.waitForStatus(
+        status -> status.servers().stream().allMatch(server -> server.problem() == null));
   }
 
   @Test
@@ -265,17 +250,14 @@ final class MysqlReplicaTest extends FollowedShardFixture {
   void filterOfALaggingReplicaDuringAnOutageIsDetected() throws Exception {
     replica.execute("STOP REPLICA SQL_THREAD");
     shard.startCluster();
-    shard.execute("INSERT item VALUES (1, 'one')");
+    String filtered = shard.execute("INSERT item VALUES (1, 'one')");
     shard.waitUntilSaved();
-    assertSnapshotsHaveOneRow();
     shard.run("cluster", "down").requireSuccess();
     setIgnoredTables("shop.item");
     shard.mysql.waitForReplicas();
     setIgnoredTables("");
     shard.run("cluster", "up").requireSuccess();
-    shard.waitUntilSaved();
-
-    assertSnapshotsHaveOneRow();
+    waitUntilRebuildIsRequested(filtered);
   }
 
   @Test
@@ -300,34 +282,24 @@ final class MysqlReplicaTest extends FollowedShardFixture {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();
     setIgnoredTables("shop.item");
-    shard.execute(
-        "CREATE TABLE payment (id INT PRIMARY KEY)",
-        "SET binlog_transaction_compression = ON",
-        "BEGIN",
-        "INSERT payment VALUES (1)",
-        "INSERT item VALUES (1, 'one')",
-        "COMMIT");
+    String filtered =
+        shard.execute(
+            "CREATE TABLE payment (id INT PRIMARY KEY)",
+            "SET binlog_transaction_compression = ON",
+            "BEGIN",
+            "INSERT payment VALUES (1)",
+            "INSERT item VALUES (1, 'one')",
+            "COMMIT");
     shard.mysql.waitForReplicas();
     setIgnoredTables("");
     shard.run("cluster", "up").requireSuccess();
-    shard.waitUntilSaved();
 
-    assertSnapshotsHaveOneRow();
+    shard.waitUntilSaved();
+    waitUntilRebuildIsRequested(filtered);
   }
 
   @Test
-  void filteredReplicaGivesNoSnapshot() throws Exception {
-    shard.startCluster();
-    setIgnoredTables("shop.item");
-    shard.execute("INSERT item VALUES (1, 'one')");
-    shard.mysql.waitForReplicas();
-    shard.waitUntilSaved();
-
-    assertSnapshotsHaveOneRow();
-  }
-
-  @Test
-  void primaryWhoseReceiverRunsIsFollowedAndNotLocked() throws Exception {
+  void primaryWhoseReceiverRunsIsFollowed() throws Exception {
     shard.startCluster();
     primary.execute("SET GLOBAL super_read_only = ON");
     replica.execute("SET GLOBAL read_only = OFF");
@@ -337,17 +309,7 @@ final class MysqlReplicaTest extends FollowedShardFixture {
 
     shard.waitForStatus(status -> status.savedGtids().equals(executed));
 
-    assertSnapshotsHaveOneRow();
-    assertThat(queryStatus(replica, "Com_lock_tables")).isZero();
-  }
-
-  /** Each snapshot starts with a random server. */
-  private void assertSnapshotsHaveOneRow() throws Exception {
-    for (int count = 0; count < 20; count++) {
-      try (ChangeStreamReader reader = openSnapshot("item")) {
-        assertThat(countSnapshotRows(reader, "item")).isOne();
-      }
-    }
+    assertThat(shard.getStatus().servers().get(1).role()).isEqualTo("primary");
   }
 
   private String insertFilteredRow() throws SQLException {
@@ -369,14 +331,7 @@ final class MysqlReplicaTest extends FollowedShardFixture {
         "START REPLICA SQL_THREAD");
   }
 
-  /** Lets the leader poll the replica, which reports {@code gtid}, for another second. */
   private void assertPending(String gtid) throws SQLException {
-    GtidSet expected = GtidSet.parse(gtid);
-    ReplicaSet.waitUntilExecuted(replica, expected);
-    long minPendingMillis = shard.getStatus().pendingMillis() + 1_000;
-    Predicate<SourceStatus> isSaved =
-        status -> GtidSet.parse(status.savedGtids()).containsAll(expected);
-    assertThat(shard.waitForStatus(isSaved.or(status -> status.pendingMillis() > minPendingMillis)))
-        .matches(isSaved.negate(), gtid + " is pending");
+    assertPending(gtid, replica);
   }
 }

@@ -213,7 +213,8 @@ final class MysqlResumeTest extends FollowedShardFixture {
     String reused =
         promoteRestoredPrimary("INSERT shop.item VALUES (101, 'reused')", /* purgesLog= */ true);
 
-    assertThat(writeAndAwaitOutcome().problem()).contains(reused, "a fork cannot be excluded");
+    assertThat(writeAndAwaitOutcome().problem())
+        .contains(reused.replace(":", ":1-"), "a fork cannot be excluded");
   }
 
   @Test
@@ -258,7 +259,11 @@ final class MysqlResumeTest extends FollowedShardFixture {
 
   private ChangeStreamReader openReader(boolean untilNow) throws Exception {
     return ChangeStreamReader.open(
-        shard.cluster, new ReaderOptions("reader").from(StartPoint.EARLIEST).untilNow(untilNow));
+        shard.cluster,
+        new ReaderOptions("reader")
+            .from(StartPoint.EARLIEST)
+            .acceptUnloggedChanges(List.of("document"))
+            .untilNow(untilNow));
   }
 
   private static void commitNumberedRow(LocalMysql server, int number) throws SQLException {

@@ -6,19 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
-import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
-import io.schemalog.workload.mysql.ReplicaSet;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
-/** A snapshot is complete, and neither stalls nor stops its replica's applier. */
+/** A snapshot has the primary's rows at its position, and does not keep DDL or writes waiting. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlSnapshotTest extends FollowedShardFixture {
 
@@ -44,9 +42,7 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
   @Test
   void reorganizedPartitionKeepsItsRows() throws Exception {
     shard.startCluster();
-    for (int number = 1; number < 50; number++) {
-      shard.execute("CREATE TABLE filler_" + number + " (n INT)");
-    }
+
     shard.execute(
         "CREATE TABLE tag (id INT, n INT, PRIMARY KEY (id, n), KEY (n)) TABLESPACE innodb_file_per_table PARTITION BY RANGE (id) (PARTITION p0 VALUES LESS THAN (10), PARTITION p2 VALUES LESS THAN MAXVALUE)",
         "INSERT tag VALUES (1, 1), (11, 1), (21, 1)");
@@ -60,26 +56,11 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
   }
 
   @Test
-  void stalledConsumerDoesNotBlockDdl() throws Exception {
+  void stalledConsumerDoesNotBlockDdlOnATableWithoutAKey() throws Exception {
     shard.startCluster();
-    otherReplica.kill();
     try (ChangeStreamReader reader = startStalledSnapshot()) {
-      shard.execute("ALTER TABLE item ADD note TEXT");
+      shard.execute("ALTER TABLE document ADD note TEXT");
 
-      shard.waitUntilSaved();
-      assertThat(countSnapshotRows(reader, "document")).isEqualTo(1_000);
-    }
-  }
-
-  @Test
-  void pausedServerDoesNotBlockDdl() throws Exception {
-    shard.startCluster();
-    otherReplica.kill();
-    try (ChangeStreamReader reader = startStalledSnapshot()) {
-      shard.getNodes().pause(findSnapshotServer());
-      shard.execute("ALTER TABLE item ADD note TEXT");
-
-      shard.waitUntilSaved();
       assertThat(countSnapshotRows(reader, "document")).isEqualTo(1_000);
     }
   }
@@ -87,14 +68,86 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
   @Test
   void ddlIsNotBlockedWhileAllServersArePaused() throws Exception {
     shard.startCluster();
-    otherReplica.kill();
-    try (var _ = startStalledSnapshot()) {
+    try (ChangeStreamReader reader = startStalledSnapshot()) {
       for (NodeName server : NodeName.serversOf(0)) {
         shard.getNodes().pause(server);
       }
-      GtidSet change = GtidSet.parse(shard.execute("ALTER TABLE item ADD note TEXT"));
+      shard.execute("ALTER TABLE document ADD note TEXT");
+      for (NodeName server : NodeName.serversOf(0)) {
+        shard.getNodes().resume(server);
+      }
 
-      FollowedShard.waitUntil(() -> ReplicaSet.queryExecutedSet(replica).containsAll(change));
+      assertThat(countSnapshotRows(reader, "document")).isEqualTo(1_000);
+    }
+  }
+
+  @Test
+  void replicasThatDifferOrHaveOwnTransactionsDoNotMatter() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'one'), (2, 'two')");
+    shard.mysql.waitForReplicas();
+    shard.startCluster();
+    shard.executeOnReplicas(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "DELETE FROM shop.item WHERE id = 1",
+        "UPDATE shop.item SET name = 'wrong'",
+        "SET GLOBAL super_read_only = ON");
+    assertThat(readSnapshotRows("item")).containsExactly("{id=1, name=one}", "{id=2, name=two}");
+
+    shard.executeOnReplicas("FLUSH SLOW LOGS");
+    assertThat(readSnapshotRows("item")).hasSize(2);
+    assertThat(queryStatus(primary, "Com_lock_tables")).isZero();
+  }
+
+  @Test
+  void writesBetweenTheReadViewAndThePositionAreOverlaid() throws Exception {
+    shard.execute(
+        "INSERT item VALUES (1, 'kept'), (2, 'updated'), (3, 'deleted'), (4, 'moved')",
+        "CREATE TABLE item_log (n INT)",
+        "INSERT item_log VALUES (1), (2), (2), (3), (3), (3)");
+    shard.startCluster();
+    shard.waitUntilSaved();
+    long viewCount = queryStatus(primary, "Com_savepoint");
+    try (MysqlSession committing = shard.startUnfinishedCommit();
+        ChangeStreamReader reader = openSnapshot("item*")) {
+      FollowedShard.waitUntil(() -> queryStatus(primary, "Com_savepoint") > viewCount);
+      shard.execute(
+          "UPDATE item SET name = 'new' WHERE id = 2",
+          "DELETE FROM item WHERE id = 3",
+          "UPDATE item SET id = 5 WHERE id = 4",
+          "INSERT item_log VALUES (2), (4)",
+          "DELETE FROM item_log WHERE n = 3 LIMIT 2");
+      committing.execute("INSERT shop.item VALUES (6, 'last')");
+      committing.execute("COMMIT");
+
+      assertThat(readRows(reader))
+          .containsExactlyInAnyOrder(
+              "{id=1, name=kept}",
+              "{id=2, name=new}",
+              "{id=5, name=moved}",
+              "{id=6, name=last}",
+              "{n=1}",
+              "{n=2}",
+              "{n=2}",
+              "{n=2}",
+              "{n=3}",
+              "{n=4}");
+    }
+  }
+
+  @Test
+  void rowsThatOnlyThePrimaryHasAreNotSentAndAFailoverLosesThem() throws Exception {
+    shard.execute("INSERT item VALUES (1, 'saved')");
+    shard.startCluster();
+    shard.waitUntilSaved();
+    shard.executeOnReplicas("STOP REPLICA IO_THREAD");
+    shard.execute("INSERT item VALUES (2, 'lost')");
+    long viewCount = queryStatus(primary, "Com_savepoint");
+    try (ChangeStreamReader reader = openSnapshot("item")) {
+      FollowedShard.waitUntil(() -> queryStatus(primary, "Com_savepoint") > viewCount);
+      shard.mysql.failOver();
+
+      assertThat(readRows(reader)).containsExactly("{id=1, name=saved}");
     }
   }
 
@@ -120,41 +173,6 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
   }
 
   @Test
-  void memoryTableIsNotReadFromARestartedReplica() throws Exception {
-    shard.startCluster();
-    shard.execute(
-        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY", "INSERT cart VALUES (1)");
-    shard.mysql.waitForReplicas();
-    replica.restart();
-
-    // Each snapshot starts with a random server.
-    for (int count = 0; count < 20; count++) {
-      try (ChangeStreamReader reader = openSnapshot("cart")) {
-        assertThat(countSnapshotRows(reader, "cart")).isOne();
-      }
-    }
-    assertThat(ReplicaSet.queryExecutedSet(replica))
-        .isEqualTo(ReplicaSet.queryExecutedSet(primary));
-  }
-
-  @Test
-  @Timeout(180)
-  void memoryTableThatWasUsedAfterARestartIsReadAfterAFlush() throws Exception {
-    shard.execute("CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY");
-    shard.mysql.waitForReplicas();
-    shard.startCluster();
-    otherReplica.kill();
-    replica.restart();
-    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
-    shard.execute("INSERT cart VALUES (1)", "FLUSH TABLES");
-    shard.waitUntilSaved();
-
-    try (ChangeStreamReader reader = openSnapshot("cart")) {
-      assertThat(countSnapshotRows(reader, "cart")).isOne();
-    }
-  }
-
-  @Test
   @Timeout(180)
   void discardedTablespaceRefusesTheSnapshot() throws Exception {
     shard.execute(
@@ -168,86 +186,37 @@ final class MysqlSnapshotTest extends FollowedShardFixture {
     }
   }
 
-  @Test
-  @Timeout(180)
-  void memoryTableIsReadAfterAFlushAndAPurge() throws Exception {
-    shard.execute("CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY");
-    shard.mysql.waitForReplicas();
-    replica.restart();
-    commitErrantAndInject(replica, "SELECT * FROM shop.cart");
-    shard.execute("INSERT cart VALUES (1)", "FLUSH TABLES");
-    shard.mysql.waitForReplicas();
-    purgeBinaryLog(replica);
-    shard.startCluster();
-    otherReplica.kill();
-
-    try (ChangeStreamReader reader = openSnapshot("cart")) {
-      assertThat(countSnapshotRows(reader, "cart")).isOne();
+  private List<String> readSnapshotRows(String tables) throws Exception {
+    try (ChangeStreamReader reader = openSnapshot(tables)) {
+      return readRows(reader);
     }
   }
 
-  @Test
-  void memoryTableThatARestartHasEmptiedWithoutAnEventIsNotRead() throws Exception {
-    shard.startCluster();
-    shard.execute(
-        "CREATE TABLE cart (id INT PRIMARY KEY) ENGINE = MEMORY", "INSERT cart VALUES (1)");
-    shard.mysql.waitForReplicas();
-    replica.restart();
-    replica.execute("SHOW TABLE STATUS FROM shop");
-
-    // Each snapshot starts with a random server.
-    for (int count = 0; count < 20; count++) {
-      try (ChangeStreamReader reader = openSnapshot("cart")) {
-        assertThat(countSnapshotRows(reader, "cart")).isOne();
+  /**
+   * Reads to the end, and returns the new image of every row event, also of an abandoned attempt.
+   */
+  private static List<String> readRows(ChangeStreamReader reader) throws Exception {
+    List<String> rows = new ArrayList<>();
+    while (!reader.isFinished()) {
+      for (ChangeEvent event : reader.poll(Duration.ofSeconds(1))) {
+        if (event instanceof ChangeEvent.RowChanged row) {
+          rows.add(row.after().toMap().toString());
+        }
       }
     }
-  }
-
-  @Test
-  void tablesAreNotLockedWhileAReceivedTransactionIsOpen() throws Exception {
-    shard.execute("CREATE TABLE payment (id INT PRIMARY KEY)", "INSERT payment VALUES (1)");
-    shard.mysql.waitForReplicas();
-    shard.startCluster();
-    otherReplica.kill();
-    try (MysqlSession report = new MysqlSession(replica)) {
-      report.execute("BEGIN");
-      report.execute("SELECT * FROM shop.payment FOR SHARE");
-      shard.execute(
-          "BEGIN", "UPDATE payment SET id = 2", "INSERT item VALUES (1, 'one')", "COMMIT");
-      FollowedShard.waitUntil(() -> queryStatus(replica, "Innodb_row_lock_current_waits") > 0);
-      long connectionCount = queryStatus(replica, "Connections");
-
-      try (ChangeStreamReader reader = openSnapshot("*")) {
-        // Each attempt makes at most four connections.
-        FollowedShard.waitUntil(() ->
-            Long.parseLong(
-                    report.queryRows("SHOW GLOBAL STATUS LIKE 'Connections'").getFirst().get(1))
-                > connectionCount + 8);
-        assertThat(queryStatus(replica, "Com_lock_tables")).isZero();
-        report.execute("COMMIT");
-        assertThat(countSnapshotRows(reader, "item")).isOne();
-      }
-    }
+    return rows;
   }
 
   /** Returns a reader that has read only the first rows of its first table. */
   private ChangeStreamReader startStalledSnapshot() throws Exception {
     shard.execute(
         "CREATE TABLE document (body TEXT)",
-        "INSERT document WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT REPEAT('x', 5000) FROM s");
+        "INSERT document WITH RECURSIVE s (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 1000) SELECT REPEAT('x', 30000) FROM s");
     shard.waitUntilSaved();
     ChangeStreamReader reader = openSnapshot("*");
     FollowedShard.waitUntil(() ->
         reader.poll(Duration.ofSeconds(1)).stream()
             .anyMatch(ChangeEvent.RowChanged.class::isInstance));
     return reader;
-  }
-
-  private NodeName findSnapshotServer() {
-    return getServerStatuses().entrySet().stream()
-        .filter(server -> !server.getValue().readers().isEmpty())
-        .findFirst()
-        .orElseThrow()
-        .getKey();
   }
 }

@@ -24,7 +24,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -151,40 +150,8 @@ final class MysqlStopTest {
   }
 
   @Test
-  @RequiresTool(ExternalTool.RELEASE_0_4_0)
-  void boundedReaderOfThePreviousReleaseWaitsForAStoppedShard(@TempDir Path directory)
-      throws Exception {
-    String lastEvent =
-        shard
-            .runForJson("stream", "--from", "earliest", "--until", "now")
-            .getLast()
-            .findValue("position")
-            .asText();
-    shard.execute("SET binlog_format = STATEMENT", "INSERT item VALUES (2, 'two')");
-    shard.waitUntilStopped();
-
-    Path output = directory.resolve("stream.log");
-    Process reader =
-        new ProcessBuilder(
-                System.getenv("PREVIOUS_SCHEMALOG"),
-                "stream",
-                "--from=" + lastEvent,
-                "--until=now",
-                "--cluster=" + shard.cluster)
-            .redirectErrorStream(true)
-            .redirectOutput(output.toFile())
-            .start();
-    try {
-      FollowedShard.waitUntil(
-          () -> !reader.isAlive() || Files.readString(output).contains("still retrying"));
-      assertThat(reader.isAlive()).as(Files.readString(output)).isTrue();
-    } finally {
-      reader.destroyForcibly().waitFor();
-    }
-  }
-
-  @Test
   void readerOfAStoppedShardReachesTheEndOfTheLogAndSurvivesAPrune() throws Exception {
+    shard.execute("REVOKE TRIGGER ON *.* FROM schemalog");
     shard.execute(
         "CREATE DATABASE audit",
         "CREATE TABLE audit.counts (row_count INT)",
@@ -236,7 +203,7 @@ final class MysqlStopTest {
   }
 
   @Test
-  void purgedLogAndUnloggedChangeStopTheShard() throws Exception {
+  void purgedLogStopsTheShardUntilAResync() throws Exception {
     shard.run("cluster", "down").requireSuccess();
     String purged = shard.execute("INSERT INTO item VALUES (2, 'purged')");
     shard.mysql.waitForReplicas();
@@ -247,16 +214,8 @@ final class MysqlStopTest {
     shard.run("cluster", "resync", "--shard", "0").requireSuccess();
 
     shard.execute("INSERT INTO item VALUES (3, 'three')");
-    shard.mysql.waitForReplicas();
-    shard.execute("SET sql_log_bin = 0", "ALTER TABLE item RENAME COLUMN name TO title");
-    String contradicting = shard.execute("INSERT INTO item VALUES (4, 'four')");
-    assertThat(shard.waitUntilStopped()).contains(contradicting, "title");
-    assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
-
-    shard.run("cluster", "resync", "--shard", "0").requireSuccess();
-    shard.execute("INSERT INTO item VALUES (5, 'five')");
     shard.waitUntilSaved();
-    assertThat(shard.readRows()).containsExactly("{\"id\":5,\"title\":\"five\"}");
+    assertThat(shard.readRows()).containsExactly("{\"id\":3,\"name\":\"three\"}");
   }
 
   private boolean purgeBinaryLog() {

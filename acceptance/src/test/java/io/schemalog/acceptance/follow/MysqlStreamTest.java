@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -17,14 +16,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -171,21 +164,93 @@ final class MysqlStreamTest {
   }
 
   @Test
-  void mergeTableAndItsMemberAreRefused() throws Exception {
+  void tableOutsideInnodbIsRefusedByNameUnlessAccepted() throws Exception {
     shard.execute(
-        "CREATE TABLE part (n INT, a INT, b INT, c INT, d INT) ENGINE MyISAM",
-        "CREATE TABLE merged (n INT, a INT, b INT, c INT, d INT) ENGINE MERGE UNION (part) INSERT_METHOD LAST",
-        "INSERT merged (n) VALUES (1)");
+        "CREATE TABLE engine_myisam (n INT) ENGINE MyISAM",
+        "CREATE TABLE engine_memory (n INT PRIMARY KEY) ENGINE MEMORY",
+        "CREATE TABLE engine_changed (n INT)",
+        "INSERT engine_myisam VALUES (1)",
+        "INSERT engine_memory VALUES (1)",
+        "INSERT engine_changed VALUES (1)",
+        "ALTER TABLE engine_changed ENGINE MyISAM");
     shard.waitUntilSaved();
 
-    for (String start : List.of("earliest", "now")) {
-      for (String table : List.of("part", "merged")) {
-        assertThat(
-                shard.run("stream", "--from", start, "--until", "now", "--tables", table).errors())
-            .contains("table `" + table + "` is refused", "MERGE");
+    for (String start : List.of("earliest", "now", "snapshot")) {
+      for (String table : List.of("engine_myisam", "engine_memory", "engine_changed")) {
+        CommandResult result =
+            shard.run("stream", "--from", start, "--until", "now", "--tables", table);
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.errors())
+            .contains("table `" + table + "` is refused", "another engine than InnoDB");
       }
     }
-    assertThat(readRows("earliest", "merged", "--accept-unlogged", "merged")).hasSize(1);
+    for (String start : List.of("earliest", "snapshot")) {
+      assertThat(readRows(start, "engine_*", "--accept-unlogged", "engine_*")).hasSize(3);
+    }
+  }
+
+  @Test
+  void invalidatedTableRefusesOnlyItsOwnReaders() throws Exception {
+    shard.execute(
+        "CREATE TABLE drifted (id INT PRIMARY KEY, a INT)", "CREATE TABLE steady LIKE drifted");
+    shard.waitUntilSaved();
+    executeUnlogged("ALTER TABLE shop.drifted RENAME COLUMN a TO b");
+    shard.execute("BEGIN", "INSERT drifted VALUES (1, 1)", "INSERT steady VALUES (1, 1)", "COMMIT");
+    shard.waitUntilSaved();
+
+    assertThat(readRows("earliest", "steady")).hasSize(1);
+    assertThat(
+            shard
+                .run("stream", "--from", "earliest", "--until", "now", "--tables", "drifted")
+                .errors())
+        .contains("table `drifted` is refused: DDL that MySQL has not logged");
+    assertThat(readRows("snapshot", "drifted").getFirst().get("after"))
+        .hasToString("{\"id\":1,\"b\":1}");
+  }
+
+  @Test
+  void tableThatWasCreatedWithoutAnEventIsRefusedUntilItsDefinitionIsKnown() throws Exception {
+    executeUnlogged("CREATE TABLE shop.hidden (n INT)");
+    shard.execute("INSERT hidden VALUES (1)");
+    shard.waitUntilSaved();
+    assertThat(
+            shard
+                .run("stream", "--from", "snapshot", "--until", "now", "--tables", "hidden")
+                .errors())
+        .contains("table `hidden` is refused", "unknown definition");
+    assertThat(readRows("snapshot", "hidden", "--accept-unlogged", "hidden")).isEmpty();
+
+    shard.execute("INSERT hidden VALUES (2)");
+    shard.waitUntilSaved();
+    assertThat(readRows("snapshot", "hidden")).hasSize(2);
+  }
+
+  @Test
+  void operatorInvalidatesOneTableAfterAnUnloggedWrite() throws Exception {
+    shard.execute(
+        "CREATE TABLE purged (id INT)",
+        "CREATE TABLE intact LIKE purged",
+        "INSERT purged VALUES (1), (2)");
+    shard.execute("SET sql_log_bin = 0", "DELETE FROM purged WHERE id = 1");
+    shard.waitUntilSaved();
+
+    shard.run("cluster", "resync", "--shard", "0", "--table", "purged").requireSuccess();
+    shard.execute("INSERT intact VALUES (1)", "INSERT purged VALUES (3)");
+    shard.waitUntilSaved();
+
+    assertThat(
+            shard
+                .run("stream", "--from", "earliest", "--until", "now", "--tables", "purged")
+                .errors())
+        .contains("table `purged` is refused", "resync --table");
+    assertThat(readRows("earliest", "intact")).hasSize(1);
+    assertThat(readRows("snapshot", "purged"))
+        .map(row -> row.at("/after/id").asInt())
+        .containsExactly(2, 3);
+    assertThat(shard.run("history", "--shard", "0", "--table", "purged").requireSuccess())
+        .contains("without events");
+    assertThat(shard.run("cluster", "resync", "--shard", "0", "--table", "absent").errors())
+        .contains("has no table `absent`");
   }
 
   @Test
@@ -208,8 +273,7 @@ final class MysqlStreamTest {
             "--tables",
             "parted",
             "--checkpoint",
-            checkpoint,
-            "--ack-on-write");
+            checkpoint);
     List<JsonNode> rest =
         shard.runForJson(
             "stream",
@@ -219,7 +283,6 @@ final class MysqlStreamTest {
             "parted",
             "--checkpoint",
             checkpoint,
-            "--ack-on-write",
             "--accept-unlogged",
             "*");
 
@@ -227,30 +290,6 @@ final class MysqlStreamTest {
     assertThat(refused.output()).contains("\"after\":{\"n\":1}").doesNotContain("DROP PARTITION");
     assertThat(rest).hasSize(2);
     assertThat(rest.getFirst().at("/tableChanges/0/unlogged").asText()).isEqualTo("DROP PARTITION");
-  }
-
-  /** {@code -Dbinlog.snapshots=N} takes more snapshots. */
-  @Test
-  void snapshotUnderLoadJoinsTheStreamWithNoGapOrRepeat() throws Exception {
-    shard.execute(
-        "CREATE TABLE counter (id INT PRIMARY KEY, n INT)",
-        "INSERT counter VALUES (0, 0), (1, 0), (2, 0), (3, 0)");
-    shard.waitUntilSaved();
-    AtomicBoolean isDone = new AtomicBoolean();
-    try (ExecutorService writers = Executors.newCachedThreadPool()) {
-      List<Future<Void>> results =
-          Stream.generate(() -> writers.submit(() -> incrementCounters(isDone))).limit(4).toList();
-      try {
-        for (int count = Integer.getInteger("binlog.snapshots", 10); count > 0; count--) {
-          checkCountersContinueFromSnapshot();
-        }
-      } finally {
-        isDone.set(true);
-      }
-      for (Future<Void> result : results) {
-        result.get();
-      }
-    }
   }
 
   @Test
@@ -295,35 +334,15 @@ final class MysqlStreamTest {
         .containsExactly(Map.of("b", 1L, "a", 2L));
   }
 
-  private static void checkCountersContinueFromSnapshot() throws Exception {
-    Map<Long, Long> counters = new HashMap<>();
-    ReaderOptions options =
-        new ReaderOptions("counters").from(StartPoint.SNAPSHOT).tables(List.of("counter"));
-    try (ChangeStreamReader reader = ChangeStreamReader.open(shard.cluster, options)) {
-      for (int updateCount = 0; updateCount < 40; ) {
-        for (ChangeEvent event : reader.poll(Duration.ofSeconds(1))) {
-          if (event instanceof ChangeEvent.RowChanged row) {
-            Long previous = counters.put(row.after().getLong("id"), row.after().getLong("n"));
-            if (row.before() != null) {
-              assertThat(row.before().getLong("n")).isEqualTo(previous);
-              updateCount++;
-            }
-          }
-        }
-      }
-    }
-  }
-
-  private static Void incrementCounters(AtomicBoolean isDone) throws SQLException {
-    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
-      while (!isDone.get()) {
-        session.execute(
-            "UPDATE shop.counter SET n = n + 1 WHERE id = "
-                + ThreadLocalRandom.current().nextInt(4));
-        session.execute("DO SLEEP(0.002)");
-      }
-    }
-    return null;
+  /** Executes {@code sql} on each server separately, as in a rolling change. */
+  private static void executeUnlogged(String sql) throws SQLException {
+    shard.mysql.waitForReplicas();
+    shard.executeOnReplicas(
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        sql,
+        "SET GLOBAL super_read_only = ON");
+    shard.execute("SET sql_log_bin = 0", sql);
   }
 
   private static List<JsonNode> readRows(String start, String tables, String... options) {

@@ -8,6 +8,7 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -74,6 +75,61 @@ final class MysqlTimeTest extends FollowedShardFixture {
     assertThat(shard.runForJson("stream", "--from", time, "--until", "now"))
         .map(event -> event.path("after").toString())
         .containsExactly("{\"id\":2}");
+  }
+
+  @Test
+  @RequiresTool({ExternalTool.MYSQL_SERVER, ExternalTool.FAKETIME})
+  void timesThatTheShardsClockShowedTwiceAreRefused() throws Exception {
+    shard.startCluster();
+    String beforeError = readTime();
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.waitUntilSaved();
+    shard.run("cluster", "down").requireSuccess();
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                "env",
+                ExternalTool.FAKETIME_PRELOAD,
+                "FAKETIME=-1h",
+                "FAKETIME_DONT_FAKE_MONOTONIC=1",
+                "FAKETIME_FORCE_MONOTONIC_FIX=0"));
+    command.addAll(JavaCommand.createSchemalogCommand());
+    command.addAll(
+        List.of("cluster", "up", "--cluster", shard.getNodes().getDirectory().path().toString()));
+    CommandResult.run(command).requireSuccess();
+    shard.execute("ALTER TABLE item DROP name", "INSERT item VALUES (2)");
+    shard.waitUntilSaved();
+    assertThat(readEvents(StartPoint.now())).isEmpty();
+    shard.run("cluster", "down").requireSuccess();
+    shard.run("cluster", "up").requireSuccess();
+
+    for (CommandResult result :
+        List.of(
+            showTable(beforeError), shard.run("stream", "--from", beforeError, "--until", "now"))) {
+      assertThat(result.errors()).contains("is ambiguous");
+      assertThat(result.exitStatus()).isEqualTo(3);
+    }
+    String afterCorrection = readTime();
+    shard.execute("INSERT item VALUES (3)");
+    shard.waitUntilSaved();
+    assertThat(readEvents(new StartPoint.Time(Instant.parse(afterCorrection)))).hasSize(1);
+  }
+
+  @Test
+  @RequiresTool({ExternalTool.MYSQL_SERVER, ExternalTool.FAKETIME})
+  void timesThatMysqlsClockShowedTwiceAreRefused() throws Exception {
+    shard.startCluster();
+    shard.execute("INSERT item VALUES (1, 'one')");
+    shard.waitUntilSaved();
+    String beforeChange = readTime();
+    primary.restart(
+        "env", ExternalTool.FAKETIME_PRELOAD, "FAKETIME=-1h", "FAKETIME_DONT_FAKE_MONOTONIC=1");
+    shard.execute("ALTER TABLE item DROP name");
+    shard.waitUntilSaved();
+
+    FollowedShard.waitUntil(() -> showTable(beforeChange).errors().contains("is ambiguous"));
+    assertThat(shard.run("stream", "--from", beforeChange, "--until", "now").exitStatus())
+        .isEqualTo(3);
   }
 
   @Test

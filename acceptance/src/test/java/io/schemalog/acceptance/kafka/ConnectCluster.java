@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** A Kafka broker and a distributed Connect worker on loopback, configured by docs/kafka.md. */
 public final class ConnectCluster implements AutoCloseable {
@@ -36,12 +37,11 @@ public final class ConnectCluster implements AutoCloseable {
   private final Thread shutdownHook = new Thread(() -> processes.forEach(Process::destroyForcibly));
   private Process worker;
 
-  /** Starts the processes with their files in the new {@code directory}, and does not wait. */
-  public ConnectCluster(Path directory) throws IOException, InterruptedException {
-    this(directory, false);
-  }
-
-  ConnectCluster(Path directory, boolean usesTransactions)
+  /**
+   * Starts the processes with their files in the new {@code directory}, and does not wait. The
+   * worker also has the connector versions in {@code otherPlugins}.
+   */
+  public ConnectCluster(Path directory, Path... otherPlugins)
       throws IOException, InterruptedException {
     this.directory = Files.createDirectory(directory);
     int brokerPort = FreePorts.reservePorts(4);
@@ -84,8 +84,12 @@ public final class ConnectCluster implements AutoCloseable {
         status.storage.partitions=1
         """
                 .formatted(brokerPort, restPort)
-            + (usesTransactions ? readDocumentedBlock("exactly.once.source.support") : "")
             + readDocumentedBlock("plugin.path=")
+                .replace(
+                    "plugin.path=",
+                    Stream.of(otherPlugins)
+                        .map(path -> path + ",")
+                        .reduce("plugin.path=", String::concat))
                 .replace("/opt/schemalog", HOME.resolve("kafka/target").toString()));
     Runtime.getRuntime().addShutdownHook(shutdownHook);
     String format = "kafka.tools.StorageTool format -t c2NoZW1hbG9nLWthZmthLQ -c broker.properties";

@@ -9,8 +9,10 @@ import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
@@ -34,7 +36,7 @@ final class KafkaDdlTest {
 
   @BeforeAll
   static void startProcesses() throws Exception {
-    mirror = new MirrorFixture(directory, false);
+    mirror = new MirrorFixture(directory);
   }
 
   @BeforeEach
@@ -65,6 +67,28 @@ final class KafkaDdlTest {
     assertThat(waitUntilMirrored("e")).containsExactly("1", "2");
     execute("ALTER TABLE $ DROP d; ALTER TABLE $ ADD d INT");
     assertThat(waitUntilMirrored("d")).containsExactly("null", "null");
+  }
+
+  @Test
+  void updateOfARowAboveKafkasDefaultSizeLimitIsMirrored() throws Exception {
+    execute("ALTER TABLE $ ADD content MEDIUMBLOB");
+    byte[] content = new byte[600_000];
+    new Random(1).nextBytes(content); // Compression must not bring it below the broker's limit.
+    execute("UPDATE $ SET content = 0x" + HexFormat.of().formatHex(content) + " WHERE line = 0");
+    execute("UPDATE $ SET a = 9");
+    assertThat(waitUntilMirrored("a, content IS NULL")).containsExactly("9|0", "9|1");
+  }
+
+  @Test
+  void connectorWithAnUnknownPropertyOrWithoutTransactionsIsRefused() throws Exception {
+    var response =
+        mirror.connect.postConnector(
+            ConnectCluster.createSourceRequest(mirror.cluster.getDirectory().path()),
+            Map.of("column.exclude.list", "orders.t.a", "exactly.once.support", "requested"));
+
+    assertThat(response.statusCode()).isEqualTo(400);
+    assertThat(response.body())
+        .contains("no property column.exclude.list", "exactly.once.support=required");
   }
 
   @Test
@@ -100,15 +124,6 @@ final class KafkaDdlTest {
     mirror.createSource("passed", Map.of("start", "earliest"));
     mirror.createSink("passed");
     mirror.waitUntilMirrored("SELECT id FROM passed");
-    waitUntil(
-        "the row's offset is committed",
-        () ->
-            mirror
-                .connect
-                .callApi("GET", "/connectors/passed/offsets")
-                .findPath("writer")
-                .asText()
-                .endsWith(":1"));
     mirror.connect.callApi("DELETE", "/connectors/passed");
     try (var statement = mirror.target.createStatement()) {
       statement.execute("DELETE FROM passed");

@@ -108,6 +108,14 @@ final class KafkaMirrorTest {
         .containsExactlyInAnyOrder("0", "1");
     assertThat(queryRows(target, "SELECT DISTINCT __op FROM flattened")).contains("r", "c", "u");
     connect.callApi("DELETE", "/connectors/source");
+
+    assertThat(ConnectorFixture.countRecords(cluster, "kafka-fields/market")).isEqualTo(1);
+    connect.createConnector(
+        createSourceRequest(cluster.getDirectory().path()).put("initial_state", "STOPPED"),
+        Map.of("reset.fields", "true"));
+    connect.callApi("DELETE", "/connectors/source/offsets");
+    assertThat(ConnectorFixture.countRecords(cluster, "kafka-fields/market")).isZero();
+    connect.callApi("DELETE", "/connectors/source");
   }
 
   @Test
@@ -132,6 +140,7 @@ final class KafkaMirrorTest {
     connect.callApi("PUT", "/connectors/pruned/stop");
     waitUntilStopped();
     connect.callApi("DELETE", "/connectors/pruned/offsets");
+    assertThat(ConnectorFixture.countRecords(cluster, "kafka-tables/pruned/pruned")).isZero();
     connect.callApi("PUT", "/connectors/pruned/resume");
     waitUntilSnapshotsAreCommitted();
     connect.callApi("DELETE", "/connectors/pruned");

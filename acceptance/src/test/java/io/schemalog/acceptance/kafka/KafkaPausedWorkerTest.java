@@ -10,10 +10,9 @@ import java.sql.Statement;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A worker that continues after another has taken its task over. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
@@ -21,18 +20,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class KafkaPausedWorkerTest {
   private static final String QUERY = "SELECT id, revision FROM item ORDER BY id";
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void replacedTaskWritesNoOlderRow(boolean usesTransactions, @TempDir Path directory)
-      throws Exception {
-    try (var mirror = new MirrorFixture(directory, usesTransactions)) {
+  @Test
+  void replacedTaskWritesNoOlderRow(@TempDir Path directory) throws Exception {
+    try (var mirror = new MirrorFixture(directory)) {
       mirror.execute(
           "CREATE TABLE item (id INT PRIMARY KEY, revision INT)",
           IntStream.range(0, 500)
               .mapToObj("(%d, 0)"::formatted)
               .collect(Collectors.joining(",", "INSERT INTO item VALUES ", "")));
-      mirror.createSource(
-          "item", Map.of("exactly.once.support", usesTransactions ? "required" : "requested"));
+      mirror.createSource("item", Map.of());
       waitUntil(
           "the snapshot is committed",
           () ->

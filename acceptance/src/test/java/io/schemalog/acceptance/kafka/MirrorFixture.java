@@ -20,8 +20,8 @@ final class MirrorFixture implements AutoCloseable {
   final Connection target;
   private final ReferenceMySql mysql;
 
-  MirrorFixture(Path directory, boolean usesTransactions) throws Exception {
-    connect = new ConnectCluster(directory.resolve("kafka"), usesTransactions);
+  MirrorFixture(Path directory) throws Exception {
+    connect = new ConnectCluster(directory.resolve("kafka"));
     mysql = ReferenceMySql.start(Files.createDirectory(directory.resolve("mysql")));
     cluster = TestCluster.start(1, 1);
     target = mysql.connectToEmptyDatabase();

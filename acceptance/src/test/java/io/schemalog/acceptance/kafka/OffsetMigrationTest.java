@@ -2,156 +2,134 @@ package io.schemalog.acceptance.kafka;
 
 import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.kafka.shard.OffsetMigration;
-import io.schemalog.kafka.shard.ShardOffset;
-import io.schemalog.kafka.shard.TableSelection;
-import io.schemalog.protocol.cluster.Credential;
-import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.stream.ChangeStreamReader;
-import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Changes of the connector's properties that need an answer from a real shard. */
+/** Changes of the connector's properties, and offsets of release 0.4.0, which record none. */
 final class OffsetMigrationTest {
-  @AutoClose private final TestCluster cluster = TestCluster.start(1, 1);
-
-  @AutoClose
-  private final NettyEventLoop loop =
-      NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "test");
-
-  private StartPoint start = StartPoint.EARLIEST;
+  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(1, 1);
+  @AutoClose private final ConnectorFixture connector = new ConnectorFixture(CLUSTER);
 
   @Test
   void offsetWithoutGlobsIsComparedWithTheShardsRecordOfTheReader() throws Exception {
-    ShardOffset stored = readToEnd("recorded", "a");
+    connector.execute(
+        "CREATE TABLE $ (id INT PRIMARY KEY); CREATE TABLE $b LIKE $;"
+            + "INSERT INTO $ VALUES (1); INSERT INTO $b VALUES (2)");
+    Map<String, Object> stored = recordReader();
 
-    assertThat(listRefreshGlobs(stored, "unknown", false, "a", "b")).containsExactly("a", "b");
-    waitUntil(
-        "the reader is recorded", () -> listRefreshGlobs(stored, "recorded", false, "a").isEmpty());
-    assertThat(listRefreshGlobs(stored, "recorded", false, "a", "b")).containsExactly("b");
+    assertThat(resumeAt(stored)).isEmpty();
+    connector.globs = List.of(connector.table, connector.table + "b");
+    assertThat(resumeAt(stored)).containsExactly("SNAPSHOT 2");
+    connector.topicPrefix = "unknown";
+    assertThat(resumeAt(stored)).containsExactlyInAnyOrder("SNAPSHOT 1", "SNAPSHOT 2");
+  }
+
+  @Test
+  void changeFromALongListOfGlobsSendsAllTables() throws Exception {
+    connector.execute("CREATE TABLE $ (id INT PRIMARY KEY); INSERT INTO $ VALUES (1)");
+    connector.globs =
+        Stream.concat(
+                connector.globs.stream(), IntStream.range(0, 200).mapToObj("invoice%d"::formatted))
+            .toList();
+    Map<String, Object> stored = recordReader();
+
+    connector.globs = List.of(connector.table);
+    assertThat(resumeAt(stored)).containsExactly("SNAPSHOT 1");
   }
 
   @Test
   void switchToNewNamesSendsRenamedColumnsAndRefusesARenamedKey() throws Exception {
-    for (String table : List.of("a", "b", "c")) {
-      cluster.execute("orders", "CREATE TABLE " + table + " (id INT PRIMARY KEY, amount INT)");
-    }
-    cluster
+    connector.execute(
+        "CREATE TABLE $a (id INT PRIMARY KEY, amount INT); CREATE TABLE $b LIKE $a;"
+            + "CREATE TABLE $c LIKE $a; INSERT INTO $a VALUES (1, 0); INSERT INTO $b VALUES (2, 0)");
+    String sql =
+        "ALTER TABLE $a RENAME COLUMN amount TO total; ALTER TABLE $c RENAME COLUMN id TO code";
+    CLUSTER
         .runCommand(
             "rollout",
             "start",
             "--keep-old-names",
             "--duration=0s",
             "--wait",
-            "--sql=ALTER TABLE a RENAME COLUMN amount TO total; ALTER TABLE c RENAME COLUMN id TO code")
+            "--sql=" + sql.replace("$", connector.table))
         .requireSuccess();
-    ShardOffset stored = readToEnd("test", "*").withSelection(TableSelection.of(List.of("*")));
+    connector.globs = List.of(connector.table + "?");
+    connector.startTasks();
+    connector.catchUp();
 
-    assertThat(listRefreshGlobs(stored, "test", false, "*")).isEmpty();
-    assertThat(listRefreshGlobs(stored, "test", true, "a", "b")).containsExactly("a");
-    assertThatThrownBy(() -> listRefreshGlobs(stored, "test", true, "*"))
-        .hasStackTraceContaining("changes the record keys of [c]");
+    connector.takesNewNames = true;
+    connector.startTasks();
+    assertThat(connector.waitUntilFailed())
+        .contains("changes the record keys of [" + connector.table + "c]");
+    connector.globs = List.of(connector.table + "a", connector.table + "b");
+    assertThat(resumeAt(connector.committedOffsets.get(0))).containsExactly("SNAPSHOT 1");
   }
 
   @Test
-  void changeFromALongListOfGlobsToAllTablesSendsThem() throws Exception {
-    readToEnd(
-        "long",
-        IntStream.range(0, 200).mapToObj(index -> "invoice" + index).toArray(String[]::new));
-    ShardOffset stored = readToEnd("all", "*");
+  void switchToNewNamesSendsARenamedKeyThatIsAccepted() throws Exception {
+    connector.execute("CREATE TABLE $ (id INT PRIMARY KEY); INSERT INTO $ VALUES (1)");
+    String sql = "--sql=ALTER TABLE " + connector.table + " RENAME COLUMN id TO code";
+    CLUSTER
+        .runCommand("rollout", "start", "--keep-old-names", "--duration=0s", "--wait", sql)
+        .requireSuccess();
+    connector.startTasks();
+    connector.catchUp();
 
-    waitUntil(
-        "the later reader is recorded",
-        () -> listRefreshGlobs(stored, "all", false, "*").isEmpty());
-    assertThat(listRefreshGlobs(stored, "long", false, "*")).containsExactly("*");
+    connector.takesNewNames = true;
+    connector.acceptances.add("key");
+    assertThat(resumeAt(connector.committedOffsets.get(0))).containsExactly("SNAPSHOT 1");
   }
 
-  @Test
-  void offsetWithoutNamesGetsThoseThatWereRemovedBeforeIt() throws Exception {
-    cluster.execute(
-        "orders",
-        "CREATE TABLE a (id INT PRIMARY KEY, dropped INT, restored INT, later INT)",
-        "CREATE TABLE b LIKE a",
-        "CREATE TABLE unselected LIKE a",
-        "ALTER TABLE a DROP dropped, DROP restored",
-        "DROP TABLE b, unselected",
-        "ALTER TABLE a ADD restored INT");
-    ShardOffset stored = readToEnd("test", "?");
-    cluster.execute("orders", "ALTER TABLE a DROP later, ADD dropped INT");
-
-    assertThat(migrateOffset(stored, "test", false, "?").listFormerNames())
-        .map(name -> name.table() + "." + name.column())
-        .containsExactly("a.dropped", "b.null");
-  }
-
-  @Test
-  void namesThatWereRemovedBeforeTheReadersStartAreOmitted() throws Exception {
-    cluster.execute(
-        "orders",
-        "CREATE TABLE a (id INT PRIMARY KEY, early INT, late INT)",
-        "CREATE TABLE b LIKE a",
-        "CREATE TABLE c LIKE a");
-    recordReader("other");
-    cluster.execute("orders", "ALTER TABLE a DROP early", "DROP TABLE b");
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheNamesThatWereRemovedAfterTheReadersStartHaveHadRecords(boolean startsAtTime)
+      throws Exception {
+    connector.globs = List.of(connector.table + "*");
+    connector.execute(
+        "CREATE TABLE $ (id INT PRIMARY KEY, early INT, late INT); CREATE TABLE $b LIKE $;"
+            + "CREATE TABLE $c LIKE $; INSERT INTO $ VALUES (1, 2, 3);"
+            + "ALTER TABLE $ DROP early; DROP TABLE $b");
     Instant time = Instant.now().plusSeconds(1);
     waitUntil("the recording delay has passed", () -> Instant.now().isAfter(time));
-    recordReader("test");
-    cluster.execute("orders", "ALTER TABLE a DROP late", "DROP TABLE c");
-    ShardOffset stored = readToEnd("test", "?");
+    connector.start = startsAtTime ? new StartPoint.Time(time) : StartPoint.SNAPSHOT;
+    var _ = recordReader();
+    connector.execute("ALTER TABLE $ DROP late; DROP TABLE $c");
+    Map<String, Object> stored = recordReader();
 
-    for (StartPoint point : List.of(new StartPoint.Time(time), StartPoint.SNAPSHOT)) {
-      start = point;
-      assertThat(migrateOffset(stored, "test", false, "?").listFormerNames())
-          .map(name -> name.table() + "." + name.column())
-          .containsExactly("a.late", "c.null");
-    }
-    assertThat(migrateOffset(stored, "unknown", false, "?").listFormerNames()).hasSize(4);
+    connector.execute("ALTER TABLE $ ADD early INT; CREATE TABLE $b LIKE $");
+    assertThat(resumeAt(stored)).containsExactly("DDL", "DDL");
+    connector.execute("ALTER TABLE $ ADD late INT");
+    assertThat(resumeAt(stored)).containsExactly("DDL", "DDL", "DDL", "SNAPSHOT 1");
+    connector.execute("CREATE TABLE $c LIKE $");
+    assertThat(connector.waitUntilFailed()).contains("replaces the rows");
   }
 
-  private void recordReader(String name) throws Exception {
-    ShardOffset stored = readToEnd(name, "?");
-    waitUntil("the reader is recorded", () -> listRefreshGlobs(stored, name, false, "?").isEmpty());
+  /** Reads to the end, and returns the offset as release 0.4.0 writes it. */
+  private Map<String, Object> recordReader() throws Exception {
+    connector.startTasks();
+    connector.catchUp();
+    waitUntil("the reader is recorded", connector::isReaderRecorded);
+    connector.catchUp();
+    connector.stopTasks();
+    String checkpoint = connector.writtenOffsets.get(0).checkpoint().toJson();
+    return Map.of("checkpoint", checkpoint, "snapshot", false);
   }
 
-  private ShardOffset readToEnd(String readerName, String... globs) throws Exception {
-    ReaderOptions options =
-        new ReaderOptions(readerName)
-            .from(StartPoint.EARLIEST)
-            .tables(List.of(globs))
-            .untilNow(true);
-    try (var reader = ChangeStreamReader.open(loop, cluster.getDirectory().config(), options)) {
-      while (!reader.isFinished()) {
-        var _ = reader.poll(Duration.ofSeconds(1));
-      }
-      return new ShardOffset(reader.getCheckpoint(), false);
-    }
-  }
-
-  private List<String> listRefreshGlobs(
-      ShardOffset stored, String readerName, boolean newNames, String... globs) {
-    return migrateOffset(stored, readerName, newNames, globs)
-        .pollOffset()
-        .topics()
-        .selection()
-        .listRefreshGlobs();
-  }
-
-  private OffsetMigration migrateOffset(
-      ShardOffset stored, String readerName, boolean newNames, String... globs) {
-    var target =
-        new OffsetMigration.Target(
-            readerName, start, List.of(globs), List.of(), newNames, _ -> false, _ -> false);
-    var migration = new OffsetMigration(loop, stored, target);
-    waitUntil("the shard answers", () -> migration.pollOffset() != null);
-    return migration;
+  private List<String> resumeAt(Map<String, Object> stored) throws Exception {
+    connector.committedOffsets.put(0, stored);
+    connector.events.clear();
+    connector.startTasks();
+    connector.catchUp();
+    return connector.events;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.FreePorts;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -47,6 +48,8 @@ final class Browser implements AutoCloseable {
         new ChromeDriver(
             new ChromeDriverService.Builder()
                 .usingDriverExecutable(findProgram("chromedriver").toFile())
+                // Selenium's own choice can be a reserved port on which no node listens yet.
+                .usingPort(FreePorts.reservePorts(1))
                 .build(),
             options);
     setWidth(DESKTOP_WIDTH);

@@ -234,6 +234,51 @@ final class DriftPageTest extends PageFixture {
     }
   }
 
+  @Test
+  void driftOfTablesThatAPausedRolloutHasCreatedIsShown() throws SQLException {
+    String id =
+        runRollout(
+            "CREATE TABLE item (id INT PRIMARY KEY, fee INT); CREATE TABLE coupon (id INT PRIMARY KEY)",
+            "--pause-after",
+            "1");
+    cluster.execute("orders:0", "ALTER TABLE item MODIFY fee BIGINT");
+    cluster.execute("orders:0", "DROP TABLE coupon");
+    try {
+      openPage(0, "");
+      browser.waitForText(
+          DRIFT,
+          "item on shard 0, compared with the result of " + id + ": ~ column `fee`",
+          "coupon on shard 0, compared with the result of " + id + ": - table");
+    } finally {
+      cluster.runCommand("rollout", "cancel", id).requireSuccess();
+      cluster.execute("orders:0", "DROP TABLE item");
+    }
+  }
+
+  @Test
+  void driftOnTheOnlyShardThatAPausedRevertHasReachedIsShown() throws SQLException {
+    cluster.execute("orders", "CREATE TABLE invoice (id INT PRIMARY KEY, fee INT)");
+    String reverted = runRollout("ALTER TABLE invoice ADD note INT");
+    String id =
+        cluster
+            .runCommand("rollout", "revert", reverted, "--duration", "1h")
+            .requireSuccess()
+            .strip();
+    TestCluster.waitUntil(
+        "shard 0 is reverted",
+        () -> cluster.getRollouts().getRollout(id).countShards(ShardProgress.State.SAVED) > 0);
+    cluster.runCommand("rollout", "pause", id).requireSuccess();
+    cluster.execute("orders:0", "ALTER TABLE invoice MODIFY fee BIGINT");
+    try {
+      openPage(0, "");
+      browser.waitForText(
+          DRIFT, "invoice on shard 0, compared with the result of " + id + ": ~ column `fee`");
+    } finally {
+      cluster.runCommand("rollout", "cancel", id).requireSuccess();
+      cluster.execute("orders", "DROP TABLE invoice");
+    }
+  }
+
   private static String repeatForShards(String format) {
     return IntStream.range(0, MANY_SHARDS)
         .mapToObj(format::formatted)

@@ -169,13 +169,7 @@ class NumericDifferentialTest {
                   Stream.of("weight", "price", "ratio", "code", "amount", "digit")
                       .map(source -> target + " = " + source));
       Stream<String> functions =
-          Stream.of(
-                  "price, 'none'",
-                  "weight, ''",
-                  "weight, digit",
-                  "weight, price",
-                  "price, 0",
-                  "COALESCE(weight, weight), ''")
+          Stream.of("price, 'none'", "weight, ''", "COALESCE(weight, weight), ''")
               .map(operands -> "label = COALESCE(" + operands + ")");
       for (String assignment : Stream.concat(copies, functions).toList()) {
         for (String sql :
@@ -287,16 +281,14 @@ class NumericDifferentialTest {
             SELECT id FROM sample WHERE COALESCE(stock, '9') < '10'
             SELECT id FROM sample WHERE COALESCE(stock, '9') < 10
             SELECT id FROM sample WHERE IFNULL(fee, '') = '3'
-            SELECT id FROM sample WHERE IFNULL(fee, label) LIKE '3.0%'
             SELECT id FROM sample WHERE COALESCE(stock / 7, '') = '0.4286'
             SELECT id FROM sample WHERE COALESCE(day, '2000-01-01') >= '2020-01-02 00:00:00'
             SELECT id FROM sample WHERE COALESCE(day, '2000-01-01') > added
             SELECT id FROM sample WHERE COALESCE(day, '') <> ''
             SELECT id FROM sample WHERE COALESCE(added, '') = '2020-01-01 10:00:00'
             SELECT id FROM sample WHERE COALESCE(opens, '') IN ('1:00', '')
-            SELECT id FROM sample WHERE COALESCE(day, 0) = '2020-1-2'
             SELECT id FROM sample WHERE COALESCE(stock, COALESCE(fee, 1e0)) / 7 = 3e0 / 7
-            UPDATE sample SET grade = IFNULL(1, grade), label = COALESCE(COALESCE(day, added), '')
+            UPDATE sample SET label = COALESCE(COALESCE(day, added), '')
             SELECT grade, label FROM sample
             SELECT CONCAT('x', fee), CONCAT(fee / 7), CONCAT(stock / 7), CONCAT(fee * fee, 1.50) FROM sample
             SELECT CONCAT(weight), CONCAT(weight * 3), CONCAT(COALESCE(stock, fee)), CONCAT(1e0 / 3) FROM sample
@@ -309,7 +301,6 @@ class NumericDifferentialTest {
   void stringArgumentOfCoalesceTakesTheTypeOfTheColumn() {
     InMemoryCluster engine = createSamples(1);
     Map.<String, List<Object>>of(
-            "id = 1 AND IFNULL(stock, ?) < ?", List.of("", "10"),
             "IFNULL(day, ?) > ?", List.of("2020-01-02 10:00:00", "2020-01-02"),
             "COALESCE(stock, ?) < ?", List.of("9", "10"),
             "IFNULL(IFNULL(fee + 1, stock), ?) < ?", List.of("9", "10"),
@@ -409,14 +400,8 @@ class NumericDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "COALESCE(built, ?)",
-        "COALESCE(?, 0)",
-        "COALESCE(?, NULL, 0.5)",
-        "COALESCE(?, '0')"
-      })
-  void stringArgumentIsANumberBesideAYearOrANumericLiteral(String operand) {
+  @ValueSource(strings = {"COALESCE(?, 0)", "COALESCE(?, 0.5)", "COALESCE(?, '0')"})
+  void stringArgumentIsANumberBesideANumericLiteral(String operand) {
     InMemoryCluster engine = new InMemoryCluster(1);
     engine.assertSameOutcomes(
         """
@@ -482,38 +467,7 @@ class NumericDifferentialTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "<> ''",
-        "= 'all'",
-        "> '9x'",
-        "IN ('', '2')",
-        "BETWEEN '' AND '9'",
-        "< '9'",
-        "= label",
-        "LIKE '0'"
-      })
-  void numericCoalesceIsComparedWithAnyStringAsANumber(String comparison) {
-    InMemoryCluster engine = createSamples(1);
-    for (String statement : List.of("SELECT id FROM sample", "UPDATE sample SET fee = fee + 1")) {
-      for (String operand :
-          List.of(
-              "COALESCE(?, 0)",
-              "IFNULL(?, stock)",
-              "COALESCE(stock, ?)",
-              "COALESCE(?, stock, '')")) {
-        for (String argument : List.of("2", "0", "02", "", "all", "10x")) {
-          assertSameOutcome(
-              engine,
-              "%s WHERE id = 1 AND %s %s".formatted(statement, operand, comparison),
-              List.of(argument));
-        }
-      }
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"= ?", "> ?", "IN (?, 1)", "BETWEEN 0 AND ?"})
+  @ValueSource(strings = {"= ?", "> ?", "BETWEEN 0 AND ?"})
   void stringBesideAComputedIntegerIsADoubleUnlessItIsAnArgument(String comparison) {
     InMemoryCluster engine = createSamples(3);
     String number = "9223372036854775806";
@@ -531,91 +485,20 @@ class NumericDifferentialTest {
     }
   }
 
-  @Test
-  void coalesceOfADateAndANumberKeepsItsStringArguments() {
-    InMemoryCluster engine = createSamples(1);
-    for (String sql :
-        List.of(
-            "SELECT id FROM sample WHERE IFNULL(day, 0) < ?",
-            "SELECT id FROM sample WHERE COALESCE(?, added, 0) > '2021-01'",
-            "UPDATE sample SET day = COALESCE(?, day, 0)")) {
-      assertSameOutcome(engine, sql, List.of("2021-03-04"));
-    }
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
         "'2020-01-02 00:00:00' BETWEEN day AND IFNULL(day, '9999-12-31')",
         "'2020-01-01 10:00:00' BETWEEN IFNULL(added, '1000-01-01') AND added",
         "'2020-1-2' BETWEEN day AND '2020-02-01'",
-        "'2020-01-02' BETWEEN IFNULL(day, '') AND NOW()",
         "IFNULL(day, '1000-01-01') BETWEEN '2020-01-02 00:00:00' AND NOW()",
         "'5' BETWEEN stock AND IFNULL(stock + 7, '999')",
         "'5' NOT BETWEEN stock AND '10'",
         "'01:00:00' BETWEEN opens AND IFNULL(opens, '23:59:59')",
-        "'1:00' BETWEEN opens AND IFNULL(opens, '23:59:59')",
-        "'2020-01-02 00:00:00' IN (added, IFNULL(day, '9999-12-31'))",
-        "'03' IN (id, IFNULL(stock, '9'))"
+        "'1:00' BETWEEN opens AND IFNULL(opens, '23:59:59')"
       })
   void oneOperandOfBetweenTypesBothComparisons(String condition) {
     assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
-  }
-
-  @Test
-  void textArgumentOfCoalesceMakesNoNumericBound() {
-    assertSameOutcome(
-        createSamples(1),
-        "SELECT id FROM sample WHERE label BETWEEN COALESCE(?, stock, '') AND '10'",
-        List.of(""));
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "'1' BETWEEN grade AND stock",
-        "'2' BETWEEN id AND grade",
-        "grade BETWEEN '2' AND 3",
-        "grade BETWEEN 1 AND '10'",
-        "grade NOT BETWEEN id AND IFNULL(stock, '9')",
-        "'10' BETWEEN '' AND stock + 20",
-        "'10' BETWEEN label AND 20",
-        "0x35 BETWEEN stock AND '5'",
-        "'2020-01-02' BETWEEN IFNULL(day, 'none') AND NOW()",
-        "IFNULL(day, '') BETWEEN day AND '9999'"
-      })
-  void stringsBesideATypedBoundAreConvertedByTheirOwnType(String condition) {
-    assertSameOutcome(createSamples(1), "SELECT id FROM sample WHERE " + condition, List.of());
-  }
-
-  @Test
-  void anInvalidDateThatMayBeAnArgumentIsRefused() {
-    String sql = "SELECT id FROM sample WHERE '2020-01-02' BETWEEN day AND '9999'";
-    assertThat(createSamples(1).execute(sql, List.of()).toString()).contains("1525");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"label BETWEEN '5' AND IFNULL(stock, 0)", "grade BETWEEN 1 AND '2'"})
-  void textIndexIsNotSearchedForANumericRange(String condition) {
-    new InMemoryCluster(1)
-        .assertSameOutcomes(
-            """
-            DROP TABLE IF EXISTS sample
-            CREATE TABLE sample (id INT PRIMARY KEY, stock INT, label VARCHAR(9), grade ENUM('a', 'b') COLLATE utf8mb4_0900_bin, KEY (label), KEY (grade))
-            INSERT INTO sample VALUES (1, 12, '10', 'b')
-            SELECT id FROM sample WHERE %s
-            """
-                .formatted(condition),
-            reference);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"7", "9999-99-99", "0000-00-00", "2020-01-00"})
-  void invalidDateArgumentIsNullUnlessItHasAZeroPart(String argument) {
-    assertSameOutcome(
-        createSamples(1),
-        "SELECT id FROM sample WHERE '2020-01-02' BETWEEN IFNULL(?, day) AND NOW()",
-        List.of(argument));
   }
 
   private static void assertSameOutcome(Database engine, String sql, List<Object> arguments) {

@@ -13,6 +13,7 @@ import io.schemalog.launcher.JavaCommand;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import java.io.IOException;
@@ -196,25 +197,20 @@ final class BackupTargetTest {
         .doesNotHaveDuplicates();
   }
 
-  /** A server of release 0.4.0 leaves the marker in its directory. */
+  /** Releases 0.4.0 and 0.4.1 can leave this file in a server's directory. */
   @Test
-  void restoreMarkerBehindItsOwnLogIsIgnored() throws Exception {
-    Path directory = restoreElsewhere(root.resolve("plain"), "marked");
-    List<Path> markers;
-    try (Stream<Path> files = Files.walk(directory)) {
-      markers =
-          files.filter(file -> file.getFileName().toString().startsWith("restored-")).toList();
-    }
-    assertThat(markers).hasSize(3);
-    try (TestCluster cluster = startCluster(directory)) {
+  void restoreMarkerOfAnEarlierReleaseIsIgnored() throws Exception {
+    try (TestCluster cluster = startCluster(restoreElsewhere(root.resolve("plain"), "marked"))) {
       cluster.execute("orders", "INSERT INTO item VALUES (2)");
       cluster.getNodes().killAll();
-      for (Path marker : markers) {
-        Files.createFile(marker);
+      for (NodeName server : NodeName.serversOf(0)) {
+        Path data = cluster.getDirectory().getDataDirectory(server);
+        Files.createFile(data.resolve("restored-3-1-1000001-0-1800000000000-0-0"));
       }
       cluster.getNodes().startAll();
       cluster.waitUntilServing();
-      assertThat(cluster.queryRows("orders", "SELECT id FROM item")).containsExactly("1", "2");
+      assertThat(cluster.queryRows("orders", "SELECT id FROM item ORDER BY id"))
+          .containsExactly("1", "2");
     }
   }
 

@@ -159,7 +159,8 @@ final class BackupTest {
     for (String host : hosts) {
       Path machine = workDirectory.resolve(host);
       FileTrees.copy(path, machine);
-      assertThat(runRestore(backup, machine, "--host", host).requireSuccess()).contains("2 server");
+      assertThat(runRestore(backup, machine, "--host", host, "--id", "monday").requireSuccess())
+          .contains("2 server");
       assertThat(machine.resolve("cluster.yaml"))
           .hasSameTextualContentAs(workDirectory.resolve("127.0.0.1/cluster.yaml"));
       try (Stream<Path> servers = Files.list(machine.resolve("data"))) {
@@ -327,11 +328,7 @@ final class BackupTest {
     assertThat(
             List.of(
                 restored.runCommand(
-                    "stream",
-                    "--until=now",
-                    "--ack-on-write",
-                    "--checkpoint",
-                    getCheckpoint("later")),
+                    "stream", "--until=now", "--checkpoint", getCheckpoint("later")),
                 restored.runCommand("stream", "--until", "now", "--from", lostPosition)))
         .allMatch(result -> result.exitStatus() == 4 && result.output().isEmpty());
   }
@@ -344,7 +341,9 @@ final class BackupTest {
     NodeName server = NodeName.server(0, 0);
     assertThatThrownBy(() -> restored.getNodes().startNodes(List.of(server), _ -> {}))
         .isInstanceOf(LaunchException.class);
-    assertThat(restored.getNodes().getLogFile(server)).content().contains("has replaced");
+    assertThat(restored.getNodes().getLogFile(server))
+        .content()
+        .contains("the data belongs to restore");
     FileTrees.delete(path.resolve("data"));
     Files.move(current, path.resolve("data"));
   }
@@ -367,9 +366,6 @@ final class BackupTest {
       throws IOException {
     List<String> arguments = new ArrayList<>(List.of("stream", "--until", "now"));
     arguments.addAll(List.of(options));
-    if (arguments.contains("--checkpoint")) {
-      arguments.add("--ack-on-write");
-    }
     List<JsonNode> events = new ArrayList<>();
     ObjectMapper mapper = new ObjectMapper();
     for (String line :

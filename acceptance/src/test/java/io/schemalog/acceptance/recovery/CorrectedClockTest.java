@@ -11,123 +11,130 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
-/** Searches by time in a log whose timestamps are ahead of the corrected clocks. */
+/** Times that the shard's clock has skipped or repeated are refused, and all others are found. */
 @RequiresTool(ExternalTool.FAKETIME)
 final class CorrectedClockTest {
   private static final String SHOW_COMMAND = "schema show --table item --shard 0 --at ";
+  private static final String STREAM_COMMAND = "stream --until now --from ";
+
+  private TestMachines machines;
+
+  @BeforeEach
+  void createTable(@TempDir Path root) throws Exception {
+    machines = new TestMachines(root);
+    setClockOffsets(HOSTS, Duration.ZERO);
+    machines.startAndWait();
+    machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
+  }
+
+  @AfterEach
+  void killNodes() {
+    machines.close();
+  }
 
   @Test
-  void timesAfterTheCorrectionAreFound(@TempDir Path root) throws Exception {
-    try (TestMachines machines = new TestMachines(root)) {
-      for (String host : HOSTS.subList(1, 3)) {
-        machines.setClockOffset(host, Duration.ofHours(2));
-      }
-      machines.startAndWait();
-      machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
-      for (String host : HOSTS.subList(1, 3)) {
-        machines.setClockOffset(host, Duration.ZERO);
-      }
-      waitUntil(
-          "the table is found at the present time",
-          () ->
-              machines.runCommand(HOSTS.getFirst(), SHOW_COMMAND + Instant.now()).exitStatus()
-                  == 0);
+  void timesOfTwoWrongClocksAreRefusedAlsoAfterARestart() throws Exception {
+    Instant beforeError = Instant.now();
+    machines.execute("INSERT INTO item VALUES (1, 0)");
+    // A step makes all times since the shard last read its clock ambiguous, and a lookup reads it.
+    runCommand(SHOW_COMMAND + beforeError).requireSuccess();
+    setClockOffsets(HOSTS.subList(1, 3), Duration.ofHours(2));
+    waitUntilPresentIsRefused(Duration.ZERO);
+    Instant duringError = Instant.now();
+    machines.execute("INSERT INTO item VALUES (2, 0)");
+    setClockOffsets(HOSTS, Duration.ZERO);
+    machines.execute("ALTER TABLE item RENAME COLUMN old_name TO new_name");
+    Instant afterCorrection = Instant.now();
+    machines.execute("INSERT INTO item VALUES (3, 0)");
+    machines.killAll();
+    machines.startAndWait();
 
-      machines.execute("INSERT INTO item VALUES (1, 0)");
-      Instant beforeRename = Instant.now();
-      assertThat(showTable(machines, beforeRename)).contains("old_name");
-      machines.execute("ALTER TABLE item RENAME COLUMN old_name TO new_name");
-      assertThat(showTable(machines, beforeRename)).contains("old_name");
-      Instant afterRename = Instant.now();
-      assertThat(showTable(machines, afterRename)).contains("new_name");
-      machines.execute("INSERT INTO item VALUES (2, 0)");
-
-      assertThat(runCommand(machines, "stream --until now --from now")).doesNotContain("\"id\":1");
-      assertThat(runCommand(machines, "stream --until now --from " + afterRename).lines())
-          .singleElement()
-          .asString()
-          .contains("\"id\":2");
-    }
+    assertRefused(afterCorrection);
+    List<String> positions = assertRefused(duringError);
+    assertThat(readRowIds(positions.getFirst())).endsWith(2, 3);
+    assertThat(readRowIds(positions.getLast())).isEmpty();
+    assertThat(readRowIds("now")).isEmpty();
+    assertThat(readRowIds(beforeError)).containsExactly(1, 2, 3);
+    assertThat(runCommand(SHOW_COMMAND + beforeError).requireSuccess()).contains("old_name");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  @RequiresTool({ExternalTool.FAKETIME, ExternalTool.RELEASE_0_4_0})
-  void timeThatTheClockShowedTwiceMeansItsFirstOccurrence(boolean restarts, @TempDir Path root)
-      throws Exception {
-    try (TestMachines machines = new TestMachines(root)) {
-      setClockOffsets(machines, Duration.ZERO);
-      machines.startAndWait();
-      machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
-      Instant start = Instant.now();
-      assertThat(showTable(machines, start)).contains("old_name");
-      // Imitates an idle period.
-      setClockOffsets(machines, Duration.ofMinutes(10));
-      machines.execute("INSERT INTO item VALUES (1, 0)");
-      if (restarts) {
-        machines.killAll();
-        machines.startAndWait();
-      }
+  @Test
+  void timesOfAStartWithLaterClocksAreRefusedAfterTheirCorrection() throws Exception {
+    Instant beforeError = Instant.now();
+    machines.execute("INSERT INTO item VALUES (1, 0)");
+    machines.killAll();
+    setClockOffsets(HOSTS, Duration.ofHours(1));
+    machines.startAndWait();
+    machines.execute("INSERT INTO item VALUES (2, 0)");
+    Instant duringError = Instant.now();
+    setClockOffsets(HOSTS, Duration.ZERO);
+    waitUntilPresentIsRefused(Duration.ZERO);
+    machines.execute("INSERT INTO item VALUES (3, 0)");
 
-      Duration offset = Duration.between(Instant.now(), start).minusSeconds(2);
-      setClockOffsets(machines, offset);
-      waitUntil(
-          "the clocks have passed the time again",
-          () -> Instant.now().plus(offset).isAfter(start.plusSeconds(1)));
-
-      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
-      machines.usePreviousRelease(HOSTS.getFirst());
-      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
-    }
+    assertRefused(duringError);
+    assertRefused(Instant.now());
+    assertThat(readRowIds("now")).isEmpty();
+    assertThat(readRowIds(beforeError)).containsExactly(1, 2, 3);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void timeBeforeAnElectionSkipsNothingAfterABackwardStep(boolean restarts, @TempDir Path root)
-      throws Exception {
-    try (TestMachines machines = new TestMachines(root)) {
-      machines.startAndWait();
-      machines.execute("CREATE TABLE item (id INT PRIMARY KEY, old_name INT)");
-      machines.killAll();
-      Instant start = Instant.now();
-      setClockOffsets(machines, Duration.ofMinutes(10));
-      machines.startAndWait();
-      machines.execute("INSERT INTO item VALUES (1, 0)");
-      machines.execute("ALTER TABLE item RENAME COLUMN old_name TO new_name");
-      if (restarts) {
-        machines.killAll();
-        machines.startAndWait();
-      }
+  @Test
+  void timeBeforeTheShardsCreationIsRefusedOnceTheClocksAreSetBackToIt() throws Exception {
+    machines.execute("INSERT INTO item VALUES (1, 0)");
+    Duration step = Duration.ofMinutes(-10);
+    setClockOffsets(HOSTS, step);
+    waitUntilPresentIsRefused(step);
+    machines.execute("INSERT INTO item VALUES (2, 0)");
 
-      Duration offset = Duration.between(Instant.now(), start).minusSeconds(2);
-      setClockOffsets(machines, offset);
-      waitUntil(
-          "the clocks have passed the time again",
-          () -> Instant.now().plus(offset).isAfter(start.plusSeconds(1)));
-
-      assertThat(runCommand(machines, "stream --until now --from " + start)).contains("\"id\":1");
-      CommandResult shown = machines.runCommand(HOSTS.getFirst(), SHOW_COMMAND + start);
-      assertThat(shown.output() + shown.errors()).containsAnyOf("old_name", "is ambiguous");
-      assertThat(shown.exitStatus()).isIn(0, 3);
-    }
+    assertRefused(Instant.now().plus(step));
+    assertThat(readRowIds("now")).isEmpty();
   }
 
-  private static void setClockOffsets(TestMachines machines, Duration offset) throws IOException {
-    for (String host : HOSTS) {
+  private void waitUntilPresentIsRefused(Duration clockOffset) {
+    waitUntil(
+        "the shard has noticed the step",
+        () ->
+            runCommand(SHOW_COMMAND + Instant.now().plus(clockOffset))
+                .errors()
+                .contains("ambiguous"));
+  }
+
+  /** Returns the two positions that the refusal names. */
+  private List<String> assertRefused(Instant time) {
+    CommandResult shown = runCommand(SHOW_COMMAND + time);
+    CommandResult streamed = runCommand(STREAM_COMMAND + time);
+    for (CommandResult result : List.of(shown, streamed)) {
+      assertThat(result.errors()).contains("is ambiguous: the clock of shard 0 has stepped");
+      assertThat(result.exitStatus()).isEqualTo(3);
+      assertThat(result.output()).isEmpty();
+    }
+    List<String> positions = findGroups(" (0:\\d+:\\d+)", streamed.errors());
+    assertThat(positions).hasSize(2);
+    return positions;
+  }
+
+  private List<Integer> readRowIds(Object start) {
+    String events = runCommand(STREAM_COMMAND + start).requireSuccess();
+    return findGroups("\"after\":\\{\"id\":(\\d+)", events).stream().map(Integer::valueOf).toList();
+  }
+
+  private static List<String> findGroups(String regex, String text) {
+    return Pattern.compile(regex).matcher(text).results().map(match -> match.group(1)).toList();
+  }
+
+  private void setClockOffsets(List<String> hosts, Duration offset) throws IOException {
+    for (String host : hosts) {
       machines.setClockOffset(host, offset);
     }
   }
 
-  private static String showTable(TestMachines machines, Instant time) {
-    return runCommand(machines, SHOW_COMMAND + time);
-  }
-
-  private static String runCommand(TestMachines machines, String command) {
-    return machines.runCommand(HOSTS.getFirst(), command).requireSuccess();
+  private CommandResult runCommand(String command) {
+    return machines.runCommand(HOSTS.getFirst(), command);
   }
 }

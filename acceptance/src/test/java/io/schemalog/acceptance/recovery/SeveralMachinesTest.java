@@ -5,17 +5,14 @@ import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
-import io.schemalog.acceptance.ExternalTool;
-import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
-import io.schemalog.catalog.LogPosition;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,6 +22,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,6 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores and replacements on machines whose directories differ. */
 final class SeveralMachinesTest {
   private static final NodeName LAST_SERVER = NodeName.server(0, 2);
+  private static final NodeName ROUTER = NodeName.router(0);
 
   @TempDir private Path root;
   private TestMachines machines;
@@ -53,63 +52,65 @@ final class SeveralMachinesTest {
     machines.close();
   }
 
-  @Test
-  void restoredMachineReadsNoShardWhoseServersAreAllUnrestored() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredMachineReadsNoShardWhoseServersAreAllUnrestored(boolean isSecondRestore) {
+    if (isSecondRestore) {
+      restoreAndStartAll();
+    }
     machines.killAll();
-    machines.copyTemplate("restored");
-    machines.runCommand("restored", "restore " + root.resolve("backup")).requireSuccess();
+    machines.copyMachine(HOSTS.getFirst(), "restored");
+    machines
+        .runCommand("restored", "restore " + root.resolve("backup") + " --host " + HOSTS.getFirst())
+        .requireSuccess();
     for (NodeName server : NodeName.serversOf(0)) {
       machines.getNodes(HOSTS.get(server.member())).start(server);
     }
     LocalCluster restored = machines.getNodes("restored");
-    restored.start(NodeName.router(0));
+    restored.start(ROUTER);
 
     for (NodeName server : NodeName.serversOf(0)) {
-      waitUntil(
-          "the router refuses " + server,
-          () ->
-              Files.readString(restored.getLogFile(NodeName.router(0)))
-                  .contains(server + " is older"));
+      waitUntilLogged(restored, ROUTER, server + " belongs to ");
     }
     CommandResult stream = machines.runCommand("restored", "stream --from earliest --until now");
     assertThat(stream.output()).isEmpty();
     assertThat(stream.errors()).contains("was not restored");
     assertThat(machines.runCommand("restored", "backup " + root.resolve("mixed")).errors())
-        .contains("were not restored");
+        .contains("was not restored");
   }
 
   @Test
-  void readerAcceptsRestoredServersWhateverGenerationsItsFileHas() {
+  void onlyReadersMayKeepAnOutdatedClusterFile() {
     restoreAndStartAll();
-    machines.copyTemplate("consumer");
-    ClusterDirectory consumer = machines.getNodes("consumer").getDirectory();
-    for (NodeConfig server : consumer.config().servers()) {
-      consumer =
-          ClusterInitializer.update(
-              consumer,
-              consumer.config().withNode(new NodeConfig(server.name(), server.address(), 2)));
-    }
+    machines.copyTemplate("outdated");
+    assertThat(readEvents("outdated")).contains("item");
 
-    assertThat(
-            machines.runCommand("consumer", "stream --from earliest --until now").requireSuccess())
-        .contains("item");
+    ClusterDirectory outdated = machines.getNodes("outdated").getDirectory();
+    ClusterInitializer.update(
+        outdated, outdated.config().withRestoreIds(RestoreIds.of("other", List.of())));
+    assertThat(readEvents("outdated")).contains("item");
+    CommandResult replacement =
+        machines.runCommand(
+            "outdated",
+            "cluster replace shard0-c --address 127.0.0.4:" + FreePorts.reservePorts(2));
+    assertThat(replacement.exitStatus()).isOne();
+    assertThat(replacement.errors()).contains("this cluster.yaml to restore other");
   }
 
   @Test
-  void unrestoredServerExitsAndCanBeRebuilt() throws SQLException {
+  void unrestoredServerIsRefusedAndCanBeRebuilt() throws Exception {
     restoreAndStartAll();
     machines.execute("INSERT INTO item VALUES (2)");
     machines.killAll();
-    for (String host : HOSTS.subList(0, 2)) {
-      FileTrees.delete(machines.getPath(host).resolve("data"));
-      runRestore(host).requireSuccess();
-    }
+    HOSTS.subList(0, 2).forEach(host -> runRestore(host).requireSuccess());
     machines.startAll();
     LocalCluster unrestored = machines.getNodes(HOSTS.getLast());
-    waitUntil("the unrestored server exits", () -> unrestored.findProcess(LAST_SERVER).isEmpty());
-    assertThat(unrestored.getLogFile(LAST_SERVER))
-        .content()
-        .contains("restore the same backup here");
+    waitUntilLogged(unrestored, LAST_SERVER, "restore all machines with one --id");
+
+    unrestored.killAll();
+    copyClusterFileTo(HOSTS.getLast());
+    assertThat(machines.runCommand(HOSTS.getLast(), "cluster start shard0-c").exitStatus()).isOne();
+    assertThat(unrestored.getLogFile(LAST_SERVER)).content().contains("the data belongs to");
 
     // The restored nodes keep running, and the third server is rebuilt from them.
     FileTrees.delete(machines.getPath(HOSTS.getLast()).resolve("data"));
@@ -120,18 +121,26 @@ final class SeveralMachinesTest {
   @Test
   void machinesAgreeWhateverDataTheyHadAndHoweverOftenTheyAreRestored() throws Exception {
     restoreAndStartAll();
+    String usedId = readRestoreId();
     machines.execute("INSERT INTO item VALUES (2)");
     machines.killAll();
-    Path usage =
-        Files.createDirectories(machines.getPath(HOSTS.getFirst()).resolve("data/router0"))
-            .resolve("usage");
-    Files.writeString(usage, "");
-    runRestore(HOSTS.getFirst()).requireSuccess();
-    assertThat(usage).doesNotExist();
+    assertThat(runRestore(HOSTS.getFirst(), "--id", usedId).errors())
+        .contains("has already served");
+    String output = runRestore(HOSTS.getFirst()).requireSuccess();
+    String id = readRestoreId();
+    assertThat(output).contains("--id " + id);
+    assertThat(runRestore(HOSTS.getFirst()).requireSuccess()).isEqualTo(output);
+
     FileTrees.delete(machines.getPath(HOSTS.get(1)).resolve("data"));
     FileTrees.delete(machines.getPath(HOSTS.getLast()));
     machines.copyTemplate(HOSTS.getLast());
-    restoreAndStartAll();
+    for (String host : HOSTS.subList(1, 3)) {
+      assertThat(runRestore(host).errors()).contains("add --id");
+      runRestore(host, "--id", id).requireSuccess();
+    }
+    assertThat(machines.getPath(HOSTS.get(1)).resolve("cluster.yaml"))
+        .hasSameTextualContentAs(machines.getPath(HOSTS.getFirst()).resolve("cluster.yaml"));
+    machines.startAndWait();
     assertHasRowsOfBackup();
   }
 
@@ -151,7 +160,8 @@ final class SeveralMachinesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacementFromAnOutdatedClusterFileFencesTheRunningServer(boolean arePeersPaused) {
-    restoreAndStartAll();
+    machines.runCommand(HOSTS.getLast(), "cluster replace shard0-c").requireSuccess();
+    machines.runCommand(HOSTS.getLast(), "cluster wait --timeout 1m").requireSuccess();
     machines.copyTemplate("new");
     for (int member = 0; arePeersPaused && member < 2; member++) {
       machines.getNodes(HOSTS.get(member)).pause(NodeName.server(0, member));
@@ -167,40 +177,6 @@ final class SeveralMachinesTest {
     waitUntil("the replaced server exits", () -> former.findProcess(LAST_SERVER).isEmpty());
     machines.runCommand("new", "cluster wait --timeout 1m").requireSuccess();
     assertThat(machines.getNodes("new").findProcess(LAST_SERVER)).isPresent();
-  }
-
-  @Test
-  void prunedDiskFromBeforeARestoreDoesNotRejoin() throws Exception {
-    String last = HOSTS.getLast();
-    restoreAndStartAll();
-    for (int id = 10; id < 30; id++) {
-      machines.execute("INSERT INTO item VALUES (" + id + ")");
-    }
-    // A new term begins a segment, so that the earlier ones can be deleted.
-    machines.killAll();
-    machines.startAndWait();
-    machines.execute("DELETE FROM item");
-    String position =
-        machines.runCommand(last, "backup " + root.resolve("later")).requireSuccess().strip();
-    machines.runCommand(last, "prune --through " + position).requireSuccess();
-    DataFiles data = new DataFiles(machines.getPath(last).resolve("data/shard0-c"));
-    waitUntil(
-        "the earlier segments are deleted",
-        () ->
-            data.listSegments().stream()
-                .noneMatch(file -> file.getFileName().toString().startsWith("0".repeat(17))));
-    machines.killAll();
-    data.copyTo(root.resolve("old"));
-
-    restoreAndStartAll();
-    LocalCluster nodes = machines.getNodes(last);
-    nodes.killAll();
-    data.deleteAll();
-    FileTrees.copy(root.resolve("old"), data.directory());
-    nodes.start(LAST_SERVER);
-    waitUntil("the server exits", () -> nodes.findProcess(LAST_SERVER).isEmpty());
-    assertThat(nodes.getLogFile(LAST_SERVER)).content().contains("from before a restore");
-    assertHasRowsOfBackup();
   }
 
   @Test
@@ -225,9 +201,7 @@ final class SeveralMachinesTest {
   @Test
   void restoredDiskThatJoinsLateCatchesUp() throws Exception {
     machines.killAll();
-    HOSTS.subList(0, 2).forEach(host -> runRestore(host).requireSuccess());
-    Futures.sleep(Duration.ofSeconds(1)); // Gives the last machine the highest term.
-    runRestore(HOSTS.getLast()).requireSuccess();
+    HOSTS.forEach(host -> runRestore(host).requireSuccess());
     Path data = machines.getPath(HOSTS.getLast()).resolve("data/shard0-c");
     Path late = Files.move(data, root.resolve("late"));
     machines.startAndWait();
@@ -248,130 +222,112 @@ final class SeveralMachinesTest {
   }
 
   @Test
-  void primaryThatRanThroughASecondRestoreExits() throws Exception {
+  void peersThatRanThroughASecondRestoreDoNotUndoIt() throws Exception {
     restoreAndStartAll();
-    machines.execute("INSERT INTO item VALUES (2)");
-    String host = HOSTS.getFirst();
-    machines.getNodes(host).killAll();
-    runRestoreWithUnreachablePeers(host);
-    runRestoreWithUnreachablePeers(host);
-    waitUntil(
-        "the other servers have a primary",
-        () ->
-            machines
-                .runCommand(HOSTS.getLast(), "status")
-                .output()
-                .matches("(?s).*shard0-[bc] +\\S+ +primary.*"));
-    machines.runCommand(host, "cluster start shard0-a");
-
-    waitUntil(
-        "the unrestored primary exits",
-        () ->
-            machines.getNodes(HOSTS.get(1)).findProcess(NodeName.server(0, 1)).isEmpty()
-                || machines.getNodes(HOSTS.getLast()).findProcess(LAST_SERVER).isEmpty());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void peersThatRanThroughARestoreExitAlthoughThePreviousDataIsLost(boolean arePeersReplacements)
-      throws Exception {
-    if (arePeersReplacements) {
-      for (NodeName peer : NodeName.serversOf(0).subList(1, 3)) {
-        machines.runCommand(HOSTS.get(peer.member()), "cluster replace " + peer).requireSuccess();
-        machines.runCommand(HOSTS.getFirst(), "cluster wait --timeout 1m").requireSuccess();
-      }
-    } else {
-      restoreAndStartAll();
-    }
-    restoreFirstMachineOntoEmptyDisk();
-
-    assertPeersExitAndCanBeRebuilt();
-  }
-
-  @Test
-  @RequiresTool(ExternalTool.RELEASE_0_4_0)
-  void peersOfThePreviousReleaseThatRanThroughARestoreExit() throws Exception {
-    machines.killAll();
-    HOSTS.forEach(host -> runRestore(host).requireSuccess());
-    HOSTS.subList(1, 3).forEach(machines::usePreviousRelease);
-    machines.startAndWait();
-    restoreFirstMachineOntoEmptyDisk();
-
-    assertPeersExitAndCanBeRebuilt();
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {-2, 2})
-  @RequiresTool(ExternalTool.FAKETIME)
-  void peersThatRanThroughARestoreExitAlthoughItsClockWasWrong(int offsetHours) throws Exception {
-    restoreAndStartAll();
-    machines.setClockOffset(HOSTS.getFirst(), Duration.ofHours(offsetHours));
-    restoreFirstMachineOntoEmptyDisk();
-    machines.setClockOffset(HOSTS.getFirst(), Duration.ZERO);
-
-    assertPeersExitAndCanBeRebuilt();
-  }
-
-  private void restoreFirstMachineOntoEmptyDisk() throws Exception {
     machines.execute("INSERT INTO item VALUES (2)");
     String host = HOSTS.getFirst();
     machines.getNodes(host).killAll();
     FileTrees.delete(machines.getPath(host).resolve("data"));
-    runRestoreWithUnreachablePeers(host);
-  }
-
-  private void assertPeersExitAndCanBeRebuilt() throws SQLException {
-    machines.runCommand(HOSTS.getFirst(), "cluster start shard0-a").requireSuccess();
+    runRestoreWithUnreachablePeers(host, "second");
+    machines.runCommand(host, "cluster start shard0-a").requireSuccess();
 
     for (NodeName peer : NodeName.serversOf(0).subList(1, 3)) {
-      LocalCluster nodes = machines.getNodes(HOSTS.get(peer.member()));
-      waitUntil(peer + " exits", () -> nodes.findProcess(peer).isEmpty());
-      FileTrees.delete(nodes.getDirectory().getDataDirectory(peer));
+      waitUntilLogged(machines.getNodes(host), NodeName.server(0, 0), peer + " belongs to ");
+    }
+    for (String peerHost : HOSTS.subList(1, 3)) {
+      machines.getNodes(peerHost).killAll();
+      FileTrees.delete(machines.getPath(peerHost).resolve("data"));
+      copyClusterFileTo(peerHost);
     }
     machines.startAndWait();
     assertHasRowsOfBackup();
   }
 
   @Test
-  void startFromCopiesOfAllDirectoriesContinuesInANewTermRange() {
-    machines.killAll();
-    replaceDataWithCopy(HOSTS.getFirst());
-    machines.startAndWait();
-    assertThat(readTerm()).isLessThan(10_000);
+  void routerAndReaderNoticeARollbackOfAllDisksButNotAMove() throws Exception {
+    LocalCluster first = machines.getNodes(HOSTS.getFirst());
+    first.pause(ROUTER);
+    restartServers(directory -> {
+      Path snapshot = root.resolve(directory.getFileName());
+      FileTrees.copy(directory, snapshot);
+      replaceDirectory(snapshot, directory);
+    });
+    machines.runCommand(HOSTS.getLast(), "cluster replace shard0-c").requireSuccess();
+    first.resume(ROUTER);
+    machines.runCommand(HOSTS.getFirst(), "cluster wait --timeout 1m").requireSuccess();
+    machines.execute("ALTER TABLE item ADD lost INT");
+    String lostPosition =
+        machines.runCommand(HOSTS.getFirst(), "backup " + root.resolve("later")).requireSuccess();
 
-    machines.killAll();
-    HOSTS.forEach(this::replaceDataWithCopy);
+    // The replacement has fenced the third snapshot, so that server is rebuilt.
+    restartServers(directory -> {
+      if (directory.endsWith(LAST_SERVER.toString())) {
+        FileTrees.delete(directory);
+      } else {
+        replaceDirectory(root.resolve(directory.getFileName()), directory);
+      }
+    });
+    waitUntil("the router exits", () -> first.findProcess(ROUTER).isEmpty());
+    assertThat(first.getLogFile(ROUTER)).content().contains("was restored from earlier data");
     machines.startAndWait();
-    long term = readTerm();
-    assertThat(term).isGreaterThan(1_000_000);
-
-    machines.killAll();
-    machines.startAndWait();
-    assertThat(readTerm()).isBetween(term, term + 10_000);
+    for (int id = 2; id < 10; id++) {
+      machines.execute("INSERT INTO item VALUES (" + id + ")");
+    }
+    CommandResult stream =
+        machines.runCommand(HOSTS.getFirst(), "stream --until now --from " + lostPosition.strip());
+    assertThat(stream.exitStatus()).isEqualTo(4);
   }
 
-  private void replaceDataWithCopy(String host) {
-    Path data = machines.getPath(host).resolve("data");
-    Path copy = root.resolve("copy");
-    FileTrees.copy(data, copy);
-    FileTrees.delete(data);
-    FileTrees.copy(copy, data);
-    FileTrees.delete(copy);
+  /** Applies {@code action} to each server's data directory while all three are down. */
+  private void restartServers(Consumer<Path> action) {
+    List<NodeName> servers = NodeName.serversOf(0);
+    servers.forEach(server -> getNodes(server).kill(server));
+    servers.forEach(
+        server -> action.accept(getNodes(server).getDirectory().getDataDirectory(server)));
+    servers.forEach(server -> getNodes(server).start(server));
+    waitUntil(
+        "all servers have recovered",
+        () ->
+            machines
+                .runCommand(HOSTS.getLast(), "status")
+                .output()
+                .matches("(?s)(.*?shard0-. +\\S+ +(primary|replica)){3}.*"));
   }
 
-  private long readTerm() {
-    Path backup = root.resolve("latest");
-    String position = machines.runCommand(HOSTS.getFirst(), "backup " + backup).requireSuccess();
-    FileTrees.delete(backup);
-    return LogPosition.parse(position.strip()).term();
+  private LocalCluster getNodes(NodeName server) {
+    return machines.getNodes(HOSTS.get(server.member()));
   }
 
-  private void runRestoreWithUnreachablePeers(String host) throws IOException {
+  private static void replaceDirectory(Path source, Path destination) {
+    FileTrees.delete(destination);
+    FileTrees.copy(source, destination);
+  }
+
+  private static void waitUntilLogged(LocalCluster nodes, NodeName node, String text) {
+    waitUntil(
+        node + " logs " + text, () -> Files.readString(nodes.getLogFile(node)).contains(text));
+  }
+
+  private String readEvents(String machine) {
+    return machines.runCommand(machine, "stream --from earliest --until now").requireSuccess();
+  }
+
+  private String readRestoreId() {
+    return machines.getNodes(HOSTS.getFirst()).getDirectory().config().restoreIds().current();
+  }
+
+  private void copyClusterFileTo(String host) throws IOException {
+    Files.writeString(
+        machines.getPath(host).resolve("cluster.yaml"),
+        Files.readString(machines.getPath(HOSTS.getFirst()).resolve("cluster.yaml")));
+  }
+
+  private void runRestoreWithUnreachablePeers(String host, String id) throws IOException {
     Path file = machines.getPath(host).resolve("cluster.yaml");
-    String original = Files.readString(file);
-    Files.writeString(file, original.replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
-    runRestore(host).requireSuccess();
-    Files.writeString(file, original);
+    Files.writeString(
+        file, Files.readString(file).replaceAll("127\\.0\\.0\\.([23])", "127.0.1.$1"));
+    runRestore(host, "--id", id).requireSuccess();
+    Files.writeString(file, Files.readString(file).replace("127.0.1.", "127.0.0."));
   }
 
   private void restoreAndStartAll() {
@@ -380,8 +336,11 @@ final class SeveralMachinesTest {
     machines.startAndWait();
   }
 
-  private CommandResult runRestore(String host) {
-    return machines.runCommand(host, "restore " + root.resolve("backup") + " --host " + host);
+  private CommandResult runRestore(String host, String... options) {
+    String command =
+        "restore %s --host %s %s"
+            .formatted(root.resolve("backup"), host, String.join(" ", options));
+    return machines.runCommand(host, command.strip());
   }
 
   private void assertHasRowsOfBackup() throws SQLException {

@@ -1,7 +1,5 @@
 package io.schemalog.acceptance.recovery;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.launcher.ClusterInitializer;
@@ -46,7 +44,11 @@ final class TestMachines implements AutoCloseable {
   }
 
   void copyTemplate(String machine) {
-    FileTrees.copy(root.resolve("template"), getPath(machine));
+    copyMachine("template", machine);
+  }
+
+  void copyMachine(String source, String machine) {
+    FileTrees.copy(getPath(source), getPath(machine));
     machines.add(machine);
   }
 
@@ -65,10 +67,6 @@ final class TestMachines implements AutoCloseable {
             launchersByMachine.getOrDefault(machine, JavaCommand.createSchemalogCommand()));
     words.addAll(List.of((command + " --cluster " + getPath(machine)).split(" ", -1)));
     return CommandResult.run(words);
-  }
-
-  void usePreviousRelease(String machine) {
-    launchersByMachine.put(machine, List.of(requireNonNull(System.getenv("PREVIOUS_SCHEMALOG"))));
   }
 
   /** Steps the wall clock of all processes that the machine has started since the first call. */

@@ -21,6 +21,8 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The parts of replies that drivers interpret, and the session settings that change replies. */
 class StatementReplyTest {
@@ -241,15 +243,18 @@ class StatementReplyTest {
         .containsExactly("6", "7");
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(strings = {"connectAttributes: {_client_name: 'other'}", "flags: '-CONNECT_ATTRS'"})
   @RequiresTool(ExternalTool.NODE_MYSQL2)
-  void queuedWritesOfAnUnknownDriverDoNotRunOutsideTheirTransaction() throws SQLException {
+  void queuedWritesOfAnUnknownDriverDoNotRunOutsideTheirTransaction(String option)
+      throws SQLException {
+    cluster.execute("orders", "DROP TABLE IF EXISTS pipelined");
     createLines("pipelined");
     String source =
         """
         (async () => {
           const connect = () => require("mysql2/promise").createConnection(
-            {uri: process.argv[1], user: "app", password: process.argv[2], connectAttributes: {_client_name: "other"}});
+            {uri: process.argv[1], user: "app", password: process.argv[2], %s});
           const [writer, admin] = [await connect(), await connect()];
           const increment = () => writer.query("UPDATE pipelined SET amount = amount + 1 WHERE id = 1");
           await writer.beginTransaction();
@@ -260,7 +265,8 @@ class StatementReplyTest {
           await increment();
           await Promise.all([writer.end(), admin.end()]);
         })();
-        """;
+        """
+            .formatted(option);
     runNodeScript(source);
     assertThat(cluster.queryRows("orders", "SELECT amount FROM pipelined ORDER BY line"))
         .containsExactly("6", "7");

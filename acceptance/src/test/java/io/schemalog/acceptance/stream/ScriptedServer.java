@@ -2,6 +2,7 @@ package io.schemalog.acceptance.stream;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.agent.stream.NameClaims;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
@@ -11,6 +12,8 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.ReaderClaim;
+import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.replication.LogCursor;
 import io.schemalog.replication.LogEntry;
@@ -18,7 +21,6 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
-import io.schemalog.replication.TimeLookup;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
@@ -32,6 +34,24 @@ import java.util.stream.LongStream;
  * The real {@link StreamService} over a {@link ScriptedShard}, of which it has applied a prefix.
  */
 final class ScriptedServer implements StreamSource, LogReader {
+  private static final NameClaims NO_CLAIMS =
+      new NameClaims() {
+        @Override
+        public void storeClaim(ReaderClaim claim, Consumer<StreamMessage.Response> responder) {
+          responder.accept(new StreamMessage.Claimed(0));
+        }
+
+        @Override
+        public boolean isSuperseded(ReaderClaim claim, long claimIndex) {
+          return false;
+        }
+
+        @Override
+        public boolean mayHaveChangedAt(long index) {
+          return false;
+        }
+      };
+
   final NodeName name;
   final StreamService service;
   final MemoryBudget memory = new MemoryBudget(MemoryLimits.forHeap(8 << 20));
@@ -52,7 +72,7 @@ final class ScriptedServer implements StreamSource, LogReader {
     this.name = name;
     this.shard = shard;
     this.role = name.member() == 0 ? Role.PRIMARY : Role.REPLICA;
-    // Streams use six of the log's methods; a call to any other fails the test.
+    // Streams use five of the log's methods; a call to any other fails the test.
     InvocationHandler log =
         (_, method, arguments) ->
             switch (method.getName()) {
@@ -60,14 +80,6 @@ final class ScriptedServer implements StreamSource, LogReader {
               case "leader" -> leader;
               case "lagMillis" -> lagMillis;
               case "reader" -> this;
-              case "createTimeLookup" ->
-                  new TimeLookup(
-                      this,
-                      (Long) arguments[0],
-                      0,
-                      /* isUnambiguous= */ false,
-                      /* wasSkipped= */ false,
-                      0);
               case "confirmLeadership" -> {
                 loop.execute(() -> {
                   applyAll();
@@ -90,6 +102,7 @@ final class ScriptedServer implements StreamSource, LogReader {
                 Proxy.newProxyInstance(
                     getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, log),
             this,
+            NO_CLAIMS,
             Duration.ofMillis(200));
     loop.listen(name, service);
   }

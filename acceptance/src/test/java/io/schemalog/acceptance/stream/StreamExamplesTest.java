@@ -145,6 +145,42 @@ class StreamExamplesTest {
     }
   }
 
+  @Test
+  void searchIndexFollowsRenamesOfItsColumnAndExitsAtOneOfItsTable() throws Exception {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE article (id INT PRIMARY KEY, title TEXT, body TEXT)",
+        "INSERT INTO article VALUES (1, 'melon', 'other')");
+    Process search =
+        new ProcessBuilder(createCommand(SearchIndex.class, "article", "title")).start();
+    try {
+      waitForAnswer(search, "melon", "1");
+      cluster.execute(
+          "orders",
+          "ALTER TABLE article RENAME COLUMN title TO name",
+          "INSERT INTO article VALUES (2, 'melon', 'other')");
+      waitForAnswer(search, "melon", "1 2");
+      cluster.execute(
+          "orders",
+          "ALTER TABLE article RENAME COLUMN name TO body, RENAME COLUMN body TO name",
+          "INSERT INTO article VALUES (3, 'melon', 'other')");
+      waitForAnswer(search, "melon", "1 2 3");
+      // The renamed key makes it take a new snapshot.
+      cluster.execute(
+          "orders",
+          "ALTER TABLE article RENAME COLUMN id TO number, RENAME COLUMN body TO heading",
+          "INSERT INTO article VALUES (4, 'melon', 'other')");
+      waitForAnswer(search, "melon", "1 2 3 4");
+
+      cluster.execute("orders", "RENAME TABLE article TO post");
+      TestCluster.waitUntil("the example exits", () -> !search.isAlive());
+      assertThat(search.errorReader(UTF_8).lines())
+          .anyMatch(line -> line.contains("renamed to post"));
+    } finally {
+      search.destroyForcibly();
+    }
+  }
+
   private static void waitForAnswer(Process search, String word, String keys) {
     BufferedReader answers = search.inputReader(UTF_8);
     TestCluster.waitUntil(

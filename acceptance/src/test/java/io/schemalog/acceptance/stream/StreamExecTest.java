@@ -57,10 +57,10 @@ class StreamExecTest {
 
   @Test
   void refusesACheckpointOnAPipe() {
-    CommandResult result = CommandResult.run(createFeedCommand());
+    CommandResult result = CommandResult.run(createFeedCommand(), ProcessBuilder.Redirect.PIPE);
 
     assertThat(result.exitStatus()).isEqualTo(2);
-    assertThat(result.errors()).contains("--exec", "--ack-on-write");
+    assertThat(result.errors()).contains("--exec");
     assertThat(getCheckpointFile()).doesNotExist();
   }
 
@@ -74,7 +74,7 @@ class StreamExecTest {
     CommandResult.run(createFeedCommand("--exec=tee '" + rest + "' | wc -l")).requireSuccess();
     assertThat(readKeys(Files.readString(rest))).containsExactly(KEYS);
     assertThat(Files.readAllLines(rest)).hasSize(14);
-    assertThat(CommandResult.run(createFeedCommand("--ack-on-write")).requireSuccess()).isEmpty();
+    assertThat(CommandResult.run(createFeedCommand()).requireSuccess()).isEmpty();
   }
 
   @Test
@@ -117,8 +117,7 @@ class StreamExecTest {
           assertThat(result.exitStatus()).isEqualTo(1);
           assertThat(result.errors()).contains(message);
         });
-    assertThat(CommandResult.run(createFeedCommand("--ack-on-write")).requireSuccess())
-        .hasLineCount(15);
+    assertThat(CommandResult.run(createFeedCommand()).requireSuccess()).hasLineCount(15);
   }
 
   @Test
@@ -248,11 +247,7 @@ class StreamExecTest {
     cluster.execute("orders", "CREATE TABLE covered (id INT PRIMARY KEY)");
     List<String> command =
         cluster.createCommand(
-            "stream",
-            "--from=earliest",
-            "--tables=covered",
-            "--ack-on-write",
-            "--checkpoint=" + getCheckpointFile());
+            "stream", "--from=earliest", "--tables=covered", "--checkpoint=" + getCheckpointFile());
     Process process =
         new ProcessBuilder(command).redirectOutput(ProcessBuilder.Redirect.DISCARD).start();
     try {

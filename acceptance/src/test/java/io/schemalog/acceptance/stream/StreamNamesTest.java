@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.schemalog.acceptance.CommandResult;
-import io.schemalog.acceptance.ExternalTool;
-import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.examples.BillingLedger;
 import io.schemalog.launcher.JavaCommand;
@@ -21,32 +19,6 @@ import org.junit.jupiter.api.io.TempDir;
 /** The column names of events during a rename with {@code --keep-old-names}. */
 class StreamNamesTest {
   private static final int ROW_COUNT = 12;
-
-  @Test
-  @RequiresTool(ExternalTool.RELEASE_0_3_0)
-  void commandOfRelease030ReadsOldNamesAndCannotComplete() throws Exception {
-    try (TestCluster cluster = TestCluster.start(1, 1)) {
-      cluster.execute("orders", "CREATE TABLE invoice (id INT PRIMARY KEY, amount INT)");
-      String rename = "--sql=ALTER TABLE invoice RENAME COLUMN amount TO total";
-      cluster
-          .runCommand("rollout", "start", "--keep-old-names", "--duration=0s", "--wait", rename)
-          .requireSuccess();
-      cluster.execute("orders", "INSERT INTO invoice VALUES (1, 7)");
-      String oldCommand = "\"$OLD_SCHEMALOG\" %s --cluster '" + cluster.getDirectory().path() + "'";
-
-      for (String start : List.of("earliest", "snapshot")) {
-        CommandResult result =
-            CommandResult.run(
-                List.of("sh", "-c", oldCommand.formatted("stream --until now --from " + start)));
-        assertThat(result.requireSuccess()).contains("{\"id\":1,\"amount\":7}");
-        assertThat(result.errors()).doesNotContain("change r2");
-      }
-      assertThat(
-              CommandResult.run(List.of("sh", "-c", oldCommand.formatted("rollout complete r2")))
-                  .errors())
-          .contains("use the current command");
-    }
-  }
 
   @Test
   void eventsKeepOneNameOnAllShardsUntilTheRenameIsCompleted(@TempDir Path directory)

@@ -210,7 +210,6 @@ class StreamScenarioTest {
                         "now",
                         "--tables",
                         "moved",
-                        "--ack-on-write",
                         "--checkpoint",
                         checkpoint.toString())
                     .requireSuccess()))
@@ -297,12 +296,11 @@ class StreamScenarioTest {
 
     for (CommandResult result :
         List.of(
-            cluster.runCommand("stream", "--ack-on-write", "--checkpoint", checkpoint.toString()),
+            cluster.runCommand("stream", "--checkpoint", checkpoint.toString()),
             cluster.runCommand(
                 "stream",
                 "--from",
                 "0:" + (end.term() + 1) + ":" + end.index(),
-                "--ack-on-write",
                 "--checkpoint",
                 unused.toString()),
             cluster.runCommand(

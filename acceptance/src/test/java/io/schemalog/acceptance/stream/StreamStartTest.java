@@ -102,6 +102,18 @@ class StreamStartTest {
   }
 
   @Test
+  void stepBackAfterTheStartOnAnIdleShardSkipsNothing() throws Exception {
+    InstantSource serverClock = setServerClocks(0);
+    Instant start = serverClock.instant().minusSeconds(1);
+    insertRows(start.minusSeconds(3600));
+    ChangeStreamReader reader = cluster.open(options.from(new StartPoint.Time(start)));
+    assertThat(cluster.poll(reader, 1000)).isEmpty();
+    insertRows(start.minusSeconds(600));
+
+    assertThat(cluster.poll(reader, 1000)).hasSize(2);
+  }
+
+  @Test
   void changeBeforeAFutureTimeCountsAsPassed() throws Exception {
     Instant start = setServerClocks(0).instant().plusSeconds(50);
     ChangeStreamReader reader = cluster.open(options.from(new StartPoint.Time(start)));

@@ -2,7 +2,6 @@ package io.schemalog.protocol.admin;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
@@ -21,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Blocking calls to servers' control service. Thread-safe; never called on the event loop. */
@@ -110,13 +108,9 @@ public final class ControlClient {
     return callAll(servers, new ControlRequest.GetStatus(), ControlResponse.Status.class);
   }
 
-  /** Like {@link #getStatuses}, for stalls. Servers before 0.4.1 are absent from the result. */
+  /** Like {@link #getStatuses}, for stalls. */
   public Map<NodeName, ControlResponse.Stall> getStalls(Collection<NodeName> servers) {
-    Map<NodeName, CompletableFuture<Integer>> revisions = new TreeMap<>();
-    servers.forEach(server ->
-        revisions.put(server, rpc.getPeerRevision(server, STATUS_TIMEOUT).exceptionally(_ -> 0)));
-    revisions.values().removeIf(revision -> Futures.await(revision) < 2);
-    return callAll(revisions.keySet(), new ControlRequest.GetStall(), ControlResponse.Stall.class);
+    return callAll(servers, new ControlRequest.GetStall(), ControlResponse.Stall.class);
   }
 
   /** Like {@link #getStatuses}, for the stream readers that each server knows of. */
@@ -145,16 +139,7 @@ public final class ControlClient {
   }
 
   private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
-    int minRevision = getMinRevision(request);
-    if (minRevision > 0 && Futures.await(rpc.getPeerRevision(server, timeout)) < minRevision) {
-      if (call(server, new ControlRequest.DescribeTables(List.of()), timeout)
-          instanceof ControlResponse.NotPrimary redirect) {
-        return redirect;
-      }
-      throw new SqlException(
-          SqlError.NOT_SUPPORTED,
-          server + " runs a release before 0.4.1, which cannot make this check; upgrade it first");
-    }
+
     ControlResponse response =
         Futures.await(rpc.call(server, addDeadline(server, request, timeout), timeout));
     if (response instanceof ControlResponse.Failed failed) {
@@ -167,26 +152,10 @@ public final class ControlClient {
   private ControlRequest addDeadline(NodeName server, ControlRequest request, Duration timeout) {
     if (request instanceof ControlRequest.ApplySchemaChanges batch
         && batch.epoch() == 0
-        && !batch.validateOnly()
-        && Futures.await(rpc.getPeerRevision(server, timeout)) >= 2) {
+        && !batch.validateOnly()) {
       var clock = (ControlResponse.Clock) call(server, new ControlRequest.GetClock(), timeout);
       return batch.withDeadline(clock.nanos() + DIRECT_CHANGE_TIMEOUT.toNanos());
     }
     return request;
-  }
-
-  /**
-   * Before revision 2, a server runs the changes of a batch in any order, and misses some losses
-   * under {@code requiresExactValues}.
-   */
-  private static int getMinRevision(ControlRequest request) {
-    if (request instanceof ControlRequest.ApplySchemaChanges batch) {
-      boolean needsOrder = !batch.validateOnly() && batch.encodedChanges().size() > 1;
-      return needsOrder || batch.requiresExactValues() ? 2 : 0;
-    }
-    if (request instanceof ControlRequest.InspectTables) {
-      return 2;
-    }
-    return request instanceof ControlRequest.DescribeVersions ? 1 : 0;
   }
 }

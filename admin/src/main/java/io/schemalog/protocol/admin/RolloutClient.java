@@ -22,8 +22,6 @@ import java.util.stream.IntStream;
 
 /** Blocking rollout commands, through a router that reaches the shards. Thread-safe. */
 public final class RolloutClient {
-  /** The router makes a rollout's checks, and one of an earlier revision lacks some. */
-  private static final int MIN_CHECKING_REVISION = 2;
 
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration USAGE_TIMEOUT = Duration.ofSeconds(5);
@@ -63,19 +61,12 @@ public final class RolloutClient {
     return usages;
   }
 
-  /**
-   * Forwards a KILL QUERY without blocking. A silent or earlier router counts as lacking the
-   * connection.
-   */
+  /** Forwards a KILL QUERY without blocking. A silent router counts as lacking the connection. */
   public CompletableFuture<RouterResponse.Interruption> interruptQuery(
-      NodeName router, long connectionId) {
+      NodeName router, RouterRequest.InterruptQuery request) {
     RouterResponse.Interruption absent = new RouterResponse.Interruption(false, false);
-    return rpc.getPeerRevision(router, STATUS_TIMEOUT)
-        .thenCompose(revision ->
-            revision < 2
-                ? CompletableFuture.completedFuture(absent)
-                : rpc.call(router, new RouterRequest.InterruptQuery(connectionId), STATUS_TIMEOUT)
-                    .thenApply(RouterResponse.Interruption.class::cast))
+    return rpc.call(router, request, STATUS_TIMEOUT)
+        .thenApply(RouterResponse.Interruption.class::cast)
         .exceptionally(_ -> absent);
   }
 
@@ -86,7 +77,7 @@ public final class RolloutClient {
    * @throws RolloutException if it is refused
    */
   public RouterResponse.Rollouts sendCommand(RouterRequest request) {
-    NodeName router = getRouter(getMinRevision(request));
+    NodeName router = getRouter();
     RouterRequest command =
         request instanceof RouterRequest.UsageChecked checked ? checked.command() : request;
     try {
@@ -100,12 +91,12 @@ public final class RolloutClient {
   }
 
   public List<Rollout> listRollouts() {
-    return callWithFailover(getRouter(0), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)
+    return callWithFailover(getRouter(), new RouterRequest.ListRollouts(), COMMAND_TIMEOUT)
         .rollouts();
   }
 
   public Rollout getRollout(String id) {
-    return callWithFailover(getRouter(0), new RouterRequest.GetRollout(id), READ_TIMEOUT)
+    return callWithFailover(getRouter(), new RouterRequest.GetRollout(id), READ_TIMEOUT)
         .rollouts()
         .getFirst();
   }
@@ -132,7 +123,7 @@ public final class RolloutClient {
 
   /** Returns {@code resume} in the form that any later {@code pause} invalidates. */
   public RouterRequest addObservedEpoch(RouterRequest.ResumeRollout resume) {
-    return addObservedEpoch(getRouter(getMinRevision(resume)), resume);
+    return addObservedEpoch(getRouter(), resume);
   }
 
   /** A request can wait in its router for any time, and outlast this client. */
@@ -164,56 +155,25 @@ public final class RolloutClient {
         .epoch();
   }
 
-  /** Any router may show or stop a rollout. */
-  private static int getMinRevision(RouterRequest request) {
-    return switch (request) {
-      case RouterRequest.ListRollouts _,
-          RouterRequest.GetRollout _,
-          RouterRequest.PauseRollout _,
-          RouterRequest.CancelRollout _ ->
-          0;
-      default -> MIN_CHECKING_REVISION;
-    };
-  }
-
-  private NodeName getRouter(int minRevision) {
-    return findRouter(minRevision).orElseGet(() -> getFallbackRouter(minRevision));
-  }
-
-  /** Tells an outdated router from one that has only just returned. */
-  private NodeName getFallbackRouter(int minRevision) {
-    NodeName router =
-        (minRevision > 0 ? findRouter(0) : Optional.<NodeName>empty())
-            .orElseThrow(() ->
-                new UncheckedIOException(
-                    "no router answers; see 'schemalog status'", new IOException()));
-    if (Futures.await(rpc.getPeerRevision(router, STATUS_TIMEOUT)) < minRevision) {
-      throw new RolloutException(
-          "no router of release 0.4.1 or later answers, and earlier ones lack this command's checks; nothing was changed, so upgrade a router first");
-    }
-    return router;
-  }
-
-  private boolean hasRevision(NodeName router, int minRevision) {
-    try {
-      return Futures.await(rpc.getPeerRevision(router, STATUS_TIMEOUT)) >= minRevision;
-    } catch (UncheckedIOException _) {
-      return false;
-    }
+  private NodeName getRouter() {
+    // The second search finds a router that has returned during the first.
+    return findRouter()
+        .or(this::findRouter)
+        .orElseThrow(() ->
+            new UncheckedIOException(
+                "no router answers; see 'schemalog status'", new IOException()));
   }
 
   /** Prefers a router that serves every shard, then one that can read the rollouts in shard 0. */
-  private Optional<NodeName> findRouter(int minRevision) {
+  private Optional<NodeName> findRouter() {
     NodeName preferred = NodeName.router(preferredRouter);
     RouterResponse.Status status = getRouterStatuses(List.of(preferred)).get(preferred);
-    if (status != null
-        && (status.problem() == null || routerCount == 1)
-        && hasRevision(preferred, minRevision)) {
+    if (status != null && (status.problem() == null || routerCount == 1)) {
       return Optional.of(preferred);
     }
     Map<NodeName, RouterResponse.Status> statuses =
         getRouterStatuses(IntStream.range(0, routerCount).mapToObj(NodeName::router).toList());
-    statuses.keySet().removeIf(router -> !hasRevision(router, minRevision));
+
     if (statuses.isEmpty()) {
       return Optional.empty();
     }
@@ -245,7 +205,7 @@ public final class RolloutClient {
             || call.isCompletedExceptionally())
         && !deadline.hasPassed()) {
       boolean hasFailed = call.isCompletedExceptionally();
-      NodeName next = findRouter(getMinRevision(request)).orElse(router);
+      NodeName next = findRouter().orElse(router);
       if (!next.equals(router) && call.state() != Future.State.SUCCESS) {
         router = next;
         call = rpc.call(router, request, timeout);

@@ -46,8 +46,11 @@ public sealed interface RouterRequest {
           .add(
               100,
               InterruptQuery.class,
-              (request, writer) -> writer.writeLong(request.connectionId()),
-              reader -> new InterruptQuery(reader.readLong()))
+              (request, writer) -> {
+                writer.writeLong(request.connectionId());
+                writer.writeString(request.user());
+              },
+              reader -> new InterruptQuery(reader.readLong(), reader.readString()))
           .build();
 
   RpcProtocol<RouterRequest, RouterResponse> PROTOCOL =
@@ -72,8 +75,7 @@ public sealed interface RouterRequest {
    * @param keepOldNames whether renamed columns keep their old names until {@link CompleteRollout}
    * @param maxReplicaLag as in {@link RolloutPace}
    * @param shards the shards to change, or none for all
-   * @param mayQueue false if the sender has made a check that waiting would outdate. A command
-   *     before revision 2 omits it, and a router before it gets no such request.
+   * @param mayQueue false if the sender has made a check that waiting would outdate.
    */
   record StartRollout(
       long requestId,
@@ -159,7 +161,7 @@ public sealed interface RouterRequest {
           reader.readBoolean(),
           RolloutPace.decodeOptional(reader),
           reader.readList(ByteReader::readVarInt),
-          reader.remaining() == 0 || reader.readBoolean());
+          reader.readBoolean());
     }
   }
 
@@ -168,10 +170,8 @@ public sealed interface RouterRequest {
 
   record GetRollout(String id) implements RouterRequest {}
 
-  /**
-   * From revision 2. A KILL QUERY that another router got; see {@link RouterResponse.Interruption}.
-   */
-  record InterruptQuery(long connectionId) implements RouterRequest {}
+  /** A KILL QUERY that another router got; see {@link RouterResponse.Interruption}. */
+  record InterruptQuery(long connectionId, String user) implements RouterRequest {}
 
   /** Answered once no further shard can save the change. */
   record PauseRollout(String id) implements RouterRequest {}
@@ -180,7 +180,7 @@ public sealed interface RouterRequest {
    * Also replaces those parts of the {@link RolloutPace} that are not null.
    *
    * @param observedEpoch the rollout's epoch when the command was given, so that a later pause
-   *     invalidates it; 0 if that is unknown, as before revision 2
+   *     invalidates it; 0 if that is unknown
    */
   record ResumeRollout(
       String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag, long observedEpoch)
@@ -201,7 +201,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           RolloutPace.decodeOptional(reader),
           RolloutPace.decodeOptional(reader),
-          reader.remaining() == 0 ? 0 : reader.readVarLong());
+          reader.readVarLong());
     }
   }
 
@@ -237,10 +237,7 @@ public sealed interface RouterRequest {
     }
 
     private static CompleteRollout decode(ByteReader reader) {
-      return new CompleteRollout(
-          reader.readString(),
-          reader.readBoolean(),
-          reader.remaining() == 0 || reader.readBoolean());
+      return new CompleteRollout(reader.readString(), reader.readBoolean(), reader.readBoolean());
     }
   }
 
@@ -268,13 +265,13 @@ public sealed interface RouterRequest {
           reader.readString(),
           Duration.ofMillis(reader.readVarLong()),
           reader.readBoolean(),
-          reader.remaining() == 0 ? 0 : reader.readVarLong());
+          reader.readVarLong());
     }
   }
 
   /**
-   * From revision 2. A {@code command} whose sender has found {@code requirement} met. A rollout
-   * that it creates stores the requirement, and is resumed only by such a request.
+   * A {@code command} whose sender has found {@code requirement} met. A rollout that it creates
+   * stores the requirement, and is resumed only by such a request.
    */
   record UsageChecked(UsageRequirement requirement, RouterRequest command)
       implements RouterRequest {

@@ -51,6 +51,6 @@ public sealed interface BackupRequest {
    */
   record ReadLog(long firstIndex, long lastIndex) implements BackupRequest {}
 
-  /** Gets {@link BackupResponse.KnownGenerations}, also during recovery. Needs revision 2. */
+  /** Gets {@link BackupResponse.KnownGenerations}, also during recovery. */
   record ReadGenerations() implements BackupRequest {}
 }

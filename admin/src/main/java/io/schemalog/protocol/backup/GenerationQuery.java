@@ -15,13 +15,12 @@ public final class GenerationQuery {
 
   private GenerationQuery() {}
 
-  /** Returns {@link #UNKNOWN} if {@code peer} does not answer or runs release 0.4.0. */
+  /** Returns {@link #UNKNOWN} if {@code peer} does not answer . */
   public static KnownGenerations fetchGenerations(
       RpcClient<BackupRequest, BackupResponse> rpc, NodeName peer) {
     try {
-      return Futures.await(rpc.getPeerRevision(peer, TIMEOUT)) >= 2
-              && Futures.await(rpc.call(peer, new BackupRequest.ReadGenerations(), TIMEOUT))
-                  instanceof KnownGenerations known
+      return Futures.await(rpc.call(peer, new BackupRequest.ReadGenerations(), TIMEOUT))
+              instanceof KnownGenerations known
           ? known
           : UNKNOWN;
     } catch (UncheckedIOException _) {

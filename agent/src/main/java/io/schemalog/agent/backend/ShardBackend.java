@@ -5,6 +5,7 @@ import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.SqlError;
@@ -99,6 +100,11 @@ public interface ShardBackend {
     return null;
   }
 
+  /** Called on the leader, for a reader that stops at the present end. */
+  default EndCheck createEndCheck() {
+    return EndCheck.COMPLETE;
+  }
+
   /** Returns whether a table can have a foreign key. */
   default boolean hasForeignKeys() {
     return false;
@@ -139,6 +145,11 @@ public interface ShardBackend {
         new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL"));
   }
 
+  /** Asks an external database for its own definitions. Called only during a term. */
+  default void queryTexts(ControlRequest.TextRequest request, Consumer<ControlResponse> responder) {
+    responder.accept(new ControlResponse.TableTexts(Map.of()));
+  }
+
   /** Compares tables with an external database. Called only during a term. */
   default void inspectTables(
       ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
@@ -147,9 +158,21 @@ public interface ShardBackend {
             Map.of(), /* isHistoryCurrent= */ true, List.of(), Map.of()));
   }
 
+  /** Asks an external database. Called only during a term. */
+  default void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
+    responder.accept(
+        new ControlResponse.Failed(
+            new SqlException(SqlError.NOT_SUPPORTED, "The cluster does not follow MySQL")));
+  }
+
   /** Returns why the log cannot follow an external database, or null if it can. */
   default @Nullable String findStopReason() {
     return null;
+  }
+
+  /** Lets statements that need no leader finish before the member stops. */
+  default void drainStatements(Runnable onDrained) {
+    onDrained.run();
   }
 
   /** Ends the backend's own threads, without waiting for them. */

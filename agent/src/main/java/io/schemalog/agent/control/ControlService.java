@@ -1,30 +1,34 @@
 package io.schemalog.agent.control;
 
 import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
-import io.schemalog.replication.TimeLookup;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the control requests of one server. Owned by the event loop. */
@@ -38,6 +42,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
 
     /** Returns the connected readers, and those whose exit is not logged yet. */
     Collection<ReaderRecord> listObservedReaders();
+
+    /** Returns the times that identify no position. Called on a confirmed primary. */
+    ClockIntervals checkClock();
 
     void setApplyDelay(Duration delay);
 
@@ -63,7 +70,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   public void setPrimaryTerm(@Nullable PrimaryTerm term) {
     primaryTerm = term;
     if (term != null) {
-      new RetentionPolicy(context, term, InstantSource.system()).scheduleCheck();
+      new RetentionPolicy(context, term).scheduleCheck();
     }
   }
 
@@ -106,7 +113,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
               new ControlResponse.Stall(
                   context.log().getCommitStallMillis(), context.log().getSyncStallMillis()));
       case ControlRequest.GetClock _ ->
-          responder.accept(new ControlResponse.Clock(context.loop().nanoTime()));
+          responder.accept(new ControlResponse.Clock(context.loop().getDeadlineClockNanos()));
       case ControlRequest.SetApplyDelay(long delayMillis) -> {
         host.setApplyDelay(Duration.ofMillis(delayMillis));
         responder.accept(new Done());
@@ -171,8 +178,23 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           read(
               responder,
               _ -> queryInBackground(queries -> queries.getRolloutChanges(rolloutId), responder));
+      case ControlRequest.GetLineages(List<String> tables) ->
+          read(
+              responder,
+              _ -> {
+                SchemaHistory history = state.getHistory();
+                TableLineages lineages = state.getLineages();
+                queryInBackground(
+                    _ -> ControlResponse.Lineages.of(history, lineages, tables), responder);
+              });
+      case ControlRequest.AlignLineages alignment ->
+          write(
+              responder,
+              primary ->
+                  primary.propose(
+                      new LogRecord.LineagesAligned(alignment), respondWhenDone(responder)));
       case ControlRequest.ListArchivedRollouts _ ->
-          read(responder, _ -> queryInBackground(HistoryQueries::listArchivedRollouts, responder));
+          read(responder, _ -> listArchivedRollouts(responder));
       case ControlRequest.ReleaseRollouts(List<String> ids) ->
           write(
               responder,
@@ -182,8 +204,12 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
           writeRecords(new LogRecord.RecordWrite(write), write.key(), responder);
       case ControlRequest.WriteRecords writes ->
           writeRecords(new LogRecord.RecordWrites(writes), writes.guard().key(), responder);
+      case ControlRequest.TextRequest texts ->
+          read(responder, _ -> backend.queryTexts(texts, responder));
       case ControlRequest.InspectTables inspection ->
           read(responder, _ -> backend.inspectTables(inspection, responder));
+      case ControlRequest.ServerQuery query ->
+          read(responder, _ -> backend.queryServer(query, responder));
       case ControlRequest.SourceRequest source ->
           read(responder, _ -> responder.accept(backend.handleSourceRequest(source)));
       case ControlRequest.Prune(LogPosition through) ->
@@ -191,6 +217,18 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
       case ControlRequest.TransferLeadership(int member) ->
           write(responder, _ -> transferLeadership(member, responder));
     }
+  }
+
+  private void listArchivedRollouts(Consumer<ControlResponse> responder) {
+    SystemRecords records = context.state().getSystemRecords();
+    queryInBackground(
+        queries ->
+            new ControlResponse.RolloutIds(
+                Stream.of(queries.archive().listRolloutIds(), records.listRolloutsWithTexts())
+                    .flatMap(List::stream)
+                    .distinct()
+                    .toList()),
+        responder);
   }
 
   private void describeVersions(List<String> tables, Consumer<ControlResponse> responder) {
@@ -341,10 +379,15 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
         responder,
         () -> {
           TimeCoverage coverage = backend.findTimeCoverage();
-          if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
-            TimeLookup logLookup = context.log().createTimeLookup(lookup.timeMillis() + 1);
+          LogReader reader = context.log().reader();
+          ClockInterval interval =
+              host.checkClock()
+                  .findOverlap(new ClockInterval(lookup.timeMillis(), lookup.timeMillis()));
+          if (interval != null) {
+            queryInBackground(queries -> queries.refuseTime(interval, reader), responder);
+          } else if (coverage == null || coverage.coversTime(lookup.timeMillis())) {
             queryInBackground(
-                queries -> queries.getDefinitionAtTime(lookup, coverage, logLookup), responder);
+                queries -> queries.getDefinitionAtTime(lookup, coverage, reader), responder);
           } else if (lookup.timeMillis() > coverage.throughMillis()
               && waitCount < MAX_COVERAGE_WAITS) {
             context

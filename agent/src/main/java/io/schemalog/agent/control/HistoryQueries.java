@@ -1,6 +1,8 @@
 package io.schemalog.agent.control;
 
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
+import io.schemalog.agent.state.AmbiguousTimes;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
@@ -20,7 +22,6 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
-import io.schemalog.replication.TimeLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -63,10 +64,6 @@ record HistoryQueries(
     return ControlResponse.RolloutChanges.of(rolloutId, history, archive, appliedPosition);
   }
 
-  ControlResponse listArchivedRollouts() {
-    return new ControlResponse.RolloutIds(archive.listRolloutIds());
-  }
-
   ControlResponse getHistoryPage(ControlRequest.GetHistory request, LogReader reader) {
     List<HistoryItem> items = new ArrayList<>();
     long characterCount = 0;
@@ -98,16 +95,7 @@ record HistoryQueries(
   ControlResponse getDefinitionAtTime(
       ControlRequest.GetDefinitionAtTime request,
       @Nullable TimeCoverage coverage,
-      TimeLookup logLookup) {
-    LogReader reader = logLookup.reader();
-    long committedIndex;
-    boolean isAmbiguous;
-    try {
-      committedIndex = logLookup.findCorrectedIndex();
-      isAmbiguous = committedIndex > 0 && committedIndex > logLookup.findIndex();
-    } catch (LogReadException _) {
-      return new ControlResponse.PositionPruned(pruneFloor);
-    }
+      LogReader reader) {
     long savingTimeIndex = coverage == null ? 0 : coverage.savingTimeIndex();
     if (coverage != null
         && coverage.attachedIndex() > 0
@@ -115,17 +103,13 @@ record HistoryQueries(
         && request.timeMillis() < readEntryTime(reader, coverage.attachedIndex())) {
       return new ControlResponse.PositionPruned(pruneFloor);
     }
-    LogPosition lastEvicted = timeline.findLastEvicted();
     VersionLookup lookup =
-        committedIndex > (lastEvicted == null ? 0 : lastEvicted.index())
-            ? findVersionSince(committedIndex, request)
-            : findVersionByTimestamp(request, reader, savingTimeIndex);
-    if (isAmbiguous && !lookup.equals(findVersionByTimestamp(request, reader, savingTimeIndex))) {
-      return new ControlResponse.Failed(
-          new SqlException(
-              SqlError.WRONG_ARGUMENTS,
-              "The time is ambiguous, because the shard's clocks were set back; pass a position from 'history'"));
-    }
+        timeline.findVersion(
+            history,
+            request.table(),
+            request.timeMillis(),
+            index -> readEntryTime(reader, index),
+            savingTimeIndex);
     return switch (lookup) {
       case VersionLookup.Found(TableVersion version) ->
           new ControlResponse.Tables(appliedPosition, Map.of(request.table(), version));
@@ -135,31 +119,17 @@ record HistoryQueries(
     };
   }
 
-  private VersionLookup findVersionByTimestamp(
-      ControlRequest.GetDefinitionAtTime request, LogReader reader, long savingTimeIndex) {
-    return timeline.findVersion(
-        history,
-        request.table(),
-        request.timeMillis(),
-        index -> readEntryTime(reader, index),
-        savingTimeIndex);
-  }
-
-  /** The changes through {@code committedIndex} precede the time, whatever their timestamps. */
-  private VersionLookup findVersionSince(
-      long committedIndex, ControlRequest.GetDefinitionAtTime request) {
-    for (TimedChange change : timeline.getChangesAfter(history, committedIndex)) {
-      for (TimedChange.Table table : change.tables()) {
-        if (table.name().equals(request.table()) && change.timeMillis() > request.timeMillis()) {
-          return toLookup(table.before());
-        }
-      }
+  ControlResponse refuseTime(ClockInterval interval, LogReader reader) {
+    try {
+      return new ControlResponse.Failed(
+          new SqlException(
+              SqlError.WRONG_ARGUMENTS,
+              "The time is ambiguous: "
+                  + AmbiguousTimes.describeInterval(
+                      interval, reader, pruneFloor, appliedPosition)));
+    } catch (LogReadException _) {
+      return new ControlResponse.PositionPruned(pruneFloor);
     }
-    return toLookup(history.findCurrent(request.table()));
-  }
-
-  private static VersionLookup toLookup(@Nullable TableVersion version) {
-    return version == null ? new VersionLookup.Absent() : new VersionLookup.Found(version);
   }
 
   private static long readEntryTime(LogReader reader, long index) {

@@ -10,7 +10,6 @@ import io.schemalog.replication.LogReadException;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.ReplicatedLog;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +25,6 @@ final class RetentionPolicy {
 
   private final AgentContext context;
   private final PrimaryTerm term;
-  private final InstantSource clock;
   private final Duration slack;
 
   /** The last floor entry of this term. Pruning it alone would only log another. */
@@ -36,10 +34,9 @@ final class RetentionPolicy {
   private long scannedUpperBound;
   private long scannedEventIndex;
 
-  RetentionPolicy(AgentContext context, PrimaryTerm term, InstantSource clock) {
+  RetentionPolicy(AgentContext context, PrimaryTerm term) {
     this.context = context;
     this.term = term;
-    this.clock = clock;
     this.slack = context.options().logRetention().dividedBy(SLACK_DIVISOR);
   }
 
@@ -54,7 +51,7 @@ final class RetentionPolicy {
               if (term.isActive()) {
                 long floorIndex = context.state().getPruneFloor().index();
                 long lastEventIndex = context.state().getLastEventIndex();
-                long nowMillis = clock.millis() + context.log().getClockCorrectionMillis();
+                long nowMillis = context.log().readClockMillis();
                 context
                     .background()
                     .execute(() -> {

@@ -8,6 +8,7 @@ import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.SourceRecord;
+import io.schemalog.protocol.control.ControlRequest.AlignLineages;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
 import io.schemalog.protocol.control.ControlRequest.WriteRecords;
 import java.util.List;
@@ -44,6 +45,11 @@ public sealed interface LogRecord {
               (record, writer) -> record.writes().encode(writer),
               reader -> new RecordWrites(WriteRecords.decode(reader)))
           .add(
+              7,
+              ClockStepped.class,
+              (record, writer) -> record.interval().encode(writer),
+              reader -> new ClockStepped(ClockInterval.decode(reader)))
+          .add(
               10,
               RolloutsReleased.class,
               (record, writer) -> writer.writeStrings(record.rolloutIds()),
@@ -53,6 +59,12 @@ public sealed interface LogRecord {
               Followed.class,
               (record, writer) -> record.source().encode(writer),
               reader -> new Followed(SourceRecord.decode(reader)))
+          .add(11, LineagesInitialized.class, (_, _) -> {}, _ -> new LineagesInitialized())
+          .add(
+              12,
+              LineagesAligned.class,
+              (record, writer) -> record.request().encode(writer),
+              reader -> new LineagesAligned(AlignLineages.decode(reader)))
           .add(21, Attached.class, Attached::encode, Attached::decode)
           .add(
               22,
@@ -200,11 +212,20 @@ public sealed interface LogRecord {
   /** From here on, {@code floor} is the earliest position at which a reader can resume. */
   record PruneFloor(LogPosition floor) implements LogRecord {}
 
+  /** From here on, lookups of the times in {@code interval} are refused. */
+  record ClockStepped(ClockInterval interval) implements LogRecord {}
+
   /** A compare-and-set of a system record, which is evaluated when the entry is applied. */
   record RecordWrite(WriteRecord write) implements LogRecord {}
 
   /** A {@link RecordWrite} with further updates that depend on its success. */
   record RecordWrites(WriteRecords writes) implements LogRecord {}
+
+  /** Ends the migration of a checkpoint without table lineages. */
+  record LineagesInitialized() implements LogRecord {}
+
+  /** A rollout has found tables to be the same on all shards. */
+  record LineagesAligned(AlignLineages request) implements LogRecord {}
 
   /** The rollouts no longer exist, so the shard discards their pruned changes. */
   record RolloutsReleased(List<String> rolloutIds) implements LogRecord {}

@@ -1,5 +1,6 @@
 package io.schemalog.agent.primary;
 
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.RolloutFences;
 import io.schemalog.catalog.LogPosition;
@@ -7,13 +8,17 @@ import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.replication.ReplicatedLog.Completion;
 import io.schemalog.replication.Role;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One term in which this server is the primary. Every completion is called exactly once, with false
  * if the term ends first. Owned by the event loop.
  */
 public final class PrimaryTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(PrimaryTerm.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(2);
 
   /** Pruning the changes of this many tables takes the event loop about ten milliseconds. */
@@ -77,6 +82,31 @@ public final class PrimaryTerm {
   /** Does the same for an encoded record. */
   public void propose(byte[] payload, Completion onApplied) {
     waiters.add(new Waiter(context.log().propose(payload), context.loop().nanoTime(), onApplied));
+  }
+
+  /**
+   * Logs the entry that a checkpoint without table lineages needs, if this server has loaded one.
+   */
+  public void initializeLineages() {
+    if (isActive()
+        && context.state().needsLineageInitialization()
+        && !waitUnlessProposable(this::initializeLineages)) {
+      propose(new LogRecord.LineagesInitialized(), _ -> {});
+    }
+  }
+
+  /** Logs that lookups of the times in {@code interval} are refused, unless the log has that. */
+  public void logClockInterval(ClockInterval interval) {
+    if (isActive()
+        && !context.state().getClockIntervals().contains(interval)
+        && !waitUnlessProposable(() -> logClockInterval(interval))) {
+      LOG.warn(
+          "The clock of shard {} has stepped; lookups of times from {} through {} are refused",
+          context.state().getShard(),
+          Instant.ofEpochMilli(interval.firstMillis()),
+          Instant.ofEpochMilli(interval.lastMillis()));
+      propose(new LogRecord.ClockStepped(interval), _ -> {});
+    }
   }
 
   /** Logs a fence. Changes that were logged before it are applied when it completes. */

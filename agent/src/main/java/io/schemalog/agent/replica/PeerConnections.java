@@ -15,8 +15,6 @@ import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage.ClockReply;
 import io.schemalog.replication.message.PeerMessage.ClockRequest;
 import io.schemalog.replication.message.PeerMessage.ClockStepNotice;
-import io.schemalog.replication.message.PeerMessage.Hello;
-import io.schemalog.replication.message.PeerMessage.NotRestored;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -48,7 +46,7 @@ final class PeerConnections {
   private final Member member;
   private final List<Peer> peers = new ArrayList<>();
 
-  /** The peers whose handshake has compared the shard count, as it does from revision 2. */
+  /** The peers whose handshake has compared the shard count. */
   private final Set<NodeName> agreeingPeers = new HashSet<>();
 
   private Runnable agreementListener = () -> {};
@@ -92,7 +90,7 @@ final class PeerConnections {
   /** Notices a step of all clocks before an entry is stamped with the time before it. */
   private void checkClockPeriodically() {
     if (running) {
-      var _ = clock.getCorrectionMillis();
+      var _ = clock.readMillis();
       loop.schedule(CLOCK_CHECK_INTERVAL, this::checkClockPeriodically);
     }
   }
@@ -144,20 +142,7 @@ final class PeerConnections {
       if (connections.isEmpty()) {
         return;
       }
-      if (connections.getLast().getPeerRevision() < envelope.message().getRequiredRevision()) {
-        if (envelope.message() instanceof NotRestored notice && notice.isCertain()) {
-          // Release 0.4.0 exits when it hears of its replacement, and stores nothing of the
-          // message.
-          send(
-              new Envelope(
-                  envelope.logId(),
-                  envelope.sender(),
-                  envelope.incarnation(),
-                  envelope.generations().incrementMember(name.member()),
-                  new Hello()));
-        }
-        return;
-      }
+
       connections.getLast().send(envelope);
       if (!envelope.message().isRequest()) {
         return;
@@ -209,9 +194,7 @@ final class PeerConnections {
         requestClockSample();
         backoff.reset();
         member.onPeerConnected(name.member());
-        if (connection.getPeerRevision() >= 2
-            && agreeingPeers.add(name)
-            && agreeingPeers.size() == peers.size() - 1) {
+        if (agreeingPeers.add(name) && agreeingPeers.size() == peers.size() - 1) {
           agreementListener.run();
         }
       }

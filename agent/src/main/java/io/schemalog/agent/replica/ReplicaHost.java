@@ -22,12 +22,7 @@ import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.storage.Disk;
-import io.schemalog.replication.storage.LocalDisk;
 import io.schemalog.replication.storage.MemberFile;
-import io.schemalog.replication.storage.RestoreMarker;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;
@@ -97,26 +92,9 @@ public final class ReplicaHost {
   }
 
   /** Makes a copy of the shard's files the data directory of server {@code name}. */
-  public static void adoptCopy(
-      ClusterConfig cluster, NodeName name, Path dataDirectory, RestoreMarker marker) {
+  public static void adoptCopy(ClusterConfig cluster, NodeName name, Disk copy) {
     MemberConfig config = createMemberConfig(cluster, name);
-    try (LocalDisk copy = new LocalDisk(dataDirectory)) {
-      new MemberFile(copy, config.logId(), config.member(), config.generations())
-          .saveTerm(marker.startTerm());
-      marker.create(copy);
-    }
-  }
-
-  /** Implements {@link MemberFile#readUsedTerm} for a directory that may be missing or damaged. */
-  public static long readUsedTerm(Path dataDirectory) {
-    if (!Files.isDirectory(dataDirectory)) {
-      return 0;
-    }
-    try (LocalDisk disk = new LocalDisk(dataDirectory)) {
-      return MemberFile.readUsedTerm(disk);
-    } catch (UncheckedIOException _) {
-      return 0;
-    }
+    var _ = new MemberFile(copy, config.logId(), config.member(), config.generations());
   }
 
   public RpcProtocol.Handler<BackupRequest, BackupResponse> createBackupService() {
@@ -191,12 +169,7 @@ public final class ReplicaHost {
 
     @Override
     public long wallClockMillis() {
-      return System.currentTimeMillis() + getClockCorrectionMillis();
-    }
-
-    @Override
-    public long getClockCorrectionMillis() {
-      return clock.getCorrectionMillis();
+      return clock.readMillis();
     }
 
     @Override

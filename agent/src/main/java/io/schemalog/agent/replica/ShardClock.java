@@ -21,6 +21,7 @@ final class ShardClock {
 
   private static final long WARNING_MILLIS = 1000;
   private static final long MIN_STEP_MILLIS = 10;
+  private static final long MAX_SAMPLE_DELAY_MILLIS = 500;
 
   private static final long CONFIRMATION_TIMEOUT_MILLIS = 1000;
 
@@ -38,7 +39,13 @@ final class ShardClock {
       Set<Integer> awaitedPeers) {}
 
   /** The bounds of a wall clock minus this server's monotonic clock. */
-  private record Offset(long minMillis, long maxMillis) {}
+  private record Offset(long minMillis, long maxMillis) {
+    boolean isMuchWiderThan(Offset other) {
+      return minMillis <= other.maxMillis
+          && other.minMillis <= maxMillis
+          && maxMillis - minMillis > other.maxMillis - other.minMillis + MAX_SAMPLE_DELAY_MILLIS;
+    }
+  }
 
   private final LongSupplier wallClockMillis;
   private final LongSupplier monotonicMillis;
@@ -65,11 +72,13 @@ final class ShardClock {
    * requestMillis}.
    */
   void addSample(int peer, long requestMillis, long peerWallMillis) {
-    offsetsByPeer.put(
+    offsetsByPeer.merge(
         peer,
         new Offset(
             peerWallMillis - getMonotonicMillis() - TOLERANCE_MILLIS,
-            peerWallMillis - requestMillis + TOLERANCE_MILLIS));
+            peerWallMillis - requestMillis + TOLERANCE_MILLIS),
+        // A reply that a pause has delayed would let this server's own clock win for a while.
+        (previous, next) -> next.isMuchWiderThan(previous) ? previous : next);
     if (step != null && requestMillis >= step.lastStepMillis()) {
       step.awaitedPeers().remove(peer);
     }
@@ -87,13 +96,13 @@ final class ShardClock {
    * later entry could go below.
    */
   boolean isUncertain() {
-    var _ = getCorrectionMillis();
+    var _ = readMillis();
     return step != null
         && getMonotonicMillis() - step.monotonicMillis() < CONFIRMATION_TIMEOUT_MILLIS;
   }
 
-  /** Returns what must be added to this server's wall clock. */
-  long getCorrectionMillis() {
+  /** Returns the shard's time. */
+  long readMillis() {
     // A pause between the readings must not look like an error of the clock.
     long beforeMillis = getMonotonicMillis();
     long wallMillis = wallClockMillis.getAsLong();
@@ -128,7 +137,7 @@ final class ShardClock {
       }
       stepListener.run();
     }
-    return correctionMillis;
+    return wallMillis + correctionMillis;
   }
 
   private Step createStep(long firstStepMillis, long lastStepMillis, long formerCorrectionMillis) {

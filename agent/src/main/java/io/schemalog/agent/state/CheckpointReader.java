@@ -21,6 +21,11 @@ public final class CheckpointReader {
   /** Has no rollout archive and no timeline. */
   private static final int FIRST_FORMAT_VERSION = 1;
 
+  /** Adds the term history, the clock intervals and the latest time. */
+  private static final int CLOCK_FORMAT_VERSION = 3;
+
+  private static final int LINEAGE_FORMAT_VERSION = 4;
+
   /** Everything but the backend's blocks. */
   public record Metadata(
       LogPosition pruneFloor,
@@ -29,7 +34,11 @@ public final class CheckpointReader {
       SystemRecords systemRecords,
       RolloutArchive rolloutArchive,
       SchemaHistory history,
-      Timeline timeline) {
+      Timeline timeline,
+      TermHistory terms,
+      ClockIntervals clockIntervals,
+      long latestTimeMillis,
+      ShardLineages lineages) {
     /** Returns what {@link ShardState#getHistoryBytes} will be. */
     public long estimateHistoryBytes() {
       return HistorySize.estimateBytes(history, rolloutArchive)
@@ -47,6 +56,11 @@ public final class CheckpointReader {
       SchemaHistory history = SchemaHistory.decode(reader);
       Timeline timeline =
           isFirstFormat ? Timeline.createWithoutTimes(history) : Timeline.decode(reader);
+      boolean hasClock = version >= CLOCK_FORMAT_VERSION;
+      TermHistory terms = hasClock ? TermHistory.decode(reader) : TermHistory.EMPTY;
+      ClockIntervals clockIntervals =
+          hasClock ? ClockIntervals.decode(reader) : ClockIntervals.EMPTY;
+      long latestTimeMillis = hasClock ? reader.readSignedVarLong() : 0;
       return new Metadata(
           pruneFloor,
           requestResults,
@@ -54,7 +68,13 @@ public final class CheckpointReader {
           systemRecords,
           timeline.restoreTruncations(archive, history),
           history,
-          timeline);
+          timeline,
+          terms,
+          clockIntervals,
+          latestTimeMillis,
+          version >= LINEAGE_FORMAT_VERSION
+              ? ShardLineages.decode(reader)
+              : ShardLineages.migrate(timeline, history));
     }
   }
 
@@ -68,7 +88,7 @@ public final class CheckpointReader {
   /** Reads the start of the checkpoint. */
   public Metadata readMetadata(IntConsumer beforeBlock) throws IOException {
     int version = data.readInt();
-    if (version != CheckpointWriter.FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
+    if (version < FIRST_FORMAT_VERSION || version > CheckpointWriter.FORMAT_VERSION) {
       throw new MalformedDataException("unsupported checkpoint format " + version);
     }
     ByteReader reader = readBlock(beforeBlock);

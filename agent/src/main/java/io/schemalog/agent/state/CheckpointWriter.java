@@ -16,7 +16,7 @@ import java.util.function.BiConsumer;
  * and an empty block. The log adds the checksum.
  */
 public final class CheckpointWriter {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 4;
 
   /** The backend's part of a checkpoint. Written once, not on the event loop. */
   public interface Content {
@@ -40,6 +40,10 @@ public final class CheckpointWriter {
     RolloutArchive rolloutArchive = state.getRolloutArchive();
     SchemaHistory history = state.getHistory();
     Timeline timeline = state.getTimeline();
+    ShardLineages lineages = state.getShardLineages();
+    TermHistory terms = state.getTerms();
+    ClockIntervals clockIntervals = state.getClockIntervals();
+    long latestTimeMillis = state.getLatestTimeMillis();
     return output -> {
       SchemaHistory pruned = history.pruneThrough(pruneFloor.index());
       CheckpointWriter checkpoint = new CheckpointWriter(output);
@@ -51,6 +55,10 @@ public final class CheckpointWriter {
             rolloutArchive.encode(writer);
             pruned.encode(writer, drain);
             timeline.encode(writer, drain);
+            terms.encode(writer);
+            clockIntervals.encode(writer);
+            writer.writeSignedVarLong(latestTimeMillis);
+            lineages.encode(writer, drain);
           });
       content.writeBlocks(checkpoint);
       checkpoint.writeBlock(new ByteWriter());

@@ -1,12 +1,15 @@
 package io.schemalog.agent.state;
 
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.history.RolloutArchive;
+import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.transport.EventLoop;
 import java.util.Collections;
@@ -36,7 +39,7 @@ public final class ShardState {
   private final EventLoop loop;
   private final Executor background;
   private final MemoryLimits limits;
-  private final TableIdentities tableIdentities = new TableIdentities(this);
+
   private Runnable sizeListener = () -> {};
 
   private long appliedTerm;
@@ -53,6 +56,10 @@ public final class ShardState {
   private RolloutFences fences = new RolloutFences();
   private RolloutArchive rolloutArchive = RolloutArchive.EMPTY;
   private Timeline timeline = Timeline.EMPTY;
+  private ShardLineages lineages = ShardLineages.EMPTY;
+  private TermHistory terms = TermHistory.EMPTY;
+  private ClockIntervals clockIntervals = ClockIntervals.EMPTY;
+  private long latestTimeMillis;
 
   public ShardState(int shard, EventLoop loop, Executor background, MemoryLimits limits) {
     this.shard = shard;
@@ -116,12 +123,34 @@ public final class ShardState {
     return rolloutArchive;
   }
 
-  public TableIdentities getTableIdentities() {
-    return tableIdentities;
+  public TableLineages getLineages() {
+    return lineages.tables();
+  }
+
+  ShardLineages getShardLineages() {
+    return lineages;
+  }
+
+  /** Returns whether the leader is to log a {@link LogRecord.LineagesInitialized}. */
+  public boolean needsLineageInitialization() {
+    return lineages.migration() == ShardLineages.Migration.PENDING;
   }
 
   public Timeline getTimeline() {
     return timeline;
+  }
+
+  public TermHistory getTerms() {
+    return terms;
+  }
+
+  public ClockIntervals getClockIntervals() {
+    return clockIntervals;
+  }
+
+  /** Returns the latest time of any applied entry. */
+  public long getLatestTimeMillis() {
+    return latestTimeMillis;
   }
 
   /** Returns an index after which no applied entry has rows or a schema change. */
@@ -138,10 +167,11 @@ public final class ShardState {
   public void apply(long term, long index, long timeMillis, LogRecord record) {
     timeline = timeline.boundUnknownTimes(timeMillis);
     switch (record) {
-      case LogRecord.NoOp _,
-          LogRecord.SourceStopped _,
-          LogRecord.StatementAttempt _,
-          LogRecord.AttemptsEnded _ -> {}
+      case LogRecord.NoOp _ ->
+          terms = terms.add(new TermHistory.TermStart(term, index, latestTimeMillis, timeMillis));
+      case LogRecord.ClockStepped(ClockInterval interval) ->
+          clockIntervals = clockIntervals.add(interval);
+      case LogRecord.SourceStopped _, LogRecord.StatementAttempt _, LogRecord.AttemptsEnded _ -> {}
       case LogRecord.Transaction transaction -> {
         requestResults.add(transaction, term);
         lastEventIndex = index;
@@ -171,11 +201,15 @@ public final class ShardState {
       case LogRecord.RecordWrites(var writes) ->
           setSystemRecords(systemRecords.apply(writes.guard(), writes.updates(), index));
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
+      case LogRecord.LineagesInitialized _ -> lineages = lineages.initialize(timeline, timeMillis);
+      case LogRecord.LineagesAligned(var request) -> lineages = lineages.align(request, history);
       case LogRecord.RolloutsReleased(List<String> ids) -> {
         rolloutArchive = rolloutArchive.release(ids);
+        setSystemRecords(systemRecords.removeTexts(ids, index));
         pruneAndMeasureHistory();
       }
     }
+    latestTimeMillis = Math.max(latestTimeMillis, timeMillis);
     appliedTerm = term;
     appliedIndex = index;
   }
@@ -198,6 +232,10 @@ public final class ShardState {
       fences = metadata.fences();
       rolloutArchive = metadata.rolloutArchive();
       timeline = metadata.timeline();
+      lineages = metadata.lineages();
+      terms = metadata.terms();
+      clockIntervals = metadata.clockIntervals();
+      latestTimeMillis = metadata.latestTimeMillis();
       lastEventIndex = index;
       // Voids the prunings in progress.
       pruneCountAtRestore = ++pruneCount;
@@ -218,12 +256,14 @@ public final class ShardState {
       history = history.pruneThrough(pruneFloor.index());
     }
     history = history.apply(change, position);
-    if (history.findChange(position.index()) == null) {
+    SavedChange saved = history.findChange(position.index());
+    if (saved == null) {
       throw new IllegalStateException(
           "schema change %s at %s does not apply: %s"
               .formatted(change.changeId(), position, history.check(change)));
     }
     timeline = timeline.addChange(position.index(), timeMillis);
+    lineages = lineages.withTables(lineages.tables().apply(saved, timeMillis));
     lastEventIndex = position.index();
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.agent.state;
 
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
@@ -54,6 +55,24 @@ public final class SystemRecords {
     SystemRecords result = applyUpdate(new RecordUpdate(guard.key(), guard.value()), index);
     for (RecordUpdate update : updates) {
       result = result.applyUpdate(update, index);
+    }
+    return result;
+  }
+
+  /** Returns the ids of the rollouts that have {@link StatementTexts}. */
+  public List<String> listRolloutsWithTexts() {
+    return findByPrefix(StatementTexts.KEY_PREFIX).stream()
+        .map(record -> StatementTexts.parseRolloutId(record.key()))
+        .distinct()
+        .toList();
+  }
+
+  SystemRecords removeTexts(List<String> rolloutIds, long index) {
+    SystemRecords result = this;
+    for (String id : rolloutIds) {
+      for (SystemRecord record : findByPrefix(StatementTexts.getKeyPrefix(id))) {
+        result = result.applyUpdate(new RecordUpdate(record.key(), null), index);
+      }
     }
     return result;
   }

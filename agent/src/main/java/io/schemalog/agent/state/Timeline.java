@@ -10,10 +10,12 @@ import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.catalog.history.VersionLookup;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.tracker.TableLineage;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
@@ -181,29 +183,27 @@ public final class Timeline {
         : null;
   }
 
-  /** Returns the pruned or retained change at {@code index}. */
-  @Nullable TimedChange findChange(SchemaHistory history, long index) {
-    SavedChange retained = history.findChange(index);
-    return retained == null ? pruned.byIndex().get(index) : addTime(retained);
-  }
-
-  /** Returns the pruned and the retained changes of a name before {@code index}, newest first. */
-  Stream<TimedChange> getChangesBefore(SchemaHistory history, String table, long index) {
-    return Stream.concat(
-            history.getChangeIndexes(table).filter(retained -> retained > floorIndex),
-            pruned
-                .byTable()
-                .getOrDefault(table, TreePMap.empty())
-                .descendingMap()
-                .keySet()
-                .stream())
-        .filter(changeIndex -> changeIndex < index)
-        .map(changeIndex -> requireNonNull(findChange(history, changeIndex)));
-  }
-
-  /** Returns a time that no evicted change is later than. */
-  long getCompleteSinceMillis() {
-    return completeSinceMillis;
+  /** Returns the table lineages that all changes give. None may have been evicted. */
+  TableLineages replayLineages(SchemaHistory history) {
+    TableLineages lineages = TableLineages.EMPTY;
+    for (TimedChange change : pruned.byIndex().values()) {
+      List<TableLineages.Step> steps = new ArrayList<>();
+      for (TimedChange.Table table : change.tables()) {
+        TableVersion after = findVersionAfter(history, table.name(), change.position().index());
+        TimedChange.Table source = after == null ? null : change.findSource(after.tableId());
+        steps.add(
+            new TableLineages.Step(
+                table.name(),
+                table.before() != null,
+                after != null,
+                source == null ? null : source.name()));
+      }
+      lineages = lineages.apply(steps, change.origin().rolloutId(), change.timeMillis());
+    }
+    for (SavedChange change : history.getChangesAfter(floorIndex)) {
+      lineages = lineages.apply(change, retainedTimes.getOrDefault(change.index(), UNKNOWN_TIME));
+    }
+    return lineages;
   }
 
   /** Returns the pruned and the retained changes after {@code index}, oldest first. */

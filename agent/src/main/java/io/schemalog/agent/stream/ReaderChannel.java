@@ -34,27 +34,6 @@ final class ReaderChannel {
     return closed;
   }
 
-  /** Returns whether the reader accepts {@code LogEnd}, and compressed slices of any size. */
-  boolean supportsCatchUpMessages() {
-    return connection.getPeerRevision() >= 1;
-  }
-
-  /**
-   * Returns whether a reader with an end waits after a {@code LogEnd} before {@code Subscribed}.
-   */
-  boolean supportsStopNotice() {
-    return connection.getPeerRevision() >= 2;
-  }
-
-  boolean supportsCommitTimes() {
-    return connection.getPeerRevision() >= 2;
-  }
-
-  /** Returns whether the reader itself chooses between a column's two names. */
-  boolean selectsColumnNames() {
-    return connection.getPeerRevision() >= 1;
-  }
-
   /** Returns whether an unsent batch holds some of the server's working memory. */
   boolean holdsWorkingMemory() {
     return reservedBytes > 0;
@@ -117,11 +96,6 @@ final class ReaderChannel {
     releaseIfDrained();
   }
 
-  /** Earlier readers send {@link StreamMessage.Locate} for a named time too. */
-  boolean locatesOnlyPresentTime() {
-    return connection.getPeerRevision() >= 2;
-  }
-
   void onTick() {
     if (++idleTicks >= HEARTBEAT_TICKS && connection.isWritable()) {
       send(new Heartbeat());
@@ -133,12 +107,9 @@ final class ReaderChannel {
     finish(new Unavailable(reason, false));
   }
 
-  /** Makes the reader give up its snapshot, if it knows that message. */
+  /** Makes the reader give up its snapshot. */
   void refuseSnapshot(String reason) {
-    finish(
-        connection.getPeerRevision() >= 2
-            ? new StreamMessage.SnapshotRefused(reason)
-            : new Unavailable(reason, false));
+    finish(new StreamMessage.SnapshotRefused(reason));
   }
 
   /** Sends {@code last} and closes. If it is lost, the reader asks again. */

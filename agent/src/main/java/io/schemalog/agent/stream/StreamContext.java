@@ -19,6 +19,7 @@ record StreamContext(
     int member,
     ReplicatedLog log,
     StreamSource source,
+    NameClaims claims,
     EntryTranslator translator,
     LiveTail tail,
     BackgroundReads reads,

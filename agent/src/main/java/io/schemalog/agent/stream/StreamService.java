@@ -35,6 +35,7 @@ public final class StreamService {
   private final Set<StreamSession> sessions = new LinkedHashSet<>();
   private EventLoop.@Nullable Timer tickTimer;
   private Consumer<ReaderRecord> readerListener = _ -> {};
+  private Registries registries = (_, responder) -> responder.accept(null);
 
   /**
    * Creates the service.
@@ -49,6 +50,7 @@ public final class StreamService {
       int member,
       ReplicatedLog log,
       StreamSource source,
+      NameClaims claims,
       Duration batchDelay) {
     EntryTranslator translator = new EntryTranslator();
     context =
@@ -57,6 +59,7 @@ public final class StreamService {
             member,
             log,
             source,
+            claims,
             translator,
             new LiveTail(loop, source, translator, batchDelay),
             new BackgroundReads(loop, background),
@@ -71,7 +74,7 @@ public final class StreamService {
 
       @Override
       public void onOpen(Connection<StreamMessage> connection) {
-        session = new StreamSession(context, connection, readerListener);
+        session = new StreamSession(context, connection, readerListener, registries);
         addSession(session);
       }
 
@@ -97,6 +100,9 @@ public final class StreamService {
   /** Must be called for every entry, in order, once the source reflects it. */
   public void onApplied(LogEntry entry) {
     if (!sessions.isEmpty()) {
+      if (context.claims().mayHaveChangedAt(entry.index())) {
+        List.copyOf(sessions).forEach(StreamSession::checkClaim);
+      }
       context.tail().append(entry);
     }
   }
@@ -123,6 +129,10 @@ public final class StreamService {
   /** Sets the listener that is called when a reader is accepted, and when it disconnects. */
   public void setReaderListener(Consumer<ReaderRecord> listener) {
     readerListener = listener;
+  }
+
+  public void setRegistries(Registries service) {
+    registries = service;
   }
 
   /** {@code exitedLagSeconds} gives the lag of the readers that are no longer connected. */

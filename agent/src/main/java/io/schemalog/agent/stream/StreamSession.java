@@ -1,15 +1,11 @@
 package io.schemalog.agent.stream;
 
-import io.schemalog.agent.state.TimeCoverage;
-import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.TableVersion;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ReaderLag;
 import io.schemalog.protocol.control.ReaderRecord;
-import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Clock;
 import io.schemalog.protocol.stream.StreamMessage.Credit;
@@ -17,27 +13,19 @@ import io.schemalog.protocol.stream.StreamMessage.Definitions;
 import io.schemalog.protocol.stream.StreamMessage.FetchDefinitions;
 import io.schemalog.protocol.stream.StreamMessage.Foreign;
 import io.schemalog.protocol.stream.StreamMessage.Locate;
-import io.schemalog.protocol.stream.StreamMessage.Located;
 import io.schemalog.protocol.stream.StreamMessage.Origin;
 import io.schemalog.protocol.stream.StreamMessage.Pruned;
 import io.schemalog.protocol.stream.StreamMessage.ReadClock;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
-import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connection;
-import io.schemalog.replication.LogReader;
-import io.schemalog.replication.TimeLookup;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,21 +55,26 @@ final class StreamSession {
   private final StreamContext context;
   private final StreamSource source;
   private final ReaderChannel channel;
-  private final OldNameTranslator oldNames;
+  private final ConnectorSession connector;
+
   private @Nullable Subscription subscription;
   private final Consumer<ReaderRecord> readerListener;
+  private StreamMessage.@Nullable HoldClaim heldClaim;
   private boolean requested;
+  private boolean isAwaitingEnd;
   private int silentTicks;
 
   StreamSession(
       StreamContext context,
       Connection<StreamMessage> connection,
-      Consumer<ReaderRecord> readerListener) {
+      Consumer<ReaderRecord> readerListener,
+      Registries registries) {
     this.context = context;
     this.readerListener = readerListener;
     this.source = context.source();
-    this.oldNames = new OldNameTranslator(source);
+
     this.channel = new ReaderChannel(connection, context.sendBuffers());
+    this.connector = new ConnectorSession(context, channel, registries, () -> silentTicks = 0);
   }
 
   void onMessage(StreamMessage message) {
@@ -91,21 +84,24 @@ final class StreamSession {
     }
     switch (message) {
       case ReadClock _ when !requested -> sendClock();
+      case StreamMessage.AwaitEnd _ when !requested -> awaitEnd();
       case Locate locate when !requested -> {
         requested = true;
-        confirmLeadership(() -> locate(locate.timeMillis(), /* usesCommitTimes= */ false));
+        confirmLeadership(() -> createLookup().locateReaderStart(locate.timeMillis()));
       }
       case StreamMessage.LocateCommit(long timeMillis) when !requested -> {
         requested = true;
-        confirmLeadership(() -> locate(timeMillis, /* usesCommitTimes= */ true));
+        confirmLeadership(() -> createLookup().locateTime(timeMillis));
       }
-      case StreamMessage.DescribeReader request when !requested -> {
+      case StreamMessage.ConnectorCall call when !requested && connector.tryBeginRequest() ->
+          confirmLeadership(() -> connector.handleRequest(call.request()));
+      case StreamMessage.Claim request when !requested -> {
         requested = true;
-        confirmLeadership(() -> locateReaderStart(request));
+        confirmLeadership(() -> context.claims().storeClaim(request.claim(), channel::finish));
       }
-      case StreamMessage.ListTables request when !requested -> {
-        requested = true;
-        confirmLeadership(() -> listTables(request));
+      case StreamMessage.HoldClaim claim when !requested -> {
+        heldClaim = claim;
+        checkClaim();
       }
       case Subscribe request when !requested -> {
         requested = true;
@@ -120,6 +116,13 @@ final class StreamSession {
       }
       case FetchDefinitions fetch -> sendDefinitions(fetch.fingerprints());
       default -> decline("unexpected " + message.getClass().getSimpleName());
+    }
+  }
+
+  /** Must be called after an entry that may be a claim, before any later one is applied. */
+  void checkClaim() {
+    if (heldClaim != null && context.claims().isSuperseded(heldClaim.claim(), heldClaim.index())) {
+      channel.finish(new StreamMessage.Fenced());
     }
   }
 
@@ -143,7 +146,7 @@ final class StreamSession {
 
   private Duration getSilenceTimeout() {
     if (subscription == null) {
-      return REQUEST_TIMEOUT;
+      return isAwaitingEnd ? SILENCE_TIMEOUT : REQUEST_TIMEOUT;
     } else if (channel.holdsWorkingMemory()) {
       // A reader on a slow link is not silent: it sends credit while a batch arrives.
       return LARGE_BATCH_SILENCE_TIMEOUT;
@@ -173,6 +176,21 @@ final class StreamSession {
     return subscription == null ? Optional.empty() : subscription.findRecord();
   }
 
+  private void awaitEnd() {
+    requested = true;
+    isAwaitingEnd = true;
+    new EndWait(
+            context,
+            channel,
+            () -> {
+              requested = false;
+              isAwaitingEnd = false;
+              silentTicks = 0;
+              sendClock();
+            })
+        .poll();
+  }
+
   private void sendClock() {
     if (context.isPrimary()) {
       channel.reply(new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, source.getTime())));
@@ -181,173 +199,8 @@ final class StreamSession {
     }
   }
 
-  /** A reader at an index that is not retained is refused when it subscribes. */
-  private long clampIndex(long index) {
-    return Math.clamp(index, source.getPruneFloor().index(), source.getAppliedPosition().index());
-  }
-
-  private Map<String, TableVersion> getVersionsAt(long index) {
-    return source.getHistory().advanceTo(index).getVersionsAt(index);
-  }
-
-  private void listTables(StreamMessage.ListTables request) {
-    Map<String, Fingerprint> fingerprints = new HashMap<>();
-    getVersionsAt(clampIndex(request.index()))
-        .forEach((name, version) -> {
-          if (request.filter().matches(name)) {
-            fingerprints.put(name, version.fingerprint());
-          }
-        });
-    channel.finish(new StreamMessage.TableList(fingerprints));
-  }
-
-  private void locateReaderStart(StreamMessage.DescribeReader request) {
-    Long startMillis = request.startMillis();
-    if (startMillis != null) {
-      describeReader(request, change -> change.timeMillis() >= startMillis);
-    } else {
-      scanForReaderStart(
-          request,
-          new ReaderStartScan(
-              context.log().reader(), source.getAppliedPosition().index(), request.name()));
-    }
-  }
-
-  private void scanForReaderStart(StreamMessage.DescribeReader request, ReaderStartScan scan) {
-    silentTicks = 0;
-    context
-        .reads()
-        .submit(
-            channel,
-            scan::scanSlice,
-            isComplete -> {
-              if (isComplete) {
-                describeReader(request, change -> change.position().index() > scan.getStartIndex());
-              } else {
-                scanForReaderStart(request, scan);
-              }
-            });
-  }
-
-  private void describeReader(
-      StreamMessage.DescribeReader request, Predicate<TimedChange> mayBeConsumed) {
-    long index = clampIndex(request.index());
-    Map<String, TableVersion> versions = getVersionsAt(index);
-    List<String> tables = new ArrayList<>();
-    List<String> keyTables = new ArrayList<>();
-    versions.forEach((name, version) -> {
-      TableDefinition table = version.definition();
-      if (table.hasAliases()) {
-        tables.add(name);
-        if (table.primaryKeyOrdinals().stream()
-            .anyMatch(ordinal -> table.columns().get(ordinal).alias() != null)) {
-          keyTables.add(name);
-        }
-      }
-    });
-    TableFilter recorded = source.findRecordedFilter(request.name());
-    Iterable<TimedChange> changes = source.getTimedChanges();
-    context
-        .reads()
-        .submit(
-            channel,
-            () ->
-                FormerNames.listNames(changes, mayBeConsumed, index, versions, request.newFilter()),
-            names ->
-                channel.finish(
-                    new StreamMessage.ReaderDescription(recorded, tables, keyTables, names)));
-  }
-
-  private void locate(@Nullable Long timeMillis, boolean usesCommitTimes) {
-    record Result(long startIndex, LogMark end) {}
-    LogPosition end = source.getAppliedPosition();
-    LogPosition floor = source.getPruneFloor();
-    LogReader log = context.log().reader();
-    TimeCoverage coverage = source.findTimeCoverage();
-    if (log.readableIndex() < end.index()) {
-      decline("the server is still copying the log");
-    } else if (timeMillis == null) {
-      context
-          .reads()
-          .submit(
-              channel,
-              () -> context.readMark(end, floor),
-              mark -> channel.finish(new Located(end, mark)));
-    } else if (coverage != null && coverage.attachedIndex() == 0) {
-      decline("the shard does not follow MySQL yet");
-    } else {
-      boolean isPresentTime = !usesCommitTimes && channel.locatesOnlyPresentTime();
-      TimeLookup lookup = context.log().createTimeLookup(timeMillis);
-      context
-          .reads()
-          .submit(
-              channel,
-              () ->
-                  new Result(
-                      Math.min(
-                          end.index(),
-                          isPresentTime ? lookup.findIndexByPresentClock() : lookup.findIndex()),
-                      context.readMark(end, floor)),
-              result -> {
-                if (coverage != null && usesCommitTimes && !isPruned(result.startIndex())) {
-                  skipEarlierCommits(
-                      new CommitScan(log, result.startIndex(), end.index(), timeMillis),
-                      result.end(),
-                      timeMillis <= coverage.throughMillis());
-                } else {
-                  finishLocate(result.startIndex(), result.end());
-                }
-              });
-    }
-  }
-
-  /**
-   * {@code isSaved} is whether {@code end} covers all that MySQL committed before the scan's time.
-   */
-  private void skipEarlierCommits(CommitScan scan, LogMark end, boolean isSaved) {
-    silentTicks = 0;
-    context
-        .reads()
-        .submit(
-            channel,
-            scan::scanSlice,
-            isComplete -> {
-              if (!isComplete) {
-                skipEarlierCommits(scan, end, isSaved);
-              } else if (scan.getStartIndex() == end.position().index() && !isSaved) {
-                decline("the shard has not saved MySQL's transactions up to the start time");
-              } else {
-                finishLocate(scan.getStartIndex(), end);
-              }
-            });
-  }
-
-  /** Returns whether the log may lack changes after a time at which {@code index} was its end. */
-  private boolean isPruned(long index) {
-    // The base entry is deleted, so nothing shows that it was logged before the requested time.
-    boolean atBase = index > 0 && index <= context.log().reader().baseIndex();
-    return atBase || index < getOldestCompleteIndex();
-  }
-
-  /** The log lacks what MySQL committed before the first definitions were read. */
-  private long getOldestCompleteIndex() {
-    TimeCoverage coverage = source.findTimeCoverage();
-    return Math.max(
-        source.getPruneFloor().index(), coverage == null ? 0 : coverage.attachedIndex());
-  }
-
-  private void finishLocate(long index, LogMark end) {
-    LogPosition start = context.findPosition(index);
-    if (isPruned(index)) {
-      channel.finish(
-          new Pruned(
-              Objects.requireNonNullElse(
-                  context.findPosition(getOldestCompleteIndex()), source.getPruneFloor())));
-    } else if (start == null) {
-      decline("the server does not store entry " + index);
-    } else {
-      channel.finish(new Located(start, end));
-    }
+  private PositionLookup createLookup() {
+    return new PositionLookup(context, channel, () -> silentTicks = 0);
   }
 
   private void admit(Subscribe request, int applyWaitCount) {
@@ -393,13 +246,11 @@ final class StreamSession {
       decline("the server does not store entry " + position.index());
     } else if (!stored.equals(position)) {
       channel.finish(new Foreign("the entry at that index is " + stored));
-    } else if (stop != null
-        && (!channel.supportsStopNotice()
-            || position.index() >= source.getAppliedPosition().index())) {
+    } else if (stop != null && position.index() >= source.getAppliedPosition().index()) {
       // A reader first passes the entries without events, so that pruning them does not refuse it.
       decline(stop);
     } else {
-      Subscription admitted = new Subscription(context, channel, request, position, oldNames);
+      Subscription admitted = new Subscription(context, channel, request, position);
       if (admitted.tryReserveMemory()) {
         subscription = admitted;
         admitted.start(readerListener);
@@ -413,7 +264,7 @@ final class StreamSession {
     List<TableDefinition> definitions = new ArrayList<>();
     ByteWriter encoded = new ByteWriter();
     for (Fingerprint fingerprint : fingerprints) {
-      TableDefinition definition = oldNames.findDefinition(fingerprint);
+      TableDefinition definition = source.getHistory().findDefinition(fingerprint);
       if (definition == null) {
         // Pruned since the batch was sent. Subscribing again gives the reader the exact refusal.
         decline("definition " + fingerprint + " is not retained");

@@ -1,6 +1,8 @@
 package io.schemalog.agent.stream;
 
 import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.state.ClockIntervals;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.catalog.LogPosition;
@@ -10,6 +12,7 @@ import io.schemalog.protocol.stream.TableFilter;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +63,16 @@ public interface StreamSource {
   /** Returns the time of the clock by which this server, as the primary, stamps entries. */
   Instant getTime();
 
+  /** Returns the times that identify no position. Called on a confirmed primary. */
+  default ClockIntervals checkClock() {
+    return ClockIntervals.EMPTY;
+  }
+
+  /** Returns this primary's commit index of {@code ageMillis} ago, if it remembers that. */
+  default OptionalLong findCommitIndex(long ageMillis) {
+    return OptionalLong.empty();
+  }
+
   /**
    * Opens the rows of at least the tables that {@code filter} selects, at or after the applied
    * position. Calls one of the callbacks on the loop, now or later.
@@ -70,6 +83,11 @@ public interface StreamSource {
   /** Returns null unless the log follows an external database. */
   default @Nullable TimeCoverage findTimeCoverage() {
     return null;
+  }
+
+  /** Called on the leader, for a reader that stops at the present end. */
+  default EndCheck createEndCheck() {
+    return EndCheck.COMPLETE;
   }
 
   /** Returns the filter in the stored record of the reader {@code name}, or null. */

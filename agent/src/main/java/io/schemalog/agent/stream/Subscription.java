@@ -3,8 +3,6 @@ package io.schemalog.agent.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.catalog.MergeTables;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
@@ -22,16 +20,13 @@ import io.schemalog.protocol.stream.StreamMessage.SnapshotEnd;
 import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.StreamMessage.Subscribed;
 import io.schemalog.protocol.stream.StreamMessage.Unavailable;
-import io.schemalog.protocol.stream.StreamRecord;
 import io.schemalog.protocol.stream.TableFilter;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,7 +59,7 @@ final class Subscription {
   private final ReaderChannel channel;
   private final Subscribe request;
   private final ConsumerLag consumerLag = new ConsumerLag();
-  private final OldNameTranslator oldNames;
+
   private LogPosition position;
   private long positionTimestampMillis;
   private long polledIndex;
@@ -75,6 +70,7 @@ final class Subscription {
   private int maxSliceBytes = MIN_SLICE_BYTES;
 
   private boolean reading;
+  private boolean isOpeningSnapshot;
   private boolean live;
   private boolean accepted;
   private boolean waitsForMemory;
@@ -84,12 +80,7 @@ final class Subscription {
   private int ticksOnFallback;
 
   Subscription(
-      StreamContext context,
-      ReaderChannel channel,
-      Subscribe request,
-      LogPosition position,
-      OldNameTranslator oldNames) {
-    this.oldNames = oldNames;
+      StreamContext context, ReaderChannel channel, Subscribe request, LogPosition position) {
     this.context = context;
     this.source = context.source();
     this.channel = channel;
@@ -118,6 +109,7 @@ final class Subscription {
       return;
     }
     reading = true;
+    isOpeningSnapshot = true;
     source.openRowSnapshot(
         request.filter(), rows -> startSnapshot(rows, acceptanceListener), channel::decline);
   }
@@ -128,6 +120,7 @@ final class Subscription {
       context.reads().runCleanup(rows::close);
       return;
     }
+    isOpeningSnapshot = false;
     position = rows.getPosition(position);
     polledIndex = position.index();
     snapshot =
@@ -162,11 +155,9 @@ final class Subscription {
   private List<String> listCascadingTables(SchemaHistory history, LogPosition start) {
     Map<String, TableVersion> tables =
         history.advanceTo(start.index()).getVersionsAt(start.index());
-    Predicate<TableDefinition> changesWithoutEvents =
-        MergeTables.createSharingTest(tables.values()).or(TableDefinition::hasCascadingKey);
     return tables.entrySet().stream()
         .filter(table ->
-            changesWithoutEvents.test(table.getValue().definition())
+            table.getValue().definition().mayChangeWithoutEvents()
                 && getFilter().matches(table.getKey()))
         .map(Map.Entry::getKey)
         .toList();
@@ -178,7 +169,7 @@ final class Subscription {
     } else {
       // On a stopped shard, each record would be another entry for which the reader connects.
       accepted = source.findStopAfter(position.index()) == null;
-      if (!accepted && channel.supportsCatchUpMessages()) {
+      if (!accepted) {
         channel.send(new LogEnd(source.getAppliedPosition().index()));
       }
       channel.send(response);
@@ -231,14 +222,8 @@ final class Subscription {
 
   /** Without memory for {@code slice}, the reader rereads it from the log at the next tick. */
   boolean trySendSlice(Slice slice) {
-    byte[] records =
-        channel.supportsCommitTimes() ? slice.records() : StreamRecord.unwrapAll(slice.records());
-    if (!channel.selectsColumnNames()) {
-      records = oldNames.translateRecords(records);
-    }
-    Batch batch = new Batch(position.index(), slice.mark(), records);
-    if (!channel.trySendBatch(
-        batch, Arrays.equals(records, slice.records()) ? slice.compressed() : null)) {
+    Batch batch = new Batch(position.index(), slice.mark(), slice.records());
+    if (!channel.trySendBatch(batch, slice.compressed())) {
       waitsForMemory = true;
       live = false;
       logScan = null;
@@ -298,7 +283,7 @@ final class Subscription {
         channel.finish(
             new Unavailable("the server returns its readers to the stream replica", true));
       }
-    } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS) {
+    } else if (reading && ticksSinceProgress > READ_TIMEOUT_TICKS && !waitsForDatabase()) {
       channel.decline("a background read has timed out");
     } else {
       refuseIfPruned();
@@ -329,6 +314,11 @@ final class Subscription {
         !channel.isClosed());
   }
 
+  /** Such a wait has its own timeouts, and lasts at least as long as MySQL's replication lag. */
+  private boolean waitsForDatabase() {
+    return isOpeningSnapshot || (snapshot != null && snapshot.findExecutor() != null);
+  }
+
   private long getFallbackServiceTicks() {
     return request.acceptsFallback() && !context.isPrimary()
         ? RETRIED_REPLICA_SERVICE_TICKS
@@ -344,9 +334,7 @@ final class Subscription {
   }
 
   private void sendLogSlice(Slice slice) {
-    if (channel.supportsCatchUpMessages()) {
-      channel.send(new LogEnd(source.getAppliedPosition().index()));
-    }
+    channel.send(new LogEnd(source.getAppliedPosition().index()));
     trySendSlice(slice);
   }
 
@@ -361,7 +349,7 @@ final class Subscription {
 
   /** Compression takes longer than reading, so it is left out while it would slow a reader down. */
   private void readSlice(Supplier<Slice> task, Consumer<Slice> sender) {
-    boolean compresses = channel.supportsCatchUpMessages() && context.reads().hasSpareTime();
+    boolean compresses = context.reads().hasSpareTime();
     read(compresses ? () -> task.get().compress() : task, sender);
   }
 

@@ -22,11 +22,11 @@ final class ShardClockTest {
   void oneWrongClockIsOutvoted(long ownErrorMillis, long peerErrorMillis) {
     errorMillis = ownErrorMillis;
     clock.addSample(1, 0, ORIGIN_MILLIS + peerErrorMillis);
-    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(readCorrectionMillis()).isZero();
     clock.addSample(2, 0, ORIGIN_MILLIS);
     nowMillis += 60_000;
 
-    assertThat(clock.getCorrectionMillis()).isCloseTo(-ownErrorMillis, within(3L));
+    assertThat(readCorrectionMillis()).isCloseTo(-ownErrorMillis, within(3L));
   }
 
   @ParameterizedTest
@@ -39,7 +39,7 @@ final class ShardClockTest {
     clock.addSample(2, nowMillis, ORIGIN_MILLIS + nowMillis + peerStepMillis);
 
     assertThat(clock.isUncertain()).isFalse();
-    assertThat(errorMillis + clock.getCorrectionMillis()).isCloseTo(peerStepMillis, within(3L));
+    assertThat(errorMillis + readCorrectionMillis()).isCloseTo(peerStepMillis, within(3L));
   }
 
   @Test
@@ -65,7 +65,7 @@ final class ShardClockTest {
     assertThat(stepCount).isEqualTo(2);
     clock.addSample(1, nowMillis, ORIGIN_MILLIS + nowMillis + errorMillis);
     assertThat(clock.isUncertain()).isFalse();
-    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(readCorrectionMillis()).isZero();
   }
 
   @Test
@@ -73,11 +73,11 @@ final class ShardClockTest {
     errorMillis = 7_200_000;
     clock.addSample(1, 0, ORIGIN_MILLIS);
     clock.addSample(2, 0, ORIGIN_MILLIS + errorMillis);
-    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(readCorrectionMillis()).isZero();
 
     errorMillis = 0;
 
-    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(readCorrectionMillis()).isZero();
     assertThat(stepCount).isOne();
   }
 
@@ -96,7 +96,7 @@ final class ShardClockTest {
     clock.addSample(1, 0, ORIGIN_MILLIS);
     clock.addSample(2, 0, ORIGIN_MILLIS);
 
-    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(readCorrectionMillis()).isZero();
   }
 
   @Test
@@ -104,10 +104,25 @@ final class ShardClockTest {
     clock.addSample(1, 0, ORIGIN_MILLIS);
     clock.addSample(2, 0, ORIGIN_MILLIS);
     errorMillis = 500;
-    assertThat(clock.getCorrectionMillis()).isNegative();
+    assertThat(readCorrectionMillis()).isNegative();
     assertThat(stepCount).isOne();
 
     clock.addSample(1, 0, ORIGIN_MILLIS + errorMillis);
-    assertThat(clock.getCorrectionMillis()).isZero();
+    assertThat(readCorrectionMillis()).isZero();
+  }
+
+  @Test
+  void replyThatAPauseDelayedDoesNotLetAWrongClockWin() {
+    errorMillis = 3000;
+    clock.addSample(1, 0, ORIGIN_MILLIS);
+    clock.addSample(2, 0, ORIGIN_MILLIS);
+    nowMillis += 10_000;
+    clock.addSample(1, 0, ORIGIN_MILLIS + nowMillis);
+
+    assertThat(readCorrectionMillis()).isCloseTo(-errorMillis, within(3L));
+  }
+
+  private long readCorrectionMillis() {
+    return clock.readMillis() - (ORIGIN_MILLIS + nowMillis + errorMillis);
   }
 }

@@ -12,7 +12,10 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
+import io.schemalog.protocol.control.ControlRequest.WriteRecord;
+import io.schemalog.protocol.control.SystemRecord;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -52,6 +55,22 @@ record AttemptLog(AgentContext context, PrimaryTerm term, Supplier<AppliedSource
         propose(attempt, () -> result.accept(outcome));
       }
     });
+  }
+
+  /** Stores {@code texts} for a revert of {@code change}, unless they exceed a record's limit. */
+  void storeTexts(SchemaChange change, StatementTexts texts) throws InterruptedException {
+    String key =
+        StatementTexts.getKeyPrefix(requireNonNull(change.rolloutId())) + change.changeId();
+    byte[] value = texts.toBytes();
+    if (value.length < context.memory().getLimits().statementBytes()) {
+      this.<Boolean>callOnLoop(result -> {
+        SystemRecord old = context.state().getSystemRecords().find(key);
+        propose(
+            new LogRecord.RecordWrite(
+                new WriteRecord(key, old == null ? SystemRecord.ABSENT : old.version(), value)),
+            () -> result.accept(true));
+      });
+    }
   }
 
   void endAttempts(String rolloutId) throws InterruptedException {

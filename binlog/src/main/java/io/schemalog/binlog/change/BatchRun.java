@@ -1,14 +1,20 @@
 package io.schemalog.binlog.change;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.schema.ShownTexts;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.ddl.ZonedDefaults;
+import io.schemalog.sql.revert.ImplicitIndexes;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -47,7 +53,7 @@ final class BatchRun {
   private static final Set<Integer> CONNECTION_ERRORS =
       Set.of(1053, 1203, 1226, 1290, 1836, 3169, 4031);
 
-  private static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
+  static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
 
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
@@ -157,18 +163,43 @@ final class BatchRun {
       return outcome;
     }
     waitReason = "%s is executing %s".formatted(primary.getAddress(), abbreviate(change));
+    TextRecorder recorder =
+        new TextRecorder(new ShownTexts(primary.getSession(), shard.getDatabase()), change);
+    StatementTexts texts = recorder.readBefore();
+    if (texts != null && !texts.before().isEmpty()) {
+      log.storeTexts(change, texts);
+    }
     try (FailoverKill _ = primary.prepareFailoverKill(attempt)) {
       executeAttempt(primary, attempt, change);
     } catch (SqlException refusal) {
       return Optional.of(new ChangeOutcome.Rejected(refusal));
     }
     executingServers.put(change.changeId(), primary.getUuid());
+    if (texts != null) {
+      try {
+        primary.extendTimeout(Duration.ZERO);
+        log.storeTexts(change, recorder.readAfter(texts));
+      } catch (SQLException _) {
+        // The statement has run. A revert refuses what it cannot tell without this text.
+      }
+    }
     return Optional.empty();
   }
 
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
     RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
+    if (request.requiresExactValues() && Revert.isUndo(change.changeId())) {
+      SchemaHistory history = log.getHistory();
+      List<SchemaChange> remaining =
+          changes.stream()
+              .skip(changes.indexOf(change))
+              .filter(undo -> ChangeValidator.isCurrentUndo(history, undo))
+              .toList();
+      new DependentObjects(primary.getSession(), shard.getDatabase())
+          .createUndoCheck(history, remaining)
+          .checkChange(change);
+    }
     ValueCheck check =
         request.requiresExactValues() && Revert.isUndo(change.changeId())
             ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)
@@ -184,7 +215,12 @@ final class BatchRun {
       if (check != null && locksTable) {
         check.lockAndCheck(primary.getSession());
       }
-      primary.getSession().execute(change.ddl());
+
+      if (Revert.isUndo(change.changeId()) && ImplicitIndexes.skipsForeignKeyChecks(change.ddl())) {
+        primary.getSession().execute("SET foreign_key_checks = OFF");
+      }
+      new DdlSession(primary.getSession())
+          .executeWithVariables(formatStatement(change), request.sessionVariables());
     } catch (SQLException failure) {
       switch (watchdog.getKillReason()) {
         case TIMEOUT -> throw ValueCheck.createTimeoutError();
@@ -192,6 +228,21 @@ final class BatchRun {
         case null -> throw failure;
       }
     }
+  }
+
+  /** The text of a revert has its TIMESTAMP defaults in UTC. */
+  private static String formatStatement(SchemaChange change) {
+    String sql = change.ddl();
+    for (TableChange table :
+        Revert.isUndo(change.changeId()) ? change.tables() : List.<TableChange>of()) {
+      sql =
+          switch (table) {
+            case TableChange.Create create -> ZonedDefaults.addOffsets(sql, create.definition());
+            case TableChange.Alter alter -> ZonedDefaults.addOffsets(sql, alter.definition());
+            case TableChange.Drop _ -> sql;
+          };
+    }
+    return sql;
   }
 
   private Duration handleFailure(SchemaChange change, SQLException failure) {
@@ -275,6 +326,15 @@ final class BatchRun {
   private void waitUntilSaved(PrimarySession primary) throws SQLException, InterruptedException {
     waitReason = "no MySQL replica has executed the last transactions of " + primary.getAddress();
     primary.waitUntilSaved(log.applied());
+  }
+
+  /** Returns whether a statement that has had {@code failure} may succeed later. */
+  static boolean isTransient(SQLException failure) {
+    int number = failure.getErrorCode();
+    return number == LOCK_WAIT_TIMEOUT_ERROR
+        || number == DEADLOCK_ERROR
+        || isConnectionFailure(failure)
+        || CONNECTION_ERRORS.contains(number);
   }
 
   private static boolean isConnectionFailure(SQLException failure) {

@@ -61,6 +61,7 @@ public final class ChangeExecutor implements AutoCloseable {
   private final TopologyMonitor monitor;
   private final AgentContext context;
   private final AttemptLog log;
+  private final TextService texts;
 
   /** The latest run of each rollout. */
   private final Map<String, Run> runs = new HashMap<>();
@@ -82,11 +83,13 @@ public final class ChangeExecutor implements AutoCloseable {
     this.monitor = monitor;
     this.context = context;
     this.log = new AttemptLog(context, term, applied);
+    this.texts = new TextService(shard, monitor);
   }
 
   /** Ends the attempts of earlier leaders. Called once all entries of earlier terms are applied. */
   public void start() {
     hasStarted = true;
+    guardThreads.add(Thread.startVirtualThread(texts::dropAbandonedDatabases));
     for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
       guardThreads.add(Thread.startVirtualThread(new FormerPrimaryGuard(shard, monitor, server)));
     }
@@ -142,10 +145,21 @@ public final class ChangeExecutor implements AutoCloseable {
     }
   }
 
+  public void queryTexts(ControlRequest.TextRequest request, Consumer<ControlResponse> responder) {
+    var _ = texts.handleRequest(request).thenAcceptAsync(responder, context.loop());
+  }
+
   public void inspectTables(
       ControlRequest.InspectTables request, Consumer<ControlResponse> responder) {
     Thread.startVirtualThread(() -> {
       ControlResponse response = new PrimaryInspection(shard, monitor, log).inspectTables(request);
+      context.loop().execute(() -> responder.accept(response));
+    });
+  }
+
+  public void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
+    Thread.startVirtualThread(() -> {
+      ControlResponse response = new ServerQueries(shard, monitor).answerQuery(query);
       context.loop().execute(() -> responder.accept(response));
     });
   }

@@ -29,9 +29,9 @@ import java.util.function.Supplier;
  */
 record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<AppliedSource> applied) {
   /** Outlasts a usual failover, and ends before the request times out. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(8);
+  static final Duration TIMEOUT = Duration.ofSeconds(8);
 
-  private static final Duration RETRY_DELAY = Duration.ofMillis(200);
+  static final Duration RETRY_DELAY = Duration.ofMillis(200);
 
   /** Blocks. Returns at least one outcome if the shard as a whole is refused. */
   List<ChangeOutcome> validateChanges(
@@ -78,7 +78,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
   }
 
   /** Other names that {@code change} expects to be free may be freed by an earlier change. */
-  private static boolean isCurrentUndo(SchemaHistory history, SchemaChange change) {
+  static boolean isCurrentUndo(SchemaHistory history, SchemaChange change) {
     return Revert.isUndo(change.changeId())
         && change.tables().stream()
             .allMatch(table -> {
@@ -89,7 +89,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
   }
 
   /** A change that is skipped here is still checked when it runs, as all are. */
-  private static List<ChangeOutcome> checkRows(
+  private List<ChangeOutcome> checkRows(
       PrimarySession primary,
       SchemaHistory history,
       RolloutArchive archive,
@@ -110,6 +110,11 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
               undos,
               !requiresExactValues);
     }
+    DependentObjects.UndoCheck dependents =
+        requiresExactValues && !undos.isEmpty()
+            ? new DependentObjects(primary.getSession(), shard.getDatabase())
+                .createUndoCheck(history, undos)
+            : null;
     List<ChangeOutcome> outcomes = new ArrayList<>();
     for (SchemaChange change : changes) {
       try {
@@ -119,6 +124,9 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
             new ValueCheck(history, archive, change).checkRows(primary.getSession());
           }
           failures.checkChange(change);
+          if (dependents != null) {
+            dependents.checkChange(change);
+          }
         }
         if (!change.ddl().isEmpty()) {
           checkRenames(primary, history, change);

@@ -20,10 +20,8 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.catalog.value.ValueText;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
-import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.TableStorage;
 import io.schemalog.sql.ddl.render.DefinitionParts;
 import io.schemalog.sql.ddl.render.SqlText;
@@ -34,11 +32,10 @@ import io.schemalog.sql.ddl.syntax.PartitionScheme;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.revert.ImplicitIndexes;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
-import java.time.DateTimeException;
 import java.time.Duration;
-import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,20 +44,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Finds, before any shard changes, the rows and tables for which MySQL would refuse a statement of
- * a revert. Takes no lock. Confined to one thread.
+ * Finds, before any shard changes, what makes MySQL refuse a statement of a revert although it
+ * accepts it in the {@link ScratchDatabase}: above all, rows. Takes no lock. Confined to one
+ * thread.
  */
 public final class FailureCheck {
   static final Duration SCAN_TIMEOUT = Duration.ofMinutes(1);
 
-  /** MySQL adds no column whose default calls one, since a replica would compute other values. */
+  /** With a binary log, which a trial lacks, MySQL adds no column whose default calls one. */
   private static final List<String> UNSAFE_FUNCTIONS =
       List.of(
           "AES_DECRYPT",
@@ -90,8 +86,6 @@ public final class FailureCheck {
   private final TableInspector inspector;
   private final boolean allowsBreaking;
   private final Map<String, TableVersion> before;
-  private final InMemorySchema after;
-  private final Map<String, String> foreignKeyProblems;
 
   /** By the name after the revert. */
   private final Map<String, RestoredRows> alteredTables = new HashMap<>();
@@ -99,14 +93,10 @@ public final class FailureCheck {
   private final Map<String, String> namesAfter = new HashMap<>();
   private final Set<String> createdTables = new HashSet<>();
 
-  /** The tables that have each constraint's name after the revert. */
-  private final Map<String, Set<String>> tablesByConstraint = new HashMap<>();
-
   /**
    * Prepares to check {@code changes}, which must apply to {@code history} in their order.
    *
-   * @param allowsBreaking whether views and triggers may break, and a scan that times out counts as
-   *     having found nothing
+   * @param allowsBreaking whether a scan that times out counts as having found nothing
    */
   public FailureCheck(
       MysqlSession session,
@@ -118,22 +108,10 @@ public final class FailureCheck {
     this.inspector = inspector;
     this.allowsBreaking = allowsBreaking;
     before = history.getVersionsAt(history.knownIndex());
-    after = new InMemorySchema(before);
+
     before.keySet().forEach(name -> namesAfter.put(name, name));
-    Set<String> restoredNames = new HashSet<>();
+
     for (SchemaChange change : changes) {
-      // A name that a later statement frees is still taken when an earlier one needs it.
-      for (TableChange table : change.tables()) {
-        listConstraintNames(after.getTables().get(table.name())).stream()
-            .filter(restoredNames::contains)
-            .forEach(name ->
-                tablesByConstraint.computeIfAbsent(name, _ -> new TreeSet<>()).add(table.name()));
-      }
-      after.applyChanges(change.tables());
-      change
-          .tables()
-          .forEach(table ->
-              restoredNames.addAll(listConstraintNames(after.getTables().get(table.name()))));
       DataLoss.listDiscardedTables(change.tables()).forEach(namesAfter::remove);
       for (TableChange table : change.tables()) {
         if (table instanceof TableChange.Alter alter) {
@@ -149,33 +127,11 @@ public final class FailureCheck {
         }
       }
     }
-    foreignKeyProblems = new ForeignKeyCheck(before, after.getTables(), namesAfter).mapProblems();
-    after
-        .getTables()
-        .forEach((name, version) ->
-            listConstraintNames(version)
-                .forEach(constraint ->
-                    tablesByConstraint
-                        .computeIfAbsent(constraint, _ -> new TreeSet<>())
-                        .add(name)));
-  }
-
-  private static List<String> listConstraintNames(@Nullable TableVersion version) {
-    return version == null
-        ? List.of()
-        : version.definition().constraints().stream()
-            .filter(constraint -> constraint.kind() != Constraint.Kind.ENGINE)
-            .map(DefinitionParts::formatName)
-            .toList();
   }
 
   /** Throws an {@link SqlException} with the reason if MySQL would refuse {@code change}. */
   public void checkChange(SchemaChange change) throws SQLException {
     for (TableChange table : change.tables()) {
-      String problem = foreignKeyProblems.get(table.name());
-      if (problem != null) {
-        throw createError(problem);
-      }
       if (!before.containsKey(table.name())
           && !session
               .queryRows(
@@ -184,34 +140,9 @@ public final class FailureCheck {
               .isEmpty()) {
         throw createError("a view or an unsaved table has the name " + table.name());
       }
-      switch (table) {
-        case TableChange.Alter alter ->
-            checkAlter(change.ddl(), requireNonNull(alteredTables.get(alter.name())));
-        case TableChange.Create create -> {
-          create.definition().columns().forEach(FailureCheck::requireValidDefault);
-          create.definition().constraints().forEach(this::requireUniqueName);
-        }
-        case TableChange.Drop _ -> {}
+      if (table instanceof TableChange.Alter alter) {
+        checkAlter(change.ddl(), requireNonNull(alteredTables.get(alter.name())));
       }
-    }
-    // Last, so that a problem which --allow-breaking does not remove is reported first.
-    for (TableChange table : allowsBreaking ? List.<TableChange>of() : change.tables()) {
-      checkDependents(table.name());
-    }
-  }
-
-  /** A view needs a table's name, and a trigger follows its renames. */
-  private void checkDependents(String table) throws SQLException {
-    TableVersion version = before.get(table);
-    if (version == null) {
-      return;
-    }
-    DependentObjects dependents = new DependentObjects(session, table, version.definition());
-    TableVersion namesake = after.getTables().get(table);
-    dependents.checkViews(namesake == null ? null : namesake.definition());
-    RestoredRows rows = alteredTables.get(namesAfter.get(table));
-    if (rows != null) {
-      dependents.checkTriggers(rows.target());
     }
   }
 
@@ -219,28 +150,17 @@ public final class FailureCheck {
     if (!(DdlParser.parseStatement(ddl) instanceof DdlStatement.AlterTable statement)) {
       return;
     }
-    TableStorage storage = TableStorage.parse(inspector.inspectTable(rows.table(), null).options());
-    if (rows.target().constraints().stream()
-        .noneMatch(other -> other.kind() == Constraint.Kind.ENGINE)) {
-      storage
-          .findOversizedIndex(rows.target())
-          .ifPresent(index -> {
-            throw createError(
-                "The restored key "
-                    + index.name()
-                    + " is too long for the table's current ROW_FORMAT");
-          });
+    PartitionScheme scheme =
+        TableStorage.parse(inspector.inspectTable(rows.table(), null).options()).getScheme();
+    List<TableClause> clauses = new ArrayList<>(statement.clauses());
+    if (ImplicitIndexes.skipsForeignKeyChecks(ddl)) {
+      clauses.removeIf(TableClause.AddForeignKey.class::isInstance);
     }
-    PartitionScheme scheme = storage.getScheme();
-    checkPartitioning(rows, scheme);
-    rows.target().columns().forEach(FailureCheck::requireValidDefault);
     AlterAlgorithm algorithm =
-        AlterCost.predict(statement.clauses(), rows.source(), rows.target(), scheme).algorithm();
-    if (algorithm == AlterAlgorithm.COPY) {
-      requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ true, "copies the table");
-    } else if (algorithm == AlterAlgorithm.INSTANT && RenameCheck.addsOrDropsColumn(statement)) {
+        AlterCost.predict(clauses, rows.source(), rows.target(), scheme).algorithm();
+    if (algorithm == AlterAlgorithm.INSTANT && RenameCheck.addsOrDropsColumn(statement)) {
       // Unlike RenameCheck, this omits the foreign keys that the revert drops first.
-      requireNoRenamedKeyColumn(rows, /* includesChildColumns= */ false, "adds or drops a column");
+      requireNoRenamedParentColumn(rows);
     }
     checkColumns(
         rows,
@@ -250,9 +170,7 @@ public final class FailureCheck {
       checkUniqueness(rows, index);
     }
     List<Constraint> added = Revert.listAddedConstraints(rows.source(), rows.target());
-    added.forEach(this::requireUniqueName);
-    ForeignKeyCheck.listAddedKeys(rows.source(), rows.target())
-        .forEach(key -> requireCurrentSelfReference(rows, statement.newName(), key));
+    added.forEach(constraint -> requireUnconvertedSelfReference(rows, constraint));
     for (Constraint constraint : rows.target().constraints()) {
       String sql = constraint.sql();
       if (!added.contains(constraint)
@@ -271,27 +189,27 @@ public final class FailureCheck {
     }
   }
 
-  /** MySQL looks for the parent of an added foreign key among the names before the statement. */
-  private static void requireCurrentSelfReference(
-      RestoredRows rows, TableName newName, Constraint constraint) {
-    ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
-    if (key.parent().equals(newName)
-        && (!newName.name().equals(rows.table())
-            || key.parentColumns().stream()
-                .anyMatch(name ->
-                    !hasSameTypeClass(
-                        rows.source().findColumn(name), rows.target().findColumn(name))))) {
-      throw createError(
-          "MySQL cannot restore the self-referencing foreign key %s together with the name of its table, or the name or type of its parent column; restore that yourself first"
-              .formatted(constraint.name()));
+  /**
+   * While MySQL copies the rows, it searches the old index with the new collation. Whether that
+   * fails depends on pages that neither a query nor an empty copy shows.
+   */
+  private static void requireUnconvertedSelfReference(RestoredRows rows, Constraint constraint) {
+    if (constraint.kind() != Constraint.Kind.FOREIGN_KEY) {
+      return;
     }
-  }
-
-  private static boolean hasSameTypeClass(@Nullable Column first, @Nullable Column second) {
-    return first != null
-        && second != null
-        && ForeignKeySpec.getTypeClass(first.type())
-            .equals(ForeignKeySpec.getTypeClass(second.type()));
+    ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
+    for (String name : key.parentColumns()) {
+      Column current = rows.source().findColumn(name);
+      Column restored = rows.target().findColumn(name);
+      if (key.parent().equals(new TableName(null, rows.table()))
+          && current != null
+          && restored != null
+          && !Objects.equals(current.type().collation(), restored.type().collation())) {
+        throw createError(
+            "MySQL may fail to restore the self-referencing foreign key %s together with the collation of column %s; restore that collation yourself first"
+                .formatted(constraint.name(), name));
+      }
+    }
   }
 
   /** Another unique key takes over even if the dropped one is added again under a new name. */
@@ -316,23 +234,21 @@ public final class FailureCheck {
                     && drop.name().equals(candidates.getFirst().name()));
   }
 
-  private void requireNoRenamedKeyColumn(
-      RestoredRows rows, boolean includesChildColumns, String operation) {
+  private void requireNoRenamedParentColumn(RestoredRows rows) {
     for (Column column : rows.source().columns()) {
       Column restored = rows.target().findColumnById(column.id());
       if (restored != null
           && !restored.name().equalsIgnoreCase(column.name())
-          && listRetainedKeyColumns(rows.table(), includesChildColumns).stream()
-              .anyMatch(column.name()::equalsIgnoreCase)) {
+          && listParentColumns(rows.table()).stream().anyMatch(column.name()::equalsIgnoreCase)) {
         throw createError(
-            "MySQL cannot rename column %s.%s of a foreign key in a statement that %s; rename it yourself first"
-                .formatted(rows.table(), column.name(), operation));
+            "MySQL cannot rename column %s.%s of a foreign key in a statement that adds or drops a column; rename it yourself first"
+                .formatted(rows.table(), column.name()));
       }
     }
   }
 
-  /** Returns the columns of {@code table} in the foreign keys that the revert does not drop. */
-  private List<String> listRetainedKeyColumns(String table, boolean includesChildColumns) {
+  /** Returns the columns of {@code table} that are referenced after the revert too. */
+  private List<String> listParentColumns(String table) {
     List<String> columns = new ArrayList<>();
     namesAfter.forEach((child, nameAfter) -> {
       RestoredRows rows = alteredTables.get(nameAfter);
@@ -342,7 +258,7 @@ public final class FailureCheck {
                 || !Revert.listAddedConstraints(rows.target(), rows.source())
                     .contains(constraint))) {
           ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
-          columns.addAll(includesChildColumns && child.equals(table) ? key.columns() : List.of());
+
           columns.addAll(
               key.parent().equals(new TableName(null, table)) ? key.parentColumns() : List.of());
         }
@@ -475,31 +391,6 @@ public final class FailureCheck {
         "Two rows have the same value for the restored key " + index.name());
   }
 
-  /** A revert leaves the partitioning as it is. */
-  private static void checkPartitioning(RestoredRows rows, @Nullable PartitionScheme scheme) {
-    if (scheme == null) {
-      return;
-    }
-    checkPartitioning(rows, scheme.subpartitioning());
-    TableDefinition target = rows.target();
-    for (String name : scheme.columns()) {
-      Column column = target.findColumn(name);
-      if (rows.source().findColumn(name) != null
-          && (column == null
-              || target.indexes().stream()
-                  .anyMatch(index -> index.isUnique() && !hasColumn(index, column)))) {
-        throw createError("The partitioning needs column " + name + ", also in each unique key");
-      }
-    }
-    if (target.constraints().stream().anyMatch(other -> other.kind() != Constraint.Kind.CHECK)
-        || target.columnTypes().stream().anyMatch(type -> type.kind() == TypeKind.SPATIAL)
-        || target.indexes().stream()
-            .anyMatch(index -> index.kind() == IndexDefinition.Kind.FULLTEXT)) {
-      throw createError(
-          "A partitioned table cannot have a foreign key, a FULLTEXT index, a spatial column or another engine");
-    }
-  }
-
   private String formatOrphanCondition(ForeignKeySpec key) {
     String hasValues =
         key.columns().stream()
@@ -521,15 +412,6 @@ public final class FailureCheck {
                             quoteIdentifier(key.parentColumns().get(index)),
                             quoteIdentifier(key.columns().get(index))))
                 .collect(joining(" AND ")));
-  }
-
-  private void requireUniqueName(Constraint constraint) {
-    String name = DefinitionParts.formatName(constraint);
-    Set<String> tables = tablesByConstraint.getOrDefault(name, Set.of());
-    if (tables.size() > 1) {
-      throw createError(
-          "The tables %s cannot both have a %s".formatted(String.join(" and ", tables), name));
-    }
   }
 
   private void requireNoRow(String table, List<String> conditions, String message)
@@ -556,22 +438,6 @@ public final class FailureCheck {
                 .formatted(SCAN_TIMEOUT.toSeconds()));
       }
       return -1;
-    }
-  }
-
-  private static void requireValidDefault(Column column) {
-    if (hasDate(column)
-        && column.defaultValue()
-            instanceof ColumnDefault.Literal(Object value, boolean isParenthesized)
-        && !isParenthesized) {
-      String text = ValueText.format(value, column.type());
-      try {
-        var _ = LocalDate.parse(text.replaceFirst(" .*", ""));
-      } catch (DateTimeException _) {
-        throw createError(
-            "MySQL's default sql_mode refuses the default '%s' of column %s; restore it yourself"
-                .formatted(text, column.name()));
-      }
     }
   }
 

@@ -33,9 +33,6 @@ record PrimaryInspection(MysqlShard shard, TopologyMonitor monitor, AttemptLog l
               .join();
       TableInspector inspector = primary.createInspector();
       Map<String, InspectedTable> tables = new HashMap<>();
-      if (request.rolloutId() != null) {
-        tables.putAll(FormerClauses.traceTables(history, request.rolloutId(), inspector));
-      }
       for (String table : request.tables()) {
         tables.put(table, inspector.inspectTable(table, history.catalog().find(table)));
       }

@@ -29,8 +29,8 @@ final class PrimarySession implements AutoCloseable {
   static final Duration SERVER_TIMEOUT = Duration.ofSeconds(5);
 
   /**
-   * MySQL's default {@code sql_mode}, which the check assumes. {@code wait_timeout} releases the
-   * locks of a leader that is paused or cut off.
+   * MySQL's defaults, for which Schemalog writes its own statements. {@code wait_timeout} releases
+   * the locks of a leader that is paused or cut off.
    */
   private static final String SETTINGS =
       """

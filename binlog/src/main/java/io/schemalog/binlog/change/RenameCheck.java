@@ -114,6 +114,13 @@ public final class RenameCheck {
     }
   }
 
+  /** Returns whether some table and algorithm make {@code statement} one of those renames. */
+  static boolean mayBeHarmful(DdlStatement.AlterTable statement) {
+    Map<String, String> newNames = mapNewNames(statement);
+    return newNames.values().stream().anyMatch(newNames::containsKey)
+        || (!newNames.isEmpty() && addsOrDropsColumn(statement));
+  }
+
   static boolean addsOrDropsColumn(DdlStatement.AlterTable statement) {
     return statement.clauses().stream()
         .anyMatch(clause ->

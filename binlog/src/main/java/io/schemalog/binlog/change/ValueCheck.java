@@ -18,7 +18,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.innodb.AlterCost;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
-import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -70,15 +70,14 @@ public final class ValueCheck {
                 new Condition(
                     alter.sourceName(), "TRUE", "MySQL " + effect + ". The current values"));
           }
+          statement.clauses().stream()
+              .filter(TableClause.AddForeignKey.class::isInstance)
+              .map(clause -> ((TableClause.AddForeignKey) clause).key().parent())
+              .filter(parent ->
+                  parent.database() != null
+                      || !List.of(alter.sourceName(), alter.name()).contains(parent.name()))
+              .forEach(parents::add);
         }
-        alter.definition().constraints().stream()
-            .filter(key -> key.kind() == Constraint.Kind.FOREIGN_KEY)
-            .filter(key -> !source.constraints().contains(key))
-            .map(key -> ForeignKeySpec.parse(key.sql()).parent())
-            .filter(parent ->
-                parent.database() != null
-                    || !List.of(alter.sourceName(), alter.name()).contains(parent.name()))
-            .forEach(parents::add);
         for (Column column : source.columns()) {
           Column restored = alter.definition().findColumnById(column.id());
           if (column.generation() == null || (restored != null && restored.generation() == null)) {

@@ -38,7 +38,7 @@ public record GtidEvent(Gtid gtid, long commitMicros, boolean isReplicated) {
     while (uuid.hasRemaining()) {
       uuid.put((byte) readVariableLong(body));
     }
-    long number = readField(body, 2) >> 1;
+    long number = readField(body, 2) >>> 1;
     String tag = body.readString((int) readField(body, 3));
     readField(body, 4);
     readField(body, 5);

@@ -8,6 +8,7 @@ import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
+import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.translate.BinlogTranslator;
@@ -21,11 +22,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads single saved transactions from binary logs, to detect the forks that the primary's last
- * saved transaction does not show. Each read makes MySQL scan one file. Used by the tailer's
- * thread.
+ * Reads single saved transactions from binary logs. Their commit times tie a server to the shard's
+ * log, where {@link PromotionCheck} ties it to other servers. Each read makes MySQL scan one file.
+ * Used by the tailer's thread.
  */
 final class AnchorCheck {
   @FunctionalInterface
@@ -69,110 +71,6 @@ final class AnchorCheck {
     return anchors;
   }
 
-  /** Throws unless the primary, which has purged {@code purged}, continues {@code state}. */
-  void checkAnchors(SourceState state, GtidSet purged)
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    checkKnownFork(purged);
-    Gtid last = state.lastGtid();
-    if (last != null && purged.contains(last)) {
-      checkPurgedAnchor(state, state.getLastAnchor());
-    }
-    for (Anchor anchor : state.anchors().transactions()) {
-      if (!anchor.gtid().equals(last) && !purged.contains(anchor.gtid())) {
-        checkAnchor(source, state, anchor);
-      }
-    }
-    if (last != null
-        && !purged.contains(last)
-        && guard.checkSource().servers().get(source).record().getUntrustedSet().contains(last)) {
-      // A reused GTID has the more exact cause.
-      checkRetainedAnchors(state);
-    }
-    new PromotionCheck(context, source, guard.checkSource()).checkSavedChanges(state, purged);
-  }
-
-  /** Throws if the server's binary log has another transaction under the GTID of an anchor. */
-  void checkRetainedAnchors(SourceState state)
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    GtidSet retained;
-    try (MysqlSession session = context.openSession(source)) {
-      retained = session.queryExecutedSet().subtract(session.queryPurgedSet());
-    }
-    for (Anchor anchor : state.anchors().transactions()) {
-      if (retained.contains(anchor.gtid())) {
-        checkAnchor(source, state, anchor);
-      }
-    }
-  }
-
-  /** Purging a reused GTID does not repair the primary. Rebuilding it does. */
-  private void checkKnownFork(GtidSet purged) throws SQLException, UnfollowableException {
-    String stopReason = context.applied().get().stopReason();
-    GtidSet reused = ResumeCheck.parseReusedSet(context.shard().getAddress(source), stopReason);
-    if (!reused.intersect(purged).isEmpty()) {
-      try (MysqlSession session = context.openSession(source)) {
-        if (!BinlogFiles.queryFiles(session).hasFirstFile()) {
-          throw new UnfollowableException(requireNonNull(stopReason));
-        }
-      }
-    }
-  }
-
-  /**
-   * A restored server can reuse its first lost GTIDs and then replicate the later ones, among them
-   * {@code anchor}. Its last local transaction before that is then newer than the anchor.
-   */
-  void checkLocalPredecessors(GtidEvent anchor)
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    if (!anchor.isReplicated()) {
-      return;
-    }
-    GtidSet retained;
-    try (MysqlSession session = context.openSession(source)) {
-      ServerState server = ServerState.query(session);
-      retained = server.getOwnTransactions().subtract(server.purged());
-    }
-    // Bisects the server's own GTIDs: purged ones, then local ones, then replicated ones.
-    long low = 1;
-    long high = retained.contains(anchor.gtid()) ? anchor.gtid().number() : low;
-    while (low < high) {
-      Gtid middle = new Gtid(anchor.gtid().source(), (low + high) >>> 1);
-      GtidEvent header =
-          retained.contains(middle) ? readTransaction(source, middle, (event, _) -> event) : null;
-      if (header != null && header.isReplicated()) {
-        high = middle.number();
-      } else if (header != null && header.commitMicros() > anchor.commitMicros()) {
-        throw ResumeCheck.createReuseError(context.shard().getAddress(source), middle);
-      } else {
-        low = middle.number() + 1;
-      }
-    }
-    Gtid predecessor = new Gtid(anchor.gtid().source(), Math.max(1, low - 1));
-    if (low > 1
-        && !retained.contains(predecessor)
-        && new PurgeCheck(context, source).hasPurgedUnobservedFiles()) {
-      throw new UnfollowableException(
-          "the primary %s was restored, and has purged the binary log of its transaction %s, whose GTID it may have reused, so a fork cannot be excluded"
-              .formatted(context.shard().getAddress(source), predecessor));
-    }
-  }
-
-  /** A server with the same transaction can stand in for the primary. */
-  private void checkPurgedAnchor(SourceState state, Anchor last)
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    List<Integer> servers = findOtherServers(last.gtid());
-    for (int server : servers) {
-      checkAnchor(server, state, last);
-    }
-    if (servers.isEmpty()
-        && !new PurgeCheck(context, source)
-            .excludesRestore(last, !state.anchors().isLastRetained())) {
-      throw new UnfollowableException(
-          "the primary %s may have been restored, and has purged the binary log of the last saved transaction %s, which no other server can send either, so a fork cannot be excluded"
-              .formatted(context.shard().getAddress(source), last.gtid()));
-    }
-  }
-
   /**
    * Passes an {@code XA PREPARE} that the primary has purged to {@code translator}, from another
    * server. If none has it, a later {@code XA COMMIT} stops the shard.
@@ -211,7 +109,7 @@ final class AnchorCheck {
           && other != null
           && !other.isRefusedBySource()
           && observation.problem() == null
-          && !observation.record().filtered().contains(gtid)
+          && !observation.record().missing().contains(gtid)
           && other.executed().contains(gtid)
           && !other.purged().contains(gtid)) {
         servers.add(server);
@@ -221,62 +119,82 @@ final class AnchorCheck {
   }
 
   /**
-   * Two transactions without an effect may share a GTID, as an errant one does with the empty
-   * transaction that an operator has injected for it.
+   * Throws if the server retains another transaction under an anchor's GTID but {@code excluded}.
    */
-  void checkAnchor(int server, SourceState state, Anchor anchor)
+  void checkAnchors(SourceState state, @Nullable Gtid excluded)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    GtidEvent event =
+    GtidSet retained;
+    try (MysqlSession session = context.openSession(source)) {
+      retained = session.queryExecutedSet().subtract(session.queryPurgedSet());
+    }
+    for (Anchor anchor : state.anchors().transactions()) {
+      if (retained.contains(anchor.gtid()) && !anchor.gtid().equals(excluded)) {
+        checkAnchor(state, anchor);
+      }
+    }
+  }
+
+  void checkAnchor(SourceState state, Anchor anchor)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    Optional<Boolean> hasOtherEffect =
         readTransaction(
-                server,
-                anchor.gtid(),
-                (header, dump) ->
-                    header.commitMicros() == anchor.commitMicros()
-                            || (!anchor.hasEffect() && !hasEffect(dump, state))
-                        ? Optional.of(header)
-                        : Optional.<GtidEvent>empty())
-            .orElse(null);
-    if (event == null && !isAppliedSeparately(server, anchor)) {
-      throw createReuseError(server, anchor.gtid());
-    } else if (event != null && server == source) {
-      checkLocalPredecessors(event);
+            source,
+            anchor.gtid(),
+            (header, dump) ->
+                header.commitMicros() == anchor.commitMicros()
+                    ? Optional.<Boolean>empty()
+                    : Optional.of(hasEffect(dump, state)));
+    if (hasOtherEffect.isPresent()) {
+      checkSubstitute(state, anchor, hasOtherEffect.get());
     }
   }
 
   /**
-   * Returns whether {@code server} has skipped {@code anchor}, and has its effect according to a
-   * server that logged it.
+   * Throws unless the server's transaction, which is another commit than {@code anchor}, leaves the
+   * same tables. So does an errant one for which an empty one was injected, if it changes nothing,
+   * or an empty one in place of DDL that was applied separately.
    */
-  boolean isAppliedSeparately(int server, Anchor anchor)
+  void checkSubstitute(SourceState state, Anchor anchor, boolean hasEffect)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    ServerState state = guard.checkSource().findState(server);
-    if (state != null
-        && context.monitor().getRecords().isSeparateDdl(state.uuid(), anchor.gtid())) {
-      SourceState saved = requireNonNull(context.applied().get().state());
-      if (!readTransaction(server, anchor.gtid(), (_, dump) -> hasEffect(dump, saved))) {
-        return true;
-      }
+    ServerState server = guard.checkSource().findState(source);
+    if (server == null) {
+      throw new IOException(context.shard().getAddress(source) + " does not answer");
     }
-    for (int other : findOtherServers(anchor.gtid())) {
-      if (state != null
-          && readTransaction(
-              other,
-              anchor.gtid(),
-              (header, _) -> header.commitMicros() == anchor.commitMicros())) {
-        return new ReplicaComparison(context, server, state.uuid(), other)
-            .isAppliedSeparately(anchor.gtid());
-      }
+    ServerRecords records = context.monitor().getRecords();
+    Gtid gtid = anchor.gtid();
+    boolean isAccepted = !hasEffect && !anchor.hasEffect();
+    if (hasEffect != anchor.hasEffect()) {
+      isAccepted =
+          state.context().attachedSet().contains(gtid)
+              ? isEqualToSavedCopy(anchor)
+              : records.getRecord(server.uuid()).getVerifiedSet().contains(gtid);
     }
-    return false;
+    if (!isAccepted) {
+      // Purging the transaction must not end the stop.
+      records.updateRecord(server.uuid(), record -> Verdict.MISSING.updateRecord(record, gtid));
+      throw ResumeCheck.createReuseError(
+          context.shard().getAddress(source), GtidSet.EMPTY.add(gtid));
+    }
   }
 
-  private UnfollowableException createReuseError(int server, Gtid gtid) {
-    UnfollowableException error =
-        ResumeCheck.createReuseError(context.shard().getAddress(source), gtid);
-    return server == source
-        ? error
-        : new UnfollowableException(
-            error.getMessage() + ", according to " + context.shard().getAddress(server));
+  /** No auditor has compared an anchor that precedes the first definitions. */
+  private boolean isEqualToSavedCopy(Anchor anchor)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    List<Verdict> verdicts = new ArrayList<>();
+    for (int other : findOtherServers(anchor.gtid())) {
+      if (readTransaction(
+          other, anchor.gtid(), (header, _) -> header.commitMicros() == anchor.commitMicros())) {
+        LogComparison.compareTransactions(
+            context,
+            source,
+            other,
+            GtidSet.EMPTY.add(anchor.gtid()),
+            Thread.currentThread()::isInterrupted,
+            result -> verdicts.add(result.verdict()));
+        break;
+      }
+    }
+    return verdicts.contains(Verdict.EQUAL);
   }
 
   /** Reads the transaction at which {@code dump} is. An untranslatable one counts as an effect. */

@@ -70,6 +70,13 @@ public record AppliedSource(
     return state == null ? GtidSet.EMPTY : state.executed();
   }
 
+  /** Returns the saved set with a transaction of which only the first rows are saved. */
+  public GtidSet getStartedSet() {
+    return (state == null || state.lastGtid() == null)
+        ? getSavedSet()
+        : getSavedSet().add(state.lastGtid());
+  }
+
   /** Returns the time of the last saved transaction or definitions. */
   public long getSavedThroughMillis() {
     return Math.max(

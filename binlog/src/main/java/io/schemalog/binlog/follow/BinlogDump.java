@@ -27,13 +27,11 @@ import org.jspecify.annotations.Nullable;
 import org.mariadb.jdbc.Statement;
 import org.mariadb.jdbc.client.Completion;
 import org.mariadb.jdbc.client.Context;
-import org.mariadb.jdbc.client.ReadableByteBuf;
 import org.mariadb.jdbc.client.socket.Reader;
 import org.mariadb.jdbc.client.socket.Writer;
 import org.mariadb.jdbc.client.util.ClosableLock;
 import org.mariadb.jdbc.export.ExceptionFactory;
 import org.mariadb.jdbc.message.ClientMessage;
-import org.mariadb.jdbc.message.server.ErrorPacket;
 
 /**
  * The events of a server's binary log, read with {@code COM_BINLOG_DUMP_GTID} on a connection of
@@ -50,6 +48,10 @@ final class BinlogDump {
   private static final int CANNOT_READ_BINLOG = 1236;
 
   private static final int CHECKSUM_BYTES = 4;
+  private static final int SQL_STATE_LENGTH = 6;
+
+  /** Of a larger event, only the head is in memory. */
+  private static final int MAX_BUFFERED_BYTES = 1 << 20;
 
   /** Marks an encoded GTID set whose sources have tags, in its first and eighth byte. */
   private static final long TAGGED_FORMAT = 1L << 56 | 1;
@@ -69,16 +71,16 @@ final class BinlogDump {
     }
   }
 
-  private final Reader reader;
-  private final Context context;
+  private final PacketInput packets;
+  private final byte[] buffer = new byte[16 << 10];
   private final CRC32 checksum = new CRC32();
   private boolean hasChecksums;
   private String fileName = "";
   private @Nullable FileHeader fileHeader;
   private BinlogEvent event = new BinlogEvent(new byte[0], 0, 0);
 
-  /** Null unless {@link #event} spans packets and is not finished. */
-  private @Nullable PacketInput packets;
+  /** Whether {@link #event} is read from the connection on demand, and is not finished. */
+  private boolean isStreaming;
 
   /** Requests all transactions but {@code excluded}. Only closing {@code session} ends the dump. */
   BinlogDump(MysqlSession session, GtidSet excluded) throws SQLException {
@@ -98,8 +100,7 @@ final class BinlogDump {
     org.mariadb.jdbc.Connection connection =
         session.getConnection().unwrap(org.mariadb.jdbc.Connection.class);
     connection.getClient().execute(request, false);
-    reader = requireNonNull(request.responseReader);
-    context = connection.getContext();
+    packets = new PacketInput(requireNonNull(request.responseReader));
   }
 
   /** Reads the header of the file {@code name}, and closes {@code session}. */
@@ -123,20 +124,26 @@ final class BinlogDump {
    */
   boolean readEvent() throws IOException, UnfollowableException {
     finishEvent();
-    ReadableByteBuf packet = reader.readReusablePacket();
-    int header = packet.getUnsignedByte();
+    int length = packets.startMessage() - 1;
+    byte[] array =
+        (length < buffer.length || length > MAX_BUFFERED_BYTES) ? buffer : new byte[length + 1];
+    var _ = packets.readNBytes(array, 0, length > MAX_BUFFERED_BYTES ? 1 : length + 1);
+    int offset = 1;
+    int header = array[0] & 0xFF;
     if (header == ERROR_HEADER) {
-      ErrorPacket error = new ErrorPacket(packet, context);
-      if (error.getErrorCode() == CANNOT_READ_BINLOG) {
-        throw new UnfollowableException("MySQL cannot send its binary log: " + error.getMessage());
+      EventReader error = new EventReader(array, offset, length);
+      int errorCode = error.readSize(2);
+      error.skip(SQL_STATE_LENGTH);
+      String message = error.readString(error.remaining());
+      if (errorCode == CANNOT_READ_BINLOG) {
+        throw new UnfollowableException("MySQL cannot send its binary log: " + message);
       }
-      throw new IOException(error.getMessage());
+      throw new IOException(message);
     } else if (header != OK_HEADER) {
       throw new EndOfLogException();
     }
-    if (packet.readableBytes() == PacketInput.MAX_PACKET_BYTES) {
-      packet.skip();
-      packets = new PacketInput(reader, packet);
+    if (length > MAX_BUFFERED_BYTES) {
+      isStreaming = true;
       checksum.reset();
       event =
           requireNonNull(
@@ -144,9 +151,6 @@ final class BinlogDump {
                   new CheckedInputStream(packets, checksum), hasChecksums ? CHECKSUM_BYTES : 0));
       return true;
     }
-    byte[] array = packet.buf();
-    int offset = packet.pos() + 1;
-    int length = packet.readableBytes() - 1;
     int type = array[offset + EventTypes.TYPE_OFFSET];
     if (type == EventTypes.ROTATE) {
       EventReader body =
@@ -182,14 +186,14 @@ final class BinlogDump {
     return event;
   }
 
-  /** Skips the event's unread bytes. An event of several packets is verified only by this. */
+  /** Skips the event's unread bytes. A large event is verified only by this. */
   void finishEvent() throws IOException, UnfollowableException {
-    if (packets == null) {
+    if (!isStreaming) {
       return;
     }
     event.skipRemainder();
     byte[] trailer = packets.readNBytes(CHECKSUM_BYTES + 1);
-    packets = null;
+    isStreaming = false;
     if (trailer.length != (hasChecksums ? CHECKSUM_BYTES : 0)) {
       throw new UnfollowableException("the length of an event differs from that of its packets");
     }

@@ -2,27 +2,36 @@ package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.source.MysqlSession;
 import java.sql.SQLException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 
 /**
  * The files of one server's binary log.
  *
- * @param names oldest first
+ * @param sizes in bytes by name, oldest first
  */
-record BinlogFiles(List<String> names) {
+record BinlogFiles(SequencedMap<String, Long> sizes) {
   static BinlogFiles queryFiles(MysqlSession session) throws SQLException {
-    return new BinlogFiles(
-        session.queryRows("SHOW BINARY LOGS").stream().map(List::getFirst).toList());
+    SequencedMap<String, Long> sizes = new LinkedHashMap<>();
+    for (List<String> row : session.queryRows("SHOW BINARY LOGS")) {
+      sizes.put(row.get(0), Long.valueOf(row.get(1)));
+    }
+    return new BinlogFiles(sizes);
+  }
+
+  String getFirstName() {
+    return sizes.sequencedKeySet().getFirst();
   }
 
   /** Returns whether no file was purged, so that {@code gtid_purged} is from a dump or a clone. */
   boolean hasFirstFile() {
-    return parseNumber(names.getFirst()) == 1;
+    return parseNumber(getFirstName()) == 1;
   }
 
-  /** Returns whether the oldest file is the successor of the file {@code name}. */
-  boolean startsAfter(String name) {
-    return parseNumber(names.getFirst()) == parseNumber(name) + 1;
+  /** Returns by how much the oldest file's number exceeds that of the file {@code name}. */
+  long countFilesAfter(String name) {
+    return parseNumber(getFirstName()) - parseNumber(name);
   }
 
   private static long parseNumber(String name) {

@@ -44,6 +44,10 @@ public final class LeaderTakeover {
   private final NodeName name;
   private final RpcClient<ControlRequest, ControlResponse> peers;
   private int betterCheckCount;
+  private int handoverCount;
+
+  /** The length of the list of MySQL servers when this member last became the leader. */
+  private int followedServerCount;
 
   /** Whether this member has led, and has not since reached all servers that the leader does. */
   private boolean mayBeCutOff;
@@ -61,6 +65,7 @@ public final class LeaderTakeover {
 
   public void recordLeadership() {
     mayBeCutOff = true;
+    followedServerCount = shard.countServers();
   }
 
   public boolean mayLead() {
@@ -69,6 +74,11 @@ public final class LeaderTakeover {
 
   private void checkLeader() {
     ReplicatedLog log = context.log();
+    if (log.role() == Role.PRIMARY && followedServerCount != shard.countServers()) {
+      // A term has threads for a fixed number of servers.
+      int successor = (name.member() + 1 + handoverCount++ % 2) % NodeName.MEMBER_COUNT;
+      var _ = peers.call(name, new ControlRequest.TransferLeadership(successor), CALL_TIMEOUT);
+    }
     if (log.role() != Role.REPLICA || log.leader() == ReplicatedLog.NO_MEMBER) {
       betterCheckCount = 0;
       context.loop().schedule(CHECK_INTERVAL, this::checkLeader);
@@ -123,15 +133,17 @@ public final class LeaderTakeover {
         .toList();
   }
 
-  private static boolean canSave(List<ServerState> states) {
+  private boolean canSave(List<ServerState> states) {
     return states.stream()
         .filter(ServerState::isWritable)
         .anyMatch(primary ->
             states.stream()
-                .anyMatch(replica ->
-                    primary.uuid().equals(replica.sourceUuid())
-                        && replica.isApplying()
-                        && replica.isUsableReplica()));
+                    .filter(replica ->
+                        primary.uuid().equals(replica.sourceUuid())
+                            && replica.isApplying()
+                            && replica.isUsableReplica())
+                    .count()
+                >= shard.getConfirmationCount());
   }
 
   /** Returns the states of those of {@code servers} that answer. */

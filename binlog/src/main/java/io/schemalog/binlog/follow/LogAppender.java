@@ -69,6 +69,11 @@ final class LogAppender {
     capacity.release(MAX_UNAPPLIED_BYTES);
   }
 
+  /** Returns whether every appended record is applied. */
+  boolean isApplied() {
+    return capacity.availablePermits() == MAX_UNAPPLIED_BYTES;
+  }
+
   private void proposeQueued() {
     if (!term.isActive() || term.waitUnlessProposable(this::proposeQueued)) {
       return;

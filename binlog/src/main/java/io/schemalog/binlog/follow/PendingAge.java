@@ -33,8 +33,7 @@ final class PendingAge {
   synchronized long computeNanos(Topology topology, int source, GtidSet saved) {
     for (Sample sample : samples) {
       GtidSet unsaved = sample.executed().subtract(saved);
-      if (!unsaved.isEmpty()
-          && topology.findReplicaSet(source, durable -> durable.containsAll(unsaved)) == null) {
+      if (!unsaved.isEmpty() && !topology.getReplicatedSet(source).containsAll(unsaved)) {
         return System.nanoTime() - sample.timeNanos();
       }
     }

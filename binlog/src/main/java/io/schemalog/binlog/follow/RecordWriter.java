@@ -6,12 +6,22 @@ import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.protocol.control.ControlRequest.WriteRecord;
 import io.schemalog.protocol.control.SystemRecord;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Logs the leader's {@link ServerRecords}, for snapshots and later leaders. Thread-safe. */
+/** Logs the leader's {@link ServerRecords} for later leaders. Thread-safe. */
 final class RecordWriter {
+  private static final Logger LOG = LoggerFactory.getLogger(RecordWriter.class);
   private static final long POLL_INTERVAL_MILLIS = 5;
+
+  /** A later leader repeats the comparisons of this long, if the servers still can send them. */
+  private static final Duration SAVE_INTERVAL = Duration.ofMillis(200);
+
+  /** The GTID sets of a fleet that has had many primaries are long. */
+  private static final int MAX_BYTES_PER_SECOND = 4 << 10;
 
   private final ServerRecords records;
   private final Supplier<SystemRecords> applied;
@@ -25,9 +35,24 @@ final class RecordWriter {
   }
 
   /** Called once all entries of earlier terms are applied. */
-  void loadRecords() {
-    records.loadRecords(applied.get());
-    loggedValue = records.toBytes();
+  void loadRecords(AppliedSource source) {
+    records.loadRecords(applied.get(), source.getStartedSet(), source.attachedIndex());
+    SystemRecord logged = applied.get().find(ServerRecords.KEY);
+    loggedValue = logged == null ? loggedValue : logged.value();
+  }
+
+  void saveUntilInterrupted() {
+    try {
+      while (true) {
+        Thread.sleep(
+            Math.max(SAVE_INTERVAL.toMillis(), 1_000L * loggedValue.length / MAX_BYTES_PER_SECOND));
+        saveRecords();
+      }
+    } catch (UnfollowableException e) {
+      LOG.error("cannot log the records of the MySQL servers", e);
+    } catch (InterruptedException _) {
+      // The term has ended.
+    }
   }
 
   /** Logs the records if they have changed, and waits until that is applied. */

@@ -10,13 +10,10 @@ import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.cluster.Address;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a server's binary log continues the shard's log. */
 final class ResumeCheck {
-  private static final String REUSE_TEXT =
-      "has another transaction than the saved one under the GTID ";
 
   private ResumeCheck() {}
 
@@ -51,16 +48,12 @@ final class ResumeCheck {
     return last == null || purged.contains(last) ? null : last;
   }
 
-  static UnfollowableException createReuseError(Address address, Gtid gtid) {
-    return createForkError(address, REUSE_TEXT + gtid);
-  }
-
-  /** Returns the GTID if {@code stopReason} is exactly a reuse error of {@code address}. */
-  static GtidSet parseReusedSet(Address address, @Nullable String stopReason) {
-    String prefix = String.valueOf(createForkError(address, REUSE_TEXT).getMessage());
-    return stopReason != null && stopReason.matches(Pattern.quote(prefix) + "\\S+")
-        ? GtidSet.parse(stopReason.substring(prefix.length()))
-        : GtidSet.EMPTY;
+  static UnfollowableException createReuseError(Address address, GtidSet gtids) {
+    return createForkError(
+        address,
+        "has another transaction than the saved one under the GTID "
+            + gtids
+            + ", or has filtered or skipped a part of it");
   }
 
   static UnfollowableException createForkError(Address address, String difference) {

@@ -1,47 +1,57 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.follow.ContinuityCheck.Continuity;
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.ServerRecord;
-import io.schemalog.binlog.topology.ServerRecord.LogFile;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
-import io.schemalog.binlog.topology.Topology.Observation;
 import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.rpc.Deadline;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Maintains one server's {@link ServerRecord} while a verified primary is followed: it resolves the
- * untrusted transactions, and records the newest binary log file. Runs on a thread of its own.
+ * Maintains one server's {@link ServerRecord} while a verified primary is followed. One thread
+ * compares every transaction as the server logs it. Saving waits for that, so a second thread
+ * handles those whose comparison may have to search old files.
  */
 final class ServerAuditor {
   private static final Logger LOG = LoggerFactory.getLogger(ServerAuditor.class);
-  private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-  private static final Duration FILE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration START_INTERVAL = Duration.ofMillis(20);
+  private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
   private static final int MAX_DOUBLING_COUNT = 10;
+  private static final int MIN_REPORTED_FAILURE_COUNT = 5;
+
+  /** The primary and the connection to the server during which results are valid. */
+  private record Scope(VerifiedSource source, long connectionNumber) {}
+
+  @FunctionalInterface
+  private interface Audit {
+    void runAudit(Scope scope)
+        throws IOException, SQLException, UnfollowableException, InterruptedException;
+  }
 
   private final TailerContext context;
   private final ServerRecords records;
   private final int server;
 
-  /** What has failed a comparison during the current session. */
-  private GtidSet failed = GtidSet.EMPTY;
+  /** What the server had before the primary did. */
+  private volatile GtidSet deferred = GtidSet.EMPTY;
 
-  private Deadline recheckDue = Deadline.after(Duration.ZERO);
+  private volatile @Nullable String problem;
   private int failureCount;
-
-  /** The errant transactions that the current session has read. */
-  private GtidSet inspected = GtidSet.EMPTY;
 
   ServerAuditor(TailerContext context, int server) {
     this.context = context;
@@ -49,37 +59,53 @@ final class ServerAuditor {
     this.server = server;
   }
 
-  /** One pass of an auditor. */
-  @FunctionalInterface
-  interface Audit {
-    void runPass() throws IOException, SQLException, UnfollowableException, InterruptedException;
+  void auditNewTransactions() {
+    repeatAudit(
+        this::compareContinuously,
+        failure ->
+            problem =
+                ++failureCount < MIN_REPORTED_FAILURE_COUNT
+                    ? null
+                    : "its binary log cannot be compared: " + failure);
   }
 
-  void auditUntilInterrupted() {
-    repeatAudit(context, server, this::auditConnection);
+  void auditDeferredTransactions() {
+    repeatAudit(this::compareDeferred, _ -> {});
   }
 
-  /**
-   * Runs {@code audit} of {@code server} until the thread is interrupted, and logs its failures.
-   */
-  static void repeatAudit(TailerContext context, int server, Audit audit) {
+  /** Returns why the comparison, for which saving waits, keeps failing, or null. */
+  @Nullable String findProblem() {
+    return problem;
+  }
+
+  /** Runs {@code audit} in each scope until the thread is interrupted, and logs its failures. */
+  private void repeatAudit(Audit audit, Consumer<String> onFailure) {
     String lastFailure = "";
     try {
       while (true) {
+        Thread.sleep(START_INTERVAL);
+        VerifiedSource source = context.progress().getVerifiedSource();
+        Scope scope =
+            source == null ? null : new Scope(source, context.getConnectionNumber(server));
+        if (scope == null || !isCurrent(scope)) {
+          context.monitor().awaitChange(context.monitor().getTopology());
+          continue;
+        }
         try {
-          context.recordWriter().saveRecords();
-          audit.runPass();
-          Thread.sleep(CHECK_INTERVAL);
+          audit.runAudit(scope);
         } catch (IOException | SQLException | UnfollowableException | RuntimeException e) {
           String failure = TopologyMonitor.describeFailure(e);
-          if (!failure.equals(lastFailure)) {
-            LOG.info(
-                "cannot check the binary log of {}: {}",
-                context.shard().getAddress(server),
-                failure);
+          if (isCurrent(scope)) {
+            if (!failure.equals(lastFailure)) {
+              LOG.info(
+                  "cannot compare the binary log of {}: {}",
+                  context.shard().getAddress(server),
+                  failure);
+            }
+            lastFailure = failure;
+            onFailure.accept(failure);
+            Thread.sleep(RETRY_DELAY);
           }
-          lastFailure = failure;
-          Thread.sleep(RETRY_DELAY);
         }
       }
     } catch (InterruptedException _) {
@@ -87,147 +113,142 @@ final class ServerAuditor {
     }
   }
 
-  /** Returns when the server or the primary may have changed. */
-  private void auditConnection()
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    VerifiedSource source = context.progress().getVerifiedSource();
-    long connectionNumber =
-        context.monitor().getTopology().servers().get(server).connectionNumber();
-    if (source == null || !isCurrent(source, connectionNumber)) {
-      return;
-    }
-    BooleanSupplier isCancelled = () -> !isCurrent(source, connectionNumber);
-    context.progress().setAuditedConnection(server, connectionNumber);
-    failed = GtidSet.EMPTY;
-    failureCount = 0;
-    inspected = GtidSet.EMPTY;
-    try (MysqlSession session = context.openSession(server)) {
-      String uuid = session.queryValue("SELECT @@server_uuid");
-      String recordedFile = "";
-      Deadline fileDue = Deadline.after(Duration.ZERO);
-      while (!isCancelled.getAsBoolean()) {
-        if (fileDue.hasPassed()) {
-          if (!session.queryValue("SHOW BINARY LOG STATUS").equals(recordedFile)) {
-            recordedFile = recordLogFile(context, server, source);
-          }
-          fileDue = Deadline.after(FILE_INTERVAL);
-        }
-        // Every replica's untrusted transactions are logged before this one can confirm them.
-        context.recordWriter().saveRecords();
-        resolveUntrusted(session, uuid, source.server(), isCancelled);
-        Thread.sleep(CHECK_INTERVAL);
-      }
-    }
-  }
-
-  private boolean isCurrent(VerifiedSource source, long connectionNumber) {
-    Observation observation = context.monitor().getTopology().servers().get(server);
+  private boolean isCurrent(Scope scope) {
+    Topology.Observation observation = context.monitor().getTopology().servers().get(server);
     return !Thread.currentThread().isInterrupted()
-        && context.isFollowed(source)
+        && context.isFollowed(scope.source())
         && observation.state() != null
-        && observation.connectionNumber() == connectionNumber;
+        && observation.connectionNumber() == scope.connectionNumber();
   }
 
-  /** Records the newest file of {@code server} if {@code source} is followed. Returns its name. */
-  static String recordLogFile(TailerContext context, int server, VerifiedSource source)
-      throws IOException, SQLException, UnfollowableException {
+  private void compareContinuously(Scope scope)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    int source = scope.source().server();
     try (MysqlSession session = context.openSession(server)) {
-      String name = session.queryValue("SHOW BINARY LOG STATUS");
-      LogFile file =
-          new LogFile(
-              name,
-              BinlogDump.readFileHeader(context.openSession(server), name).epochSecond(),
-              session.queryStatus("Com_reset"));
-      String uuid = session.queryValue("SELECT @@server_uuid");
-      if (context.isFollowed(source)) {
-        context.monitor().getRecords().updateRecord(uuid, record -> record.withLogFile(file));
+      ContinuityCheck check = new ContinuityCheck(context, server, session);
+      if (check.getUuid().equals(scope.source().uuid())) {
+        problem = null;
+        markPrimary(check, scope);
+        return;
       }
-      return name;
+      check.updateRecord(
+          check.readContinuity(), /* hasWitness= */ true, context.findPurgedSet(source));
+      ServerRecord record = records.getRecord(check.getUuid());
+      GtidSet purged = session.queryPurgedSet();
+      GtidSet errant = session.queryExecutedSet();
+      try (MysqlSession primary = context.openSession(source)) {
+        errant = errant.subtract(primary.queryExecutedAndOwnedSet());
+        purged = purged.addAll(primary.queryPurgedSet());
+      }
+      deferred = errant;
+      GtidSet skipped = record.compared().addAll(record.missing()).addAll(errant).addAll(purged);
+      try (LogComparison comparison =
+          new LogComparison(context, server, source, skipped, () -> !isCurrent(scope))) {
+        do {
+          for (Deadline checkDue = Deadline.after(CHECK_INTERVAL); !checkDue.hasPassed(); ) {
+            recordResult(check.getUuid(), comparison.compareNext(), scope);
+          }
+          failureCount = 0;
+          problem = null;
+        } while (advanceMark(check, source));
+      }
     }
   }
 
-  private void resolveUntrusted(
-      MysqlSession session, String uuid, int source, BooleanSupplier isCancelled)
+  /** After a break, the tailer connects again and decides. */
+  private void markPrimary(ContinuityCheck check, Scope scope)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    while (isCurrent(scope)) {
+      if (check.readContinuity() == Continuity.INTACT) {
+        check.updateRecord(Continuity.INTACT, /* hasWitness= */ false, GtidSet.EMPTY);
+      }
+      Thread.sleep(CHECK_INTERVAL);
+    }
+  }
+
+  /** Returns false if the comparison must start again. */
+  private boolean advanceMark(ContinuityCheck check, int source)
       throws IOException, SQLException, UnfollowableException {
-    ServerRecord record = records.getRecord(uuid);
-    Topology topology = context.monitor().getTopology();
-    ServerState primary = topology.findState(source);
-    if ((record.getUntrustedSet().isEmpty() && record.findProblem() == null) || primary == null) {
+    Continuity continuity = check.readContinuity();
+    check.updateRecord(continuity, /* hasWitness= */ true, context.findPurgedSet(source));
+    return continuity == Continuity.INTACT;
+  }
+
+  private void recordResult(String uuid, LogComparison.@Nullable Result result, Scope scope) {
+    if (result == null || !isCurrent(scope)) {
       return;
+    } else if (result.verdict() == Verdict.UNKNOWN) {
+      addDeferred(result.gtid());
     }
-    // Read after the record, so that it lacks the record's transactions only after a restore.
-    ServerState state = ServerState.query(session);
-    trustTransactions(uuid, record.getUntrustedSet().subtract(state.executed()));
-    GtidSet divergent = record.divergent();
-    if (!divergent.isEmpty()
-        && (!state.executed().containsAll(divergent)
-            || (state.purged().containsAll(divergent)
-                && BinlogFiles.queryFiles(session).hasFirstFile()))) {
-      records.updateRecord(uuid, current -> current.removeDivergent(divergent));
-    }
-    if (server != source) {
-      resolveErrant(
-          state,
-          record.unverified().intersect(state.getOwnTransactions()).subtract(primary.executed()),
-          source,
-          isCancelled);
-    }
-    if (!failed.isEmpty() && recheckDue.hasPassed()) {
-      // A replica that has skipped DDL passes once it has the primary's definitions.
-      failed = GtidSet.EMPTY;
-    }
-    GtidSet incomparable =
-        server == source ? state.executed() : state.purged().addAll(primary.purged());
-    trustTransactions(
-        uuid, record.unverified().subtract(record.filtered()).intersect(incomparable));
-    GtidSet purged = record.filtered().intersect(state.purged());
-    if (!purged.isEmpty() && BinlogFiles.queryFiles(session).hasFirstFile()) {
-      trustTransactions(uuid, purged);
-    }
-    GtidSet selected =
-        record
-            .getUntrustedSet()
-            .intersect(state.executed())
-            .intersect(primary.executed())
-            .subtract(incomparable)
-            .subtract(failed);
-    if (!selected.isEmpty() && state.isUsableReplica()) {
-      GtidSet different =
-          new ReplicaComparison(context, server, uuid, source)
-              .compareTransactions(
-                  selected, gtid -> trustTransactions(uuid, GtidSet.EMPTY.add(gtid)), isCancelled);
-      if (failed.isEmpty() && !different.isEmpty()) {
+    records.updateRecord(uuid, record -> result.verdict().updateRecord(record, result.gtid()));
+  }
+
+  private synchronized void addDeferred(Gtid gtid) {
+    deferred = deferred.add(gtid);
+  }
+
+  private void compareDeferred(Scope scope)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
+    int source = scope.source().server();
+    boolean hasErrantRows = false;
+    int recheckCount = 0;
+    Deadline recheckDue = Deadline.after(Duration.ZERO);
+    for (; isCurrent(scope); Thread.sleep(CHECK_INTERVAL)) {
+      Topology topology = context.monitor().getTopology();
+      ServerState state = topology.findState(server);
+      ServerState primary = topology.findState(source);
+      if (state == null || primary == null || state.uuid().equals(primary.uuid())) {
+        continue;
+      }
+      ServerRecord record = records.getRecord(state.uuid());
+      GtidSet retained = state.executed().subtract(state.purged()).subtract(record.compared());
+      GtidSet comparable = retained.intersect(primary.executed()).subtract(primary.purged());
+      GtidSet unapplied = comparable.intersect(record.missing());
+      GtidSet selected = comparable.intersect(deferred).subtract(unapplied);
+      if (unapplied.isEmpty()) {
+        recheckCount = 0;
+        recheckDue = Deadline.after(Duration.ZERO);
+      } else if (recheckDue.hasPassed()) {
+        selected = selected.addAll(unapplied);
         recheckDue =
             Deadline.after(
-                RETRY_DELAY.multipliedBy(1L << Math.min(++failureCount, MAX_DOUBLING_COUNT)));
+                RETRY_DELAY.multipliedBy(1L << Math.min(recheckCount++, MAX_DOUBLING_COUNT)));
       }
-      failed = failed.addAll(different);
-      records.updateRecord(uuid, current -> current.addFiltered(different));
+      if (!selected.isEmpty()) {
+        LogComparison.compareTransactions(
+            context,
+            server,
+            source,
+            selected,
+            () -> !isCurrent(scope),
+            result -> recordResult(state.uuid(), result, scope));
+      }
+      GtidSet errant =
+          retained.intersect(deferred).selectOrigin(state.uuid()).subtract(primary.executed());
+      hasErrantRows = !errant.isEmpty() && (hasErrantRows || !acceptErrant(state, errant, scope));
     }
   }
 
   /**
-   * Reads the transactions that the primary lacks, since it may get their GTIDs only after a purge.
+   * Accepts the server's own transactions {@code errant}, such as a {@code FLUSH}, up to the first
+   * that may change rows. The primary may get their GTIDs only after they are purged.
    */
-  private void resolveErrant(
-      ServerState state, GtidSet errant, int source, BooleanSupplier isCancelled)
+  private boolean acceptErrant(ServerState state, GtidSet errant, Scope scope)
       throws IOException, SQLException, UnfollowableException {
-    records.updateRecord(
-        state.uuid(), record -> record.addDivergent(errant.intersect(state.purged())));
-    GtidSet unread = errant.subtract(state.purged()).subtract(inspected);
-    if (!unread.isEmpty()) {
-      trustTransactions(
-          state.uuid(),
-          new ReplicaComparison(context, server, state.uuid(), source)
-              .selectHarmless(unread, isCancelled));
-      inspected = inspected.addAll(unread);
-    }
-  }
-
-  private void trustTransactions(String uuid, GtidSet set) {
-    if (!set.isEmpty()) {
-      records.updateRecord(uuid, record -> record.removeTransactions(set));
-      context.monitor().requestExecutedSets();
-    }
+    ServerFacts facts = context.createFacts(server);
+    TransactionJudge judge = new TransactionJudge(context, facts, facts);
+    return SummaryReader.visitTransactions(
+        context.shard().getConnector(server, TailSession.SILENCE_TIMEOUT),
+        context.shard().getDatabase(),
+        errant,
+        () -> !isCurrent(scope),
+        summary -> {
+          if (judge.mayChangeRows(summary)) {
+            return false;
+          }
+          recordResult(
+              state.uuid(), new LogComparison.Result(summary.getGtid(), Verdict.EQUAL), scope);
+          return true;
+        });
   }
 }

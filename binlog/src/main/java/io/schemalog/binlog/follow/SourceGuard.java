@@ -10,7 +10,6 @@ import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.rpc.Deadline;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,7 +31,7 @@ final class SourceGuard {
   /** Null unless there is a second primary. Until it passes, nothing is saved. */
   private @Nullable Deadline switchoverEnd;
 
-  /** A replica's executed set, which usually covers many further transactions. */
+  /** What the replicas have confirmed, which usually covers many further transactions. */
   private GtidSet replicated = GtidSet.EMPTY;
 
   SourceGuard(TailerContext context, int source, boolean isAttaching) {
@@ -74,9 +73,13 @@ final class SourceGuard {
   /** Lets the auditors compare the other servers with the source. */
   void markVerified() throws IOException, UnfollowableException, InterruptedException {
     String uuid = requireNonNull(checkSource().findState(source)).uuid();
+    monitor.getRecords().startFollowing(uuid, context.applied().get().getStartedSet());
+    // A later leader must know from which server the next transactions were saved.
+    context.recordWriter().saveRecords();
     context
         .progress()
         .setVerifiedSource(new TailerProgress.VerifiedSource(source, uuid, connectionNumber));
+    monitor.requestStates();
   }
 
   private void checkSecondPrimary(Topology topology) throws UnfollowableException {
@@ -93,8 +96,8 @@ final class SourceGuard {
   }
 
   /**
-   * Waits until a replica has executed {@code gtid}. The source has synced it, or it would not have
-   * sent it, so two servers then have it.
+   * Waits until enough replicas have {@code gtid} as the source has it. The source has synced it,
+   * or it would not have sent it.
    *
    * @param ddl shown as pending, or null
    * @param ageNanos how long {@code gtid} is known to have waited already
@@ -102,20 +105,24 @@ final class SourceGuard {
   void awaitMajority(Gtid gtid, @Nullable String ddl, long ageNanos)
       throws IOException, UnfollowableException, InterruptedException {
     if (switchoverEnd != null || ddl != null || !replicated.contains(gtid)) {
-      boolean hasWaited = ageNanos > 0 && !checkSource().isOnReplica(source, gtid);
-      awaitMajority(executed -> executed.contains(gtid), ddl, hasWaited ? ageNanos : 0);
+      boolean hasWaited = ageNanos > 0 && !checkSource().getReplicatedSet(source).contains(gtid);
+      awaitMajority(GtidSet.EMPTY.add(gtid), ddl, hasWaited ? ageNanos : 0);
     }
   }
 
-  void awaitMajority(Predicate<GtidSet> test, @Nullable String ddl, long ageNanos)
+  /** What precedes the first definitions is not compared. */
+  void awaitMajority(GtidSet gtids, @Nullable String ddl, long ageNanos)
       throws IOException, UnfollowableException, InterruptedException {
     Deadline fastPollEnd = Deadline.after(FAST_POLL_DURATION);
-    context.progress().setPending(new TailerProgress.Pending(System.nanoTime() - ageNanos, ddl));
+    context
+        .progress()
+        .setPending(new TailerProgress.Pending(gtids, System.nanoTime() - ageNanos, ddl));
     try {
       while (true) {
         Topology topology = checkSource();
-        GtidSet executed = topology.findReplicaSet(source, test);
-        if (executed != null && switchoverEnd == null) {
+        GtidSet executed =
+            isAttaching ? topology.getDurableSet(source) : topology.getConfirmedSet(source);
+        if (executed.containsAll(gtids) && switchoverEnd == null) {
           replicated = executed;
           return;
         }

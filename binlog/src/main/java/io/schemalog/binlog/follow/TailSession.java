@@ -19,12 +19,14 @@ import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.control.ControlRequest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -54,8 +56,8 @@ final class TailSession {
   /** Transactions without an effect, such as a former replica's own, that precede the anchor. */
   private final List<SourceRecord> deferredRecords = new ArrayList<>();
 
-  /** The other servers whose history has been compared with the saved one. */
-  private final Set<Integer> checkedOrigins = new HashSet<>();
+  /** The UUIDs of the other servers whose history has been compared with the saved one. */
+  private final Set<String> checkedOrigins = new HashSet<>();
 
   private @Nullable Gtid previousGtid;
 
@@ -102,9 +104,10 @@ final class TailSession {
               - System.nanoTime();
       GtidSet purged = session.queryPurgedSet();
       anchor = ResumeCheck.checkSets(start, session.queryExecutedAndOwnedSet(), purged, address);
-      guard.checkSource();
+      new PromotionCheck(context, source, guard.checkSource())
+          .checkTransactions(context.applied().get().getStartedSet());
       AnchorCheck check = new AnchorCheck(context, source, guard);
-      check.checkAnchors(start, purged);
+      check.checkAnchors(start, /* excluded= */ anchor);
       for (Gtid prepared : start.context().preparedXa().values()) {
         if (purged.contains(prepared) && !start.getResumeSet().contains(prepared)) {
           check.readPreparedXa(prepared, translator);
@@ -129,7 +132,10 @@ final class TailSession {
           } else {
             clearStopIfCurrent(executed);
           }
-          recordRetention(guard.checkSource());
+          if (anchor == null && !translator.isInsideTransaction()) {
+            appendInvalidations(translator);
+          }
+          guard.checkSource();
         }
       } finally {
         // An orderly close would first read what the server is still sending.
@@ -178,15 +184,13 @@ final class TailSession {
 
   private void checkAnchor(GtidEvent event, BinlogDump dump)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    boolean hasNoEffect = skipsEvents && !start.getLastAnchor().hasEffect();
-    if (event.commitMicros() != start.lastCommitMicros()
-        && (!hasNoEffect || new AnchorCheck(context, source, guard).hasEffect(dump, start))
-        && !(skipsEvents
-            && new AnchorCheck(context, source, guard)
-                .isAppliedSeparately(source, start.getLastAnchor()))) {
-      throw ResumeCheck.createReuseError(address, event.gtid());
+    if (event.commitMicros() != start.lastCommitMicros()) {
+      if (!skipsEvents) {
+        throw ResumeCheck.createReuseError(address, GtidSet.EMPTY.add(event.gtid()));
+      }
+      AnchorCheck check = new AnchorCheck(context, source, guard);
+      check.checkSubstitute(start, start.getLastAnchor(), check.hasEffect(dump, start));
     }
-    new AnchorCheck(context, source, guard).checkLocalPredecessors(event);
     anchor = null;
     guard.markVerified();
   }
@@ -194,7 +198,7 @@ final class TailSession {
   /** A replica does not preserve the commit order of changes outside InnoDB. */
   private void checkReorderedAnchor(Gtid gtid)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    new AnchorCheck(context, source, guard).checkAnchor(source, start, start.getLastAnchor());
+    new AnchorCheck(context, source, guard).checkAnchor(start, start.getLastAnchor());
     reorderedAnchor = gtid;
     anchor = null;
     guard.markVerified();
@@ -257,6 +261,18 @@ final class TailSession {
     }
   }
 
+  private void appendInvalidations(BinlogTranslator translator)
+      throws UnfollowableException, InterruptedException {
+    Queue<ControlRequest.InvalidateTable> requests = context.progress().getInvalidations();
+    for (ControlRequest.InvalidateTable request; (request = requests.poll()) != null; ) {
+      SchemaChange change = translator.invalidateTable(request.changeId(), request.table());
+      if (change != null) {
+        context.appender().append(new LogRecord.SchemaChanged(change));
+        context.appender().awaitApplied();
+      }
+    }
+  }
+
   /** Returns 0 for a transaction after the connection, whose age {@link PendingAge} measures. */
   private long computeAgeNanos(SourceTransaction transaction) {
     return transaction.commitMicros() > 0 && initialSet.contains(transaction.gtid())
@@ -268,57 +284,38 @@ final class TailSession {
 
   /**
    * A demoted primary relays its successor's writes before a poll shows the switchover, so the
-   * successor's history is checked before its first transaction is saved.
+   * successor is checked like a promoted server before its first transaction is saved.
    */
   private void checkOrigin(Gtid gtid)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    if (previousGtid == null || !previousGtid.source().equals(gtid.source())) {
-      Topology topology = guard.checkSource();
-      for (int server = 0; server < topology.servers().size(); server++) {
-        ServerState state = topology.findState(server);
-        if (server != source
-            && state != null
-            && gtid.source().startsWith(state.uuid())
-            && topology.servers().get(server).problem() == null
-            && checkedOrigins.add(server)) {
-          context.appender().awaitApplied();
-          new AnchorCheck(context, server, guard)
-              .checkRetainedAnchors(requireNonNull(context.applied().get().state()));
+    String uuid = gtid.source().split(":", 2)[0];
+    Topology topology = guard.checkSource();
+    if ((previousGtid == null || !previousGtid.source().startsWith(uuid))
+        && !uuid.equals(requireNonNull(topology.findState(source)).uuid())
+        && !checkedOrigins.contains(uuid)) {
+      int origin = topology.findServer(uuid);
+      if ((origin != Topology.NO_SERVER || context.monitor().getRecords().hasRecord(uuid))
+          && mayRelay(uuid)) {
+        if (origin == Topology.NO_SERVER) {
+          throw new IOException("it relays " + gtid + " from a server that does not answer");
         }
+        context.appender().awaitApplied();
+        AppliedSource applied = context.applied().get();
+        new PromotionCheck(context, origin, topology).checkTransactions(applied.getStartedSet());
+        new AnchorCheck(context, origin, guard)
+            .checkAnchors(requireNonNull(applied.state()), /* excluded= */ null);
+        checkedOrigins.add(uuid);
       }
     }
     previousGtid = gtid;
   }
 
-  /** Logs whether the server, whose history is verified, has purged the last saved transaction. */
-  private void recordRetention(Topology topology)
-      throws IOException, SQLException, UnfollowableException, InterruptedException {
-    GtidSet purged = requireNonNull(topology.findState(source)).purged();
-    if (anchor == null && findRetentionChange(purged) != null) {
-      context.appender().awaitApplied();
-      SourceRecord record = findRetentionChange(purged);
-      if (record != null) {
-        var _ =
-            ServerAuditor.recordLogFile(
-                context, source, requireNonNull(context.progress().getVerifiedSource()));
-        context.recordWriter().saveRecords();
-        context.appender().append(new LogRecord.Followed(record));
-      }
+  /** Otherwise the server is the primary, and {@code uuid} one of its predecessors. */
+  private boolean mayRelay(String uuid) throws SQLException {
+    try (MysqlSession session = context.openSession(source)) {
+      ServerState state = ServerState.query(session);
+      return !state.isWritable() || uuid.equals(state.sourceUuid());
     }
-  }
-
-  private @Nullable SourceRecord findRetentionChange(GtidSet purged) {
-    AppliedSource applied = context.applied().get();
-    SourceState state = requireNonNull(applied.state());
-    Gtid last = state.lastGtid();
-    // The record would end a stop, or the incomplete transaction.
-    if (last == null || applied.stopReason() != null || state.isInsideTransaction()) {
-      return null;
-    }
-    boolean isRetained = !purged.contains(last);
-    return isRetained == state.anchors().isLastRetained()
-        ? null
-        : state.createRetentionRecord(isRetained);
   }
 
   /** A saved transaction also ends a stop, so this matters only while MySQL is idle. */

@@ -1,7 +1,10 @@
 package io.schemalog.binlog.follow;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.schema.FirstDefinitions;
 import io.schemalog.binlog.source.GtidSet;
@@ -19,7 +22,7 @@ import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
-import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogReader;
@@ -49,9 +52,11 @@ public final class Tailer implements AutoCloseable {
   static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
 
   private static final int MAX_REASON_LENGTH = 2_000;
+  private static final String NO_PRIMARY_REASON = "no MySQL server that answers is a primary";
 
   private final TailerContext context;
   private final List<Thread> threads = new ArrayList<>();
+  private final List<ServerAuditor> auditors = new ArrayList<>();
 
   /** {@code applied} and {@code history} must reflect an entry before its proposal completes. */
   public Tailer(
@@ -79,13 +84,13 @@ public final class Tailer implements AutoCloseable {
             spoolDirectory,
             rowLimit);
     addThread("tailer-" + shard.shard(), this::followUntilClosed);
-    for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
-      addThread(
-          "mysql-auditor-" + shard.shard() + "-" + server,
-          new ServerAuditor(context, server)::auditUntilInterrupted);
-      addThread(
-          "mysql-prior-auditor-" + shard.shard() + "-" + server,
-          new PriorAuditor(context, server)::auditUntilInterrupted);
+    addThread("mysql-records-" + shard.shard(), context.recordWriter()::saveUntilInterrupted);
+    for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
+      ServerAuditor auditor = new ServerAuditor(context, server);
+      auditors.add(auditor);
+      String suffix = shard.shard() + "-" + server;
+      addThread("mysql-auditor-" + suffix, auditor::auditNewTransactions);
+      addThread("mysql-deferred-auditor-" + suffix, auditor::auditDeferredTransactions);
     }
   }
 
@@ -95,9 +100,8 @@ public final class Tailer implements AutoCloseable {
 
   /** Called once all entries of earlier terms are applied. */
   public void start() {
-    SourceState state = context.applied().get().state();
-    context.recordWriter().loadRecords();
-    context.monitor().start(state == null ? null : state.executed());
+    context.recordWriter().loadRecords(context.applied().get());
+    context.monitor().start();
     threads.forEach(Thread::start);
   }
 
@@ -110,9 +114,20 @@ public final class Tailer implements AutoCloseable {
     context.progress().setResyncIndex(attachedIndex);
   }
 
+  /** Logs the invalidation between two transactions, unless it is saved or its table is absent. */
+  public void requestInvalidation(ControlRequest.InvalidateTable request) {
+    context.progress().getInvalidations().add(request);
+  }
+
   /** While {@code isFull}, DDL that adds a definition stops the shard. */
   public void setHistoryFull(boolean isFull) {
     context.progress().setHistoryFull(isFull);
+  }
+
+  /** Returns the followed server once its history is verified, or {@link Topology#NO_SERVER}. */
+  public int findVerifiedServer() {
+    TailerProgress.VerifiedSource source = context.progress().getVerifiedSource();
+    return source == null ? Topology.NO_SERVER : source.server();
   }
 
   /** See {@link Topology#findCoveredMillis}. */
@@ -121,13 +136,17 @@ public final class Tailer implements AutoCloseable {
     return context.monitor().getTopology().findCoveredMillis(saved, context.monitor().getSource());
   }
 
+  public EndCheck createEndCheck() {
+    return new SourceEndCheck(context);
+  }
+
   public SourceStatus getStatus() {
     AppliedSource applied = context.applied().get();
     Topology topology = context.monitor().getTopology();
     int source = context.monitor().getSource();
     ServerState primary = topology.findState(source);
     TailerProgress.Pending pending = context.progress().getPending();
-    String waitReason = context.progress().getWaitReason();
+    String waitReason = findWaitReason(topology, source);
     SourceStatus.State state =
         applied.stopReason() != null
             ? SourceStatus.State.STOPPED
@@ -151,7 +170,18 @@ public final class Tailer implements AutoCloseable {
         primary == null ? "" : primary.executed().subtract(applied.getSavedSet()).toString(),
         TimeUnit.NANOSECONDS.toMillis(pendingNanos),
         pending == null ? null : pending.ddl(),
-        topology.describeServers(source, applied.getSavedSet()));
+        topology.describeServers(source, server -> auditors.get(server).findProblem()));
+  }
+
+  /** The tailer keeps reading a demoted primary, whose transactions its successor has too. */
+  private @Nullable String findWaitReason(Topology topology, int source) {
+    String reason = topology.findOtherPrimary(source);
+    reason = reason != null ? reason : context.progress().getWaitReason();
+    return (reason == null
+            && topology.findPrimary(context.applied().get().getSavedSet(), source)
+                == Topology.NO_SERVER)
+        ? NO_PRIMARY_REASON
+        : reason;
   }
 
   /** Returns at once. The threads end soon, and append nothing more. */
@@ -181,15 +211,21 @@ public final class Tailer implements AutoCloseable {
     TopologyMonitor monitor = context.monitor();
     AppliedSource applied = context.applied().get();
     int source = monitor.getTopology().findPrimary(applied.getSavedSet(), monitor.getSource());
-    monitor.setSource(source, applied.getSavedSet());
+    monitor.setSource(source);
+    monitor.getRecords().stopFollowing(applied.getStartedSet());
+    if (applied.state() != null) {
+      // The former leader may have ended before it logged the records.
+      monitor
+          .getRecords()
+          .setBaseline(applied.attachedIndex(), applied.state().context().attachedSet(), null);
+    }
     if (source == Topology.NO_SERVER) {
-      setWaitReason("no MySQL server that answers is a primary");
+      setWaitReason(NO_PRIMARY_REASON);
       return RECONNECT_DELAY;
     }
     Address address = context.shard().getAddress(source);
     try {
-      // Snapshots learn of the untrusted transactions before any of them is saved.
-      context.recordWriter().saveRecords();
+
       if (needsDefinitions(applied)) {
         attach(source, applied);
       } else {
@@ -231,9 +267,8 @@ public final class Tailer implements AutoCloseable {
             .state()
             .withFirstAnchors(
                 new AnchorCheck(context, source, guard).readAnchors(definitions.state()));
-    guard.markVerified();
-    guard.awaitMajority(
-        executed -> executed.containsAll(definitions.state().executed()), null, /* ageNanos= */ 0);
+    guard.awaitMajority(start.executed(), null, /* ageNanos= */ 0);
+    String uuid = requireNonNull(guard.checkSource().findState(source)).uuid();
     SchemaChange change = definitions.change();
     boolean hasEffect = context.history().get().check(change) instanceof ChangeCheck.Applicable;
     ByteWriter state = new ByteWriter();
@@ -243,6 +278,11 @@ public final class Tailer implements AutoCloseable {
         .append(
             new LogRecord.Attached(
                 hasEffect ? change : null, state.toByteArray(), applied.state() != null));
+    context.appender().awaitApplied();
+    context
+        .monitor()
+        .getRecords()
+        .setBaseline(context.applied().get().attachedIndex(), start.executed(), uuid);
   }
 
   private void setWaitReason(String reason) {
@@ -254,7 +294,7 @@ public final class Tailer implements AutoCloseable {
 
   private void stopShard(String fullReason) throws InterruptedException {
     String reason = fullReason.substring(0, Math.min(fullReason.length(), MAX_REASON_LENGTH));
-    context.progress().clearFormerSource();
+
     context.appender().awaitApplied();
     if (!reason.equals(context.applied().get().stopReason())) {
       LOG.error("shard {} is stopped: {}", context.shard().shard(), reason);

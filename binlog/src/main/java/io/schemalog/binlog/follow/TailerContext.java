@@ -1,8 +1,6 @@
 package io.schemalog.binlog.follow;
 
-import static java.util.Objects.requireNonNull;
-
-import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ServerFacts;
@@ -16,10 +14,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.replication.LogReader;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.Comparator;
-import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /**
  * The collaborators of one term's tailer.
@@ -43,6 +38,20 @@ record TailerContext(
     return new MysqlSession(shard.getConnector(server, TailSession.SILENCE_TIMEOUT));
   }
 
+  ServerFacts createFacts(int server) {
+    return new ServerFacts(shard.getConnector(server, Tailer.QUERY_TIMEOUT));
+  }
+
+  long getConnectionNumber(int server) {
+    return monitor.getTopology().servers().get(server).connectionNumber();
+  }
+
+  /** Returns what {@code server} had purged at its last poll, or nothing if it does not answer. */
+  GtidSet findPurgedSet(int server) {
+    ServerState state = monitor.getTopology().findState(server);
+    return state == null ? GtidSet.EMPTY : state.purged();
+  }
+
   /** Returns whether the tailer still reads {@code source}, which has answered ever since. */
   boolean isFollowed(TailerProgress.VerifiedSource source) {
     Topology.Observation observation = monitor.getTopology().servers().get(source.server());
@@ -57,8 +66,7 @@ record TailerContext(
   BinlogTranslator createTranslator(int server, SourceState start) {
     return new BinlogTranslator(
         shard.getDatabase(),
-        new ServerFacts(
-            shard.getConnector(server, Tailer.QUERY_TIMEOUT), () -> listCompleteReplicas(server)),
+        createFacts(server),
         new DumpScanner(shard.getConnector(server, Tailer.QUERY_TIMEOUT)),
         history,
         () -> applied.get().attempts(),
@@ -66,27 +74,5 @@ record TailerContext(
         new IncompleteTransaction(log, history.get().knownIndex()),
         spoolDirectory,
         rowLimit);
-  }
-
-  /** Returns the replicas that could serve a snapshot, with the least lag first. */
-  private List<MysqlConnector> listCompleteReplicas(int source) {
-    Topology topology = monitor.getTopology();
-    return IntStream.range(0, topology.servers().size())
-        .filter(server -> {
-          ServerState state = topology.findState(server);
-          return server != source
-              && state != null
-              && state.isUsableReplica()
-              && state.isApplying()
-              && state.isReceiving()
-              && topology.servers().get(server).record().findSnapshotProblem(state) == null
-              && applied.get().getSavedSet().containsAll(state.getOwnTransactions());
-        })
-        .boxed()
-        .sorted(
-            Comparator.comparingLong(
-                server -> requireNonNull(topology.findState(server)).lagSeconds()))
-        .map(server -> shard.getConnector(server, Tailer.QUERY_TIMEOUT))
-        .toList();
   }
 }

@@ -1,7 +1,11 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.protocol.control.ControlRequest;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /** What the tailer's thread and the event loop tell each other. Thread-safe. */
@@ -9,17 +13,19 @@ final class TailerProgress {
   /**
    * A wait for a majority.
    *
+   * @param gtids the transactions that wait
    * @param ddl null unless a schema change waits
    */
-  record Pending(long startNanos, @Nullable String ddl) {}
+  record Pending(GtidSet gtids, long startNanos, @Nullable String ddl) {}
 
-  /** A primary whose history has passed the fork checks, or from which the definitions are read. */
+  /** A primary whose history has passed the fork checks. */
   record VerifiedSource(int server, String uuid, long connectionNumber) {}
 
-  private final Map<Integer, Long> auditedConnections = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> markedConnections = new ConcurrentHashMap<>();
+  private final Queue<ControlRequest.InvalidateTable> invalidations = new ConcurrentLinkedQueue<>();
   private final PendingAge pendingAge = new PendingAge();
   private volatile @Nullable VerifiedSource verifiedSource;
-  private volatile @Nullable VerifiedSource formerSource;
+
   private volatile @Nullable Pending pending;
   private volatile @Nullable String waitReason = "connecting to MySQL";
   private volatile boolean isHistoryFull;
@@ -32,28 +38,17 @@ final class TailerProgress {
 
   void setVerifiedSource(@Nullable VerifiedSource source) {
     verifiedSource = source;
-    if (source != null) {
-      formerSource = source;
-    }
   }
 
-  /** Returns this term's last verified primary, or null if the shard has stopped since. */
-  @Nullable VerifiedSource getFormerSource() {
-    return formerSource;
+  void setMarkedConnection(int server, long connectionNumber) {
+    markedConnections.put(server, connectionNumber);
   }
 
-  void clearFormerSource() {
-    formerSource = null;
-    auditedConnections.clear();
-  }
-
-  void setAuditedConnection(int server, long connectionNumber) {
-    auditedConnections.put(server, connectionNumber);
-  }
-
-  /** Returns whether that connection began beside a verified primary, with no stop since. */
-  boolean isAuditedConnection(int server, long connectionNumber) {
-    return auditedConnections.getOrDefault(server, 0L) == connectionNumber;
+  /**
+   * Returns whether the server's binary log was last marked during that connection of its poller.
+   */
+  boolean isMarkedConnection(int server, long connectionNumber) {
+    return markedConnections.getOrDefault(server, -1L) == connectionNumber;
   }
 
   boolean isHistoryFull() {
@@ -62,6 +57,11 @@ final class TailerProgress {
 
   void setHistoryFull(boolean isFull) {
     isHistoryFull = isFull;
+  }
+
+  /** Returns the requests that the tailer has yet to take. */
+  Queue<ControlRequest.InvalidateTable> getInvalidations() {
+    return invalidations;
   }
 
   PendingAge getPendingAge() {

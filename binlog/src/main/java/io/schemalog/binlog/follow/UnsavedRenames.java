@@ -36,23 +36,26 @@ public record UnsavedRenames(MysqlConnector primary, String database) {
   private List<LoggedStatement> readStatements(GtidSet saved)
       throws SQLException, IOException, UnfollowableException {
     ServerFacts server = new ServerFacts(primary);
-    GtidSet remaining = server.query(MysqlSession::queryExecutedSet).subtract(saved);
+    GtidSet unsaved = server.query(MysqlSession::queryExecutedSet).subtract(saved);
     Deadline deadline = Deadline.after(TIMEOUT);
     List<LoggedStatement> statements = new ArrayList<>();
-    try (SummaryReader reader =
-        new SummaryReader(
-            new MysqlSession(primary), server, database, remaining, deadline::hasPassed)) {
-      while (!remaining.isEmpty()) {
-        SummaryReader.Summary summary = reader.readSummary();
-        remaining = remaining.remove(summary.header().gtid());
-        if (summary.statement() != null) {
-          LoggedStatement statement =
-              new LoggedStatement(database, summary.header().gtid(), summary.statement(), server);
-          if (statement.mayRenameTables()) {
-            statements.add(statement);
-          }
-        }
-      }
+    try {
+      var _ =
+          SummaryReader.visitTransactions(
+              primary,
+              database,
+              unsaved,
+              deadline::hasPassed,
+              summary -> {
+                if (summary.statement() != null) {
+                  LoggedStatement statement =
+                      new LoggedStatement(database, summary.getGtid(), summary.statement(), server);
+                  if (statement.mayRenameTables()) {
+                    statements.add(statement);
+                  }
+                }
+                return true;
+              });
     } catch (IOException failure) {
       throw deadline.hasPassed()
           ? new IOException(

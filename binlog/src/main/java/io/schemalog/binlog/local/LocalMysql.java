@@ -126,10 +126,14 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     process.destroyForcibly().onExit().join();
   }
 
-  /** Kills the process if it runs, and starts it again on the same data. */
-  public void restart() throws IOException, InterruptedException {
+  /**
+   * Kills the process if it runs, and starts it again on the same data.
+   *
+   * @param launcher a command that executes its further arguments, such as {@code env}
+   */
+  public void restart(String... launcher) throws IOException, InterruptedException {
     kill();
-    process = startProcess(directory, options);
+    process = startProcess(directory, options, launcher);
     waitUntilServing();
   }
 
@@ -172,8 +176,9 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     }
   }
 
-  private static Process startProcess(Path directory, List<String> options) throws IOException {
-    List<String> command = new ArrayList<>();
+  private static Process startProcess(Path directory, List<String> options, String... launcher)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of(launcher));
     // Unlike --no-defaults, an empty option file lets SET PERSIST survive a restart.
     command.addAll(List.of("mysqld", "--defaults-file=/dev/null"));
     command.add("--user=" + System.getProperty("user.name"));

@@ -112,10 +112,7 @@ final class FieldDecoder {
 
   /** Skips one value that is not NULL, or a partial update. {@code scratch} is overwritten. */
   void skipField(EventReader input, ByteWriter scratch) {
-    if (kind == TypeKind.JSON
-        || kind == TypeKind.SPATIAL
-        || type.family() == TypeKind.Family.STRING
-        || type.family() == TypeKind.Family.BYTES) {
+    if (hasLengthPrefix()) {
       input.skip(input.readSize(width));
     } else if (kind == TypeKind.SET) {
       input.skip(width);
@@ -123,6 +120,27 @@ final class FieldDecoder {
       scratch.clear();
       writeField(input, scratch, scratch);
     }
+  }
+
+  /** Returns the bytes of the string or document at {@code input}, or -1 for another type. */
+  int findEncodedLength(EventReader input) {
+    return hasLengthPrefix()
+        ? width
+            + new EventReader(input.array(), input.position(), input.remaining()).readSize(width)
+        : -1;
+  }
+
+  /** Returns the empty string unless the column has text. */
+  String getCharset() {
+    Collation collation = type.collation();
+    return collation == null ? "" : collation.charset();
+  }
+
+  private boolean hasLengthPrefix() {
+    return kind == TypeKind.JSON
+        || kind == TypeKind.SPATIAL
+        || type.family() == TypeKind.Family.STRING
+        || type.family() == TypeKind.Family.BYTES;
   }
 
   boolean isHidden() {

@@ -8,9 +8,9 @@ import java.util.stream.IntStream;
 public record RowLayout(List<Field> fields) {
   /**
    * {@code labels} is empty unless the column is an ENUM or SET, and {@code charset} unless it has
-   * text.
+   * text. {@code type} is what limits its other values.
    */
-  public record Field(String name, List<String> labels, String charset) {
+  public record Field(String name, String type, List<String> labels, String charset) {
     private boolean canReadTextOf(Field other) {
       return charset.equals(other.charset)
           || (charset.equals("utf8mb4") && CharacterSets.isUtf8Subset(other.charset));
@@ -42,6 +42,7 @@ public record RowLayout(List<Field> fields) {
     Field actual = fields.get(ordinal);
     return (actual.name().equalsIgnoreCase(expected.name())
             || fields.stream().noneMatch(other -> other.name().equalsIgnoreCase(expected.name())))
+        && actual.type().equals(expected.type())
         && actual.canReadTextOf(expected)
         && actual.labels().stream()
             .limit(expected.labels().size())

@@ -2,7 +2,6 @@ package io.schemalog.binlog.row;
 
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
-import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.row.RowCodec;
@@ -40,17 +39,8 @@ public final class TableDecoder {
   /** Where the last image has each value, which a partial update refers to. */
   private final int[] valueOffsets;
 
-  /**
-   * Reads the part of a table map's {@code body} after the table's name.
-   *
-   * @throws UnfollowableException if it does not describe {@code definition}
-   */
-  public TableDecoder(
-      String table, TableDefinition definition, EventReader body, ServerFacts server)
-      throws UnfollowableException {
-    TableMap map = new TableMap(body, server);
-    map.checkDefinition(definition);
-
+  /** {@code map} must describe {@code definition}. */
+  public TableDecoder(String table, TableDefinition definition, TableMap map) {
     this.table = table;
     fields = map.createDecoders();
     valueOffsets = new int[fields.length];

@@ -15,9 +15,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** MySQL's own description of the table that row events belong to, with full metadata. */
-final class TableMap {
+public final class TableMap {
   // The optional metadata fields.
   private static final int SIGNEDNESS = 1;
   private static final int DEFAULT_COLLATION = 2;
@@ -57,7 +58,7 @@ final class TableMap {
   private final List<Integer> keyOrdinals = new ArrayList<>();
 
   /** Parses the part of an event's {@code body} after the table's name. */
-  TableMap(EventReader body, ServerFacts server) throws UnfollowableException {
+  public TableMap(EventReader body, ServerFacts server) throws UnfollowableException {
     this.server = server;
     byte[] typeCodes = body.readRaw(body.readPackedSize());
     metadata = body.readSlice(body.readPackedSize());
@@ -101,18 +102,20 @@ final class TableMap {
   }
 
   private static RowLayout.Field createField(MappedColumn column) {
-    Collation collation = column.type().collation();
+    ColumnType type = column.type();
+    Collation collation = type.collation();
+    String limits = List.of(type.kind(), type.length(), type.scale(), type.unsigned()).toString();
     return collation == null
-        ? new RowLayout.Field(column.name(), List.of(), "")
-        : new RowLayout.Field(column.name(), column.type().labels(), collation.charset());
+        ? new RowLayout.Field(column.name(), limits, List.of(), "")
+        : new RowLayout.Field(column.name(), limits, type.labels(), collation.charset());
   }
 
   List<String> listNames() {
     return columns.stream().map(MappedColumn::name).toList();
   }
 
-  /** Throws unless the columns and the primary key are those of {@code definition}. */
-  void checkDefinition(TableDefinition definition) throws UnfollowableException {
+  /** Returns where this map differs from {@code definition}, or null. */
+  public @Nullable String findContradiction(TableDefinition definition) {
     List<MappedColumn> logged =
         columns.stream().filter(column -> !column.isHidden()).map(MappedColumn::normalize).toList();
     List<MappedColumn> expected =
@@ -121,14 +124,14 @@ final class TableMap {
       Object loggedColumn = ordinal < logged.size() ? logged.get(ordinal) : "absent";
       Object expectedColumn = ordinal < expected.size() ? expected.get(ordinal) : "absent";
       if (!loggedColumn.equals(expectedColumn)) {
-        throw createContradiction("column " + (ordinal + 1), loggedColumn, expectedColumn);
+        return describeDifference("column " + (ordinal + 1), loggedColumn, expectedColumn);
       }
     }
     // The key's ordinals can count hidden columns that the map omits.
     if (definition.indexes().stream()
         .flatMap(index -> index.parts().stream())
         .anyMatch(part -> part.expression() != null)) {
-      return;
+      return null;
     }
     List<String> loggedKey =
         keyOrdinals.stream().map(ordinal -> columns.get(ordinal).name()).toList();
@@ -151,15 +154,13 @@ final class TableMap {
                         .toList()
                         .equals(loggedIds));
     if (!loggedKey.equals(expectedKey) && !(expectedKey.isEmpty() && isUniqueKey)) {
-      throw createContradiction("the primary key", loggedKey, expectedKey);
+      return describeDifference("the primary key", loggedKey, expectedKey);
     }
+    return null;
   }
 
-  private static UnfollowableException createContradiction(
-      String subject, Object logged, Object expected) {
-    return new UnfollowableException(
-        "its table map contradicts the history, as after DDL with sql_log_bin=0: %s is %s in MySQL and %s in the history"
-            .formatted(subject, logged, expected));
+  private static String describeDifference(String subject, Object logged, Object expected) {
+    return "%s is %s in MySQL and %s in the history".formatted(subject, logged, expected);
   }
 
   private ColumnType readType(int code) {

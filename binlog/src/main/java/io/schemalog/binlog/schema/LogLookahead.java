@@ -12,16 +12,18 @@ import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.change.Gtid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -52,10 +54,9 @@ public final class LogLookahead {
   /** The statements that alter, rename or drop tables, by the offset after their GTID event. */
   private final NavigableMap<BinlogOffset, LoggedStatement> statements = new TreeMap<>();
 
-  /** For each written table name, at least the bytes of its later inserts. */
-  private final Map<String, Long> insertedBytes = new HashMap<>();
+  /** The names under which later transactions may write. */
+  private final Set<String> writtenTables = new HashSet<>();
 
-  private final Map<Long, String> mappedTables = new HashMap<>();
   private BinlogOffset scannedOffset = new BinlogOffset("", 0);
   private BinlogOffset transactionOffset = scannedOffset;
 
@@ -81,7 +82,7 @@ public final class LogLookahead {
     if (scannedOffset.compareTo(offset) <= 0) {
       scannedOffset = offset;
       scannedGtid = null;
-      insertedBytes.clear();
+      writtenTables.clear();
     }
   }
 
@@ -129,10 +130,11 @@ public final class LogLookahead {
         table, trace -> trace, (name, trace) -> ShownTable.read(server, database, name, trace));
   }
 
-  /** Returns whether the server's definition of {@code table} is, or shows, the followed one. */
-  public boolean isDefinitionReadable(String table) {
-    ShownTable shown = readTable(table);
-    return shown != null && shown.undoAlterations() != null;
+  /** Returns the definition that the server shows {@code table} to have had here, or null. */
+  public @Nullable TableDefinition readDefinition(String table) {
+    ShownTable shown = readTableWithParents(table);
+    TableDefinition definition = shown == null || shown.isView() ? null : shown.undoAlterations();
+    return definition == null ? null : EarlierParents.undoRenames(definition, listRenames());
   }
 
   /**
@@ -160,19 +162,6 @@ public final class LogLookahead {
         .toList();
   }
 
-  /** Returns the server's current {@code CREATE} statement of {@code table}, or null. */
-  @Nullable String readCreateStatement(String table) {
-    return queryTable(
-        table,
-        _ -> true,
-        (name, _) -> {
-          String sql = "SHOW CREATE TABLE " + SessionServer.quoteTable(database, name);
-          List<List<String>> rows =
-              server.query(session -> SessionServer.queryIfPresent(session, sql));
-          return rows.isEmpty() ? null : rows.getFirst().get(1);
-        });
-  }
-
   TableTrace traceTable(String table) {
     return scanLog() ? TableTrace.create(table, statements.values()) : TableTrace.UNKNOWN;
   }
@@ -186,8 +175,13 @@ public final class LogLookahead {
         || statements.values().stream().anyMatch(statement -> statement.mayRemoveObject(name));
   }
 
-  long countInsertedBytes(TableTrace trace) {
-    return trace.names().stream().mapToLong(name -> insertedBytes.getOrDefault(name, 0L)).sum();
+  /** Returns the later statements read so far that alter, rename or drop something. */
+  List<LoggedStatement> listStatements() {
+    return List.copyOf(statements.values());
+  }
+
+  boolean isWritten(TableTrace trace) {
+    return trace.names().stream().anyMatch(writtenTables::contains);
   }
 
   /** Reads the new events, and returns {@link #isComplete}. */
@@ -229,18 +223,9 @@ public final class LogLookahead {
       }
       case EventTypes.TABLE_MAP -> {
         EventReader body = event.getHead();
-        long tableId = body.readLittleEndian(TABLE_ID_LENGTH);
-        body.skip(2);
+        body.skip(TABLE_ID_LENGTH + 2);
         if (server.isSameName(body.readName(), database)) {
-          String table = body.readName();
-          mappedTables.put(tableId, table);
-          insertedBytes.putIfAbsent(table, 0L);
-        }
-      }
-      case EventTypes.WRITE_ROWS -> {
-        String table = mappedTables.get(event.getHead().readLittleEndian(TABLE_ID_LENGTH));
-        if (table != null) {
-          insertedBytes.merge(table, event.getBodyLength(), Long::sum);
+          writtenTables.add(body.readName());
         }
       }
       case EventTypes.TRANSACTION_PAYLOAD -> {
@@ -257,7 +242,6 @@ public final class LogLookahead {
     scannedGtid = nextGtid;
     if (nextGtid != null) {
       transactionOffset = event.getEndOffset();
-      mappedTables.clear();
     }
     return true;
   }

@@ -3,25 +3,17 @@ package io.schemalog.binlog.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
-import io.schemalog.catalog.Column;
-import io.schemalog.catalog.ColumnDefault;
-import io.schemalog.catalog.Constraint;
-import io.schemalog.catalog.MergeTables;
-import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.UnknownDefinitions;
-import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.Collations;
-import io.schemalog.sql.ddl.ColumnResolver;
 import io.schemalog.sql.ddl.DdlErrors;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.DefinitionBuilder;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.ParentRenames;
 import io.schemalog.sql.ddl.syntax.DdlParser;
@@ -35,6 +27,7 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
@@ -60,8 +53,6 @@ public final class LoggedDdl {
   /** The tables that the statement copies or moves from another database. */
   private final Set<String> importedNames = new TreeSet<>();
 
-  private final Set<Long> scannedTableIds = new HashSet<>();
-
   /** {@code foldsNames} is whether {@code lower_case_table_names} is set. */
   public LoggedDdl(
       String database, boolean foldsNames, Collation databaseCollation, LoggedSession session) {
@@ -79,51 +70,24 @@ public final class LoggedDdl {
 
   /** Returns the definition in a result of {@code SHOW CREATE TABLE}. */
   public TableDefinition resolveShownTable(String sql) {
-    CreateTable create = (CreateTable) DdlParser.parseStatement(new TokenCursor(sql));
-    TableDefinition definition =
-        new DefinitionBuilder(create.table().name(), create.clauses(), rules)
-            .buildDefinition(DefinitionBuilder.createEmptyDefinition(rules), 1);
-    List<Column> columns = new ArrayList<>();
-    for (TableClause clause : create.clauses()) {
-      if (clause instanceof TableClause.AddColumn add) {
-        Column column = definition.columns().get(columns.size());
-        boolean hasDroppedDefault =
-            add.column().defaultValue() == null && ColumnResolver.showsNullDefault(column);
-        columns.add(hasDroppedDefault ? column.withDefault(ColumnDefault.NONE) : column);
-      }
-    }
-    return ForeignKeyReferences.markPossibleIndexes(definition.withColumns(columns));
-  }
-
-  /** MySQL logs {@code CREATE TABLE IF NOT EXISTS} although a view has the name. */
-  boolean createsTableOverView(String sql, SchemaHistory history) {
-    TokenCursor cursor = createCursor(sql);
-    if (!cursor.accept("CREATE", "TABLE", "IF", "NOT", "EXISTS")) {
-      return false;
-    }
-    TableName table = cursor.readTableName();
-    String name = names.mapName(table).name();
-    return names.isTrackedDatabase(table.database())
-        && history.findCurrent(name) == null
-        && session.server().isView(name);
+    return ForeignKeyReferences.markPossibleIndexes(TableText.resolveDefinition(sql, rules));
   }
 
   /**
    * Returns the effect of {@code sql} on the current tables of {@code history}.
    *
-   * @param isRollout whether a rollout has sent it, which turns {@code old_alter_table} off
    * @param hasSmallBounds see {@link RangeBounds}
    */
   List<TableChange> resolve(
       String sql,
       SchemaHistory history,
-      boolean isRollout,
+      TableCopies copies,
       boolean hasSmallBounds,
       UnloggedSettings settings) {
     LogLookahead lookahead = settings.getLookahead();
     TokenCursor cursor = createCursor(sql);
     List<TableChange> changes = new ArrayList<>();
-    TableCopies copies = new TableCopies(session, lookahead, isRollout, scannedTableIds);
+
     boolean isRepair = cursor.isAt("REPAIR");
     if (cursor.acceptAny("OPTIMIZE", "REPAIR")) {
       cursor.expectAny("TABLE", "TABLES");
@@ -140,7 +104,7 @@ public final class LoggedDdl {
       return changes;
     }
     DdlStatement parsed = DdlParser.parseStatement(cursor);
-    checkUnknownTable(parsed, history, settings);
+    checkUnknownTable(parsed, history);
     if (parsed instanceof AlterTable alter && isUnknownTable(alter.table(), history)) {
       addUnloggedChanges(alter.table(), alter.clauses(), history, changes);
       changes.removeIf(change -> change.name().equals(names.mapName(alter.table()).name()));
@@ -156,9 +120,12 @@ public final class LoggedDdl {
       if (statement instanceof AlterTable alter) {
         tables.computeIfPresent(
             alter.table().name(),
-            (name, version) ->
+            (_, version) ->
                 ForeignKeyIndexes.inferOrigins(
-                    name, version, new TableTrace.Alteration(alter.clauses(), rules), lookahead));
+                    alter.newName().name(),
+                    version,
+                    new TableTrace.Alteration(alter.clauses(), rules),
+                    lookahead));
       }
       for (TableChange change :
           new DdlResolver(statement, rules).resolve(tables, session.startTime())) {
@@ -192,13 +159,6 @@ public final class LoggedDdl {
           change instanceof TableChange.Create created ? settings.completeCreate(created) : change);
       addUnloggedChanges(create.table(), create.clauses(), history, changes);
     }
-    if (parsed instanceof AlterTable alter
-        && CutOverPartitions.boundsCopy(names.mapName(alter.table()).name(), sql)
-        && history.check(new SchemaChange("", sql, null, changes))
-            instanceof ChangeCheck.NoEffect) {
-      return listNeutralChanges(sql, history);
-    }
-    changes.replaceAll(change -> CutOverPartitions.markCutOver(change, history, lookahead));
     importedNames.removeIf(TableNames::isForeignName);
 
     ForeignParents parents = ForeignParents.findEffect(parsed, names);
@@ -212,11 +172,6 @@ public final class LoggedDdl {
     importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
     changes.removeIf(change -> TableNames.isForeignName(change.name()));
     return changes;
-  }
-
-  /** Returns the tables that {@link #resolve} has scanned without finding a zero date. */
-  Set<Long> getScannedTableIds() {
-    return scannedTableIds;
   }
 
   /** Returns, if {@code sql} alters a table, a change that gives it an equal, new version. */
@@ -325,10 +280,7 @@ public final class LoggedDdl {
 
   /** InnoDB ignores {@code REPAIR TABLE}; other engines discard damaged rows. */
   private static TableChange.Alter markRepair(TableChange.Alter change) {
-    return change.definition().constraints().stream()
-            .anyMatch(other -> other.kind() == Constraint.Kind.ENGINE)
-        ? change.markUnlogged("REPAIR TABLE")
-        : change;
+    return change.definition().isInnodb() ? change : change.markUnlogged("REPAIR TABLE");
   }
 
   private boolean isUnknownTable(TableName table, SchemaHistory history) {
@@ -336,14 +288,8 @@ public final class LoggedDdl {
   }
 
   /** Throws if the effect of {@code statement} on other tables depends on an unknown definition. */
-  private void checkUnknownTable(
-      DdlStatement statement, SchemaHistory history, UnloggedSettings settings) {
-    if (statement instanceof TruncateTable(TableName table)
-        && isUnknownTable(table, history)
-        && !settings.isAtomic()
-        && history.catalog().toSortedMap().values().stream().anyMatch(MergeTables::isMyIsamTable)) {
-      throw createImportError(table.name());
-    } else if (statement instanceof AlterTable alter
+  private void checkUnknownTable(DdlStatement statement, SchemaHistory history) {
+    if (statement instanceof AlterTable alter
         && isUnknownTable(alter.table(), history)
         && ForeignKeyReferences.renamesParentColumn(
             names.mapName(alter.table()),

@@ -20,13 +20,12 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
-import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
-import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -149,9 +148,11 @@ public final class LoggedStatement {
       Collation databaseCollation,
       Attempts attempts,
       LogLookahead lookahead,
-      RangeBounds bounds)
+      RangeBounds bounds,
+      CopyEvidence evidence)
       throws UnfollowableException {
     List<TableChange> changes = List.of();
+    Set<Long> scannedTableIds = new HashSet<>();
     LoggedDdl ddl = createResolver(databaseCollation);
     StatementAttempt attempt = attempts.findOrigin(gtid, event);
     if (subject == Subject.DATABASE && verb.equals("DROP") && names.isTrackedDatabase(null)) {
@@ -175,37 +176,28 @@ public final class LoggedStatement {
               : (event.sqlMode() & ANSI) == 0
                   ? UnloggedSettings.TextOrigin.SERVER
                   : UnloggedSettings.TextOrigin.SERVER_WITHOUT_OPTIONS;
+      boolean isAtomic = event.hasXid() || (isGenerated && sql.contains(" START TRANSACTION"));
       try {
         changes =
-            !event.hasXid() && ddl.createsTableOverView(sql, history)
+            !isAtomic
+                    && new ConditionalCreation(this, history, lookahead).isSkipped(session.server())
                 ? List.of()
                 : ddl.resolve(
                     StringLiterals.rewriteLiterals(
                         sql, server.getCollation(event.clientCollation()).charset(), session),
                     history,
-                    attempt != null,
+                    new TableCopies(
+                        gtid, session, lookahead, evidence, attempt != null, scannedTableIds),
                     bounds.areSmallBefore(gtid),
-                    new UnloggedSettings(
-                        session,
-                        lookahead,
-                        origin,
-                        event.hasXid() || (isGenerated && sql.contains(" START TRANSACTION"))));
+                    new UnloggedSettings(session, lookahead, origin, isAtomic));
       } catch (SqlException failure) {
         throw createUnreadable(String.valueOf(failure.getMessage()));
       }
     }
 
-    if (verb.equals("TRUNCATE")
-        && !event.hasXid()
-        && findParsedDdl() instanceof TruncateTable(TableName table)
-        && !names.isTrackedDatabase(table.database())) {
-      changes =
-          new ForeignWrites(database, names, server)
-              .markTruncatedMembers(table, event, history, lookahead);
-    }
-    if (!ddl.getScannedTableIds().isEmpty()) {
+    if (!scannedTableIds.isEmpty()) {
       scannedTables =
-          new ScannedTables(ddl.getScannedTableIds(), server.query(MysqlSession::queryExecutedSet));
+          new ScannedTables(scannedTableIds, server.query(MysqlSession::queryExecutedSet));
     }
     String rolloutId = attempt == null ? null : attempt.rolloutId();
     String changeId = (attempt == null ? "" : attempt.changeId() + " ") + gtid.toChangeId();
@@ -223,11 +215,7 @@ public final class LoggedStatement {
    */
   public @Nullable String findTrackedWrite(SchemaHistory history, LogLookahead lookahead) {
     return new ForeignWrites(database, names, server)
-        .findTrackedWrite(
-            event.accessedDatabases(),
-            () -> new TokenCursor(sql, session.dialect()),
-            history,
-            lookahead);
+        .findTrackedWrite(event.accessedDatabases(), this::createCursor, history, lookahead);
   }
 
   Gtid getGtid() {
@@ -256,7 +244,7 @@ public final class LoggedStatement {
   }
 
   /** Returns whether a statement of {@link #changesExistingTables} may concern a tracked table. */
-  boolean mayChangeTrackedTables() {
+  public boolean mayChangeTrackedTables() {
     return subject == Subject.TABLE
         ? mayNameTrackedTable()
         : subject == Subject.DATABASE && names.isTrackedDatabase(null);
@@ -273,7 +261,7 @@ public final class LoggedStatement {
   @Nullable DdlStatement findParsedDdl() {
     if (parsedDdl == null && subject == Subject.TABLE) {
       try {
-        parsedDdl = DdlParser.parseStatement(new TokenCursor(sql, session.dialect()));
+        parsedDdl = DdlParser.parseStatement(createCursor());
       } catch (SqlException _) {
         return null;
       }
@@ -343,6 +331,10 @@ public final class LoggedStatement {
           ForeignParents parents = ForeignParents.findEffect(findParsedDdl(), names);
           return parents != null && !parents.mapKey(key).equals(key);
         });
+  }
+
+  TokenCursor createCursor() {
+    return new TokenCursor(sql, session.dialect());
   }
 
   Stream<Token> streamTokens() {

@@ -12,7 +12,6 @@ import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.value.CharacterSets;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.sql.ddl.LoggedSession;
-import io.schemalog.sql.ddl.LoggedSession.RowScan;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
@@ -37,10 +36,9 @@ record SessionServer(
     implements LoggedSession.Server {
   private static final String UTC = "+00:00";
 
-  /** Several times the rate at which MySQL's single thread copies the narrowest table. */
-  private static final long MAX_COPIED_ROWS_PER_SECOND = 2_000_000;
-
   private static final int MIN_SCAN_TIMEOUT_MILLIS = 45_000;
+  private static final int NETWORK_MARGIN_MILLIS = 15_000;
+  private static final int QUERY_INTERRUPTED_ERROR = 1317;
 
   /** A later statement has removed the column, table or database. */
   private static final Set<Integer> INCONCLUSIVE_ERRORS = Set.of(1054, 1146, 1049);
@@ -106,20 +104,29 @@ record SessionServer(
   }
 
   @Override
-  public RowScan scanRows(
-      String table, String condition, String replicaCondition, long insertedRowCount) {
+  public boolean mayHaveRow(String table, String condition) {
     // Saving waits about as long for a replica to execute the statement.
     int timeoutMillis =
         Math.clamp(durationSeconds * 1000, MIN_SCAN_TIMEOUT_MILLIS, Integer.MAX_VALUE / 2);
-    long maxRowCount = (durationSeconds + 1) * MAX_COPIED_ROWS_PER_SECOND + insertedRowCount;
-    CopyScan scan = new CopyScan(quoteTable(database, table), maxRowCount, timeoutMillis);
     return server.query(session -> {
-      waitForStatement(session);
-      return scan.scanRows(
-          session,
-          condition,
-          replicaCondition.isEmpty() ? List.of() : server.listReplicas(),
-          replicaCondition);
+      waitForStatement(session, gtid);
+      session
+          .getConnection()
+          .setNetworkTimeout(Runnable::run, timeoutMillis + NETWORK_MARGIN_MILLIS);
+      try {
+        return !session
+            .queryRows(
+                "SELECT /*+ MAX_EXECUTION_TIME(%d) */ 1 FROM %s WHERE %s LIMIT 1"
+                    .formatted(timeoutMillis, quoteTable(database, table), condition))
+            .isEmpty();
+      } catch (SQLException failure) {
+        if (failure.getErrorCode() == QUERY_INTERRUPTED_ERROR
+            || !session.getConnection().isValid(NETWORK_MARGIN_MILLIS / 1000)) {
+          throw failure;
+        }
+        // Any other error, such as the timeout, would recur.
+        return true;
+      }
     });
   }
 
@@ -170,22 +177,6 @@ record SessionServer(
     return server.query(session -> session.queryValue("SELECT @@GLOBAL.default_storage_engine"));
   }
 
-  @Override
-  public boolean copiesByDefault() {
-    return server
-        .query(session -> session.queryValue("SELECT @@GLOBAL.old_alter_table"))
-        .equals("1");
-  }
-
-  @Override
-  public boolean isView(String name) {
-    return !queryAfterStatement(
-            "SELECT 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND table_type = 'VIEW'",
-            database,
-            name)
-        .isEmpty();
-  }
-
   static String quoteTable(String database, String table) {
     return SqlText.quoteIdentifier(database) + "." + SqlText.quoteIdentifier(table);
   }
@@ -203,14 +194,7 @@ record SessionServer(
     }
   }
 
-  private List<List<String>> queryAfterStatement(String sql, String... parameters) {
-    return server.query(session -> {
-      waitForStatement(session);
-      return queryIfPresent(session, sql, parameters);
-    });
-  }
-
-  private void waitForStatement(MysqlSession session) throws SQLException {
+  static void waitForStatement(MysqlSession session, String gtid) throws SQLException {
     if (!session.queryValue("SELECT WAIT_FOR_EXECUTED_GTID_SET(?, 2)", gtid).equals("0")) {
       throw new SQLException("the server has not executed transaction " + gtid);
     }

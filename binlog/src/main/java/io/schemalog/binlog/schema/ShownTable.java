@@ -2,6 +2,7 @@ package io.schemalog.binlog.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.IndexDefinition;
@@ -9,6 +10,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.IndexSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -21,29 +23,46 @@ import org.jspecify.annotations.Nullable;
  * @param definition has no columns if the name is a view's
  */
 record ShownTable(TableDefinition definition, TableTrace trace) {
+  private static final int ACCESS_DENIED_ERROR = 1142;
+
   /** Returns null if {@code name} is absent or its definition is unreadable. */
   static @Nullable ShownTable read(
       ServerFacts server, String database, String name, TableTrace trace) {
     return server
-        .query(session -> {
-          List<List<String>> rows =
-              SessionServer.queryIfPresent(
-                  session, "SHOW CREATE TABLE " + SessionServer.quoteTable(database, name));
-          try {
-            return rows.isEmpty()
-                ? Optional.<ShownTable>empty()
-                : Optional.of(
-                    new ShownTable(
-                        rows.getFirst().get(1).startsWith("CREATE TABLE ")
-                            ? FirstDefinitions.createResolver(session, database, server)
-                                .resolveShownTable(rows.getFirst().get(1))
-                            : TableDefinition.of(List.of(), List.of()),
-                        trace));
-          } catch (SqlException _) {
-            return Optional.<ShownTable>empty();
-          }
-        })
+        .query(session -> Optional.ofNullable(readDefinition(session, server, database, name)))
+        .map(definition -> new ShownTable(definition, trace))
         .orElse(null);
+  }
+
+  private static @Nullable TableDefinition readDefinition(
+      MysqlSession session, ServerFacts server, String database, String name) throws SQLException {
+    TableDefinition view = TableDefinition.of(List.of(), List.of());
+    try {
+      List<List<String>> rows =
+          SessionServer.queryIfPresent(
+              session, "SHOW CREATE TABLE " + SessionServer.quoteTable(database, name));
+      if (rows.isEmpty()) {
+        return null;
+      }
+      String sql = rows.getFirst().get(1);
+      return sql.startsWith("CREATE TABLE ")
+          ? FirstDefinitions.createResolver(session, database, server).resolveShownTable(sql)
+          : view;
+    } catch (SqlException _) {
+      return null;
+    } catch (SQLException failure) {
+      // Only the text of a view needs the privilege SHOW VIEW.
+      if (failure.getErrorCode() == ACCESS_DENIED_ERROR
+          && !session
+              .queryRows(
+                  "SELECT 1 FROM information_schema.tables WHERE table_schema = ? AND table_name = ? AND table_type = 'VIEW'",
+                  database,
+                  name)
+              .isEmpty()) {
+        return view;
+      }
+      throw failure;
+    }
   }
 
   boolean isView() {

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.schema;
 
-import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.binlog.source.MysqlConnector;
@@ -12,7 +11,6 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.DefinitionParts;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.parser.TokenCursor;
 import java.sql.SQLException;
@@ -24,13 +22,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Compares recorded definitions with those of a MySQL server. Confined to one thread. */
 public final class TableInspector {
-  private static final int NO_SUCH_TABLE_ERROR = 1146;
 
   /** Two strings have no common collation or character set. */
   private static final Set<Integer> CHARSET_ERRORS = Set.of(1267, 1300, 3854);
@@ -51,36 +47,18 @@ public final class TableInspector {
 
   public InspectedTable inspectTable(String table, @Nullable TableDefinition recorded)
       throws SQLException {
-    String quotedTable = quoteIdentifier(database) + "." + quoteIdentifier(table);
-    String sql = showTable(quotedTable);
+    ShownTexts texts = new ShownTexts(session, database);
+    String sql = texts.showTable(table);
     if (sql == null) {
       return new InspectedTable(
-          "",
-          hashParts(recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE), recorded),
-          Map.of());
+          "", recorded == null ? List.of() : List.of(DefinitionParts.WHOLE_TABLE));
     }
     TableDefinition shown = findDefinition(sql);
     return new InspectedTable(
         readOptions(sql),
-        hashParts(
-            recorded == null || shown == null
-                ? List.of(DefinitionParts.WHOLE_TABLE)
-                : listDifferences(quotedTable, recorded, shown),
-            recorded),
-        hashClauses(UnrecordedClauses.readClauses(sql), recorded));
-  }
-
-  /** Returns the non-empty {@code clauses}, each with the hash of its part of {@code recorded}. */
-  public static Map<String, InspectedTable.Clause> hashClauses(
-      Map<String, String> clauses, @Nullable TableDefinition recorded) {
-    return clauses.entrySet().stream()
-        .filter(entry -> !entry.getValue().isEmpty())
-        .collect(
-            Collectors.toMap(
-                Map.Entry::getKey,
-                entry ->
-                    new InspectedTable.Clause(
-                        entry.getValue(), DefinitionParts.hashPart(recorded, entry.getKey()))));
+        recorded == null || shown == null
+            ? List.of(DefinitionParts.WHOLE_TABLE)
+            : listDifferences(texts.quoteTable(table), recorded, shown));
   }
 
   /** Returns those of the constant {@code conditions} that the server evaluates to false. */
@@ -98,12 +76,6 @@ public final class TableInspector {
       }
     }
     return falseConditions;
-  }
-
-  private static Map<String, Integer> hashParts(
-      List<String> parts, @Nullable TableDefinition recorded) {
-    return parts.stream()
-        .collect(Collectors.toMap(part -> part, part -> DefinitionParts.hashPart(recorded, part)));
   }
 
   private static String readOptions(String shownSql) {
@@ -177,19 +149,6 @@ public final class TableInspector {
       return resolver.resolveShownTable(shownSql);
     } catch (SqlException _) {
       return null;
-    }
-  }
-
-  /** Returns null for a view too. */
-  private @Nullable String showTable(String quotedTable) throws SQLException {
-    try {
-      String sql = session.queryRows("SHOW CREATE TABLE " + quotedTable).getFirst().get(1);
-      return sql.startsWith("CREATE TABLE ") ? sql : null;
-    } catch (SQLException failure) {
-      if (failure.getErrorCode() == NO_SUCH_TABLE_ERROR) {
-        return null;
-      }
-      throw failure;
     }
   }
 

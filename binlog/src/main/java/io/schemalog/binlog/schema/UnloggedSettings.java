@@ -105,10 +105,6 @@ final class UnloggedSettings {
     return engine.equals("InnoDB") ? UnknownDefinitions.ENGINE : engine;
   }
 
-  boolean isAtomic() {
-    return isAtomic;
-  }
-
   TableChange.Create completeCreate(TableChange.Create change) {
     TableDefinition target = copyIndexDetails(change.name(), change.definition());
     return new TableChange.Create(

@@ -1,11 +1,10 @@
 package io.schemalog.binlog.schema;
 
 import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.catalog.Collation;
+import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.DefaultSpec;
@@ -15,148 +14,74 @@ import java.sql.SQLException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that only one of two servers has logged: it is errant, or the other has skipped it.
+ *
+ * @param tables gives the tracked tables of the server that lacks the statement, by name
  */
-public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory history) {
+public record UnreplicatedStatement(
+    LoggedStatement statement, Function<String, @Nullable TableDefinition> tables) {
   private static final Pattern VOLATILE_CALL =
       Pattern.compile(
           "(?i)\\b(now|sysdate|curtime|utc_time(stamp)?|unix_timestamp|uuid(_short)?|rand|random_bytes)\\(");
 
-  /** Returns whether the statement may change a value of the current tables of {@link #history}. */
+  /** Returns the statement that {@code server} has skipped, with that server's current tables. */
+  public static UnreplicatedStatement forServer(
+      LoggedStatement statement, ServerFacts server, String database) {
+    return new UnreplicatedStatement(
+        statement,
+        name -> {
+          ShownTable shown =
+              TableNames.isForeignName(name)
+                  ? null
+                  : ShownTable.read(server, database, name, TableTrace.UNKNOWN);
+          return (shown == null || shown.isView()) ? null : shown.definition();
+        });
+  }
+
+  /** Returns whether executing the statement on {@link #tables} may change a value. */
   public boolean mayChangeRows() {
     return switch (statement.findParsedDdl()) {
       case null -> statement.changesExistingTables() && statement.mayChangeTrackedTables();
       case DdlStatement.CreateTable _, DdlStatement.CreateTableLike _ -> false;
       case DdlStatement.AlterTable alter when alter.table().equals(alter.newName()) -> {
         TableDefinition table = findTable(alter.table());
-        yield table != null
-            && alter.clauses().stream().anyMatch(clause -> mayChangeValues(clause, table));
+        yield isTracked(alter.table())
+            && alter.clauses().stream()
+                .anyMatch(clause ->
+                    table == null ? mayChangeAnyValues(clause) : mayChangeValues(clause, table));
       }
+      case DdlStatement.TruncateTable truncate -> isTracked(truncate.table());
+      case DdlStatement.AlterTable alter -> findTable(alter.table()) != null;
+      case DdlStatement.RenameTables rename ->
+          rename.steps().stream().anyMatch(step -> findTable(step.from()) != null);
       case DdlStatement other ->
           other.listTables().stream().anyMatch(table -> findTable(table) != null);
     };
   }
 
-  /**
-   * Returns the tracked table whose columns or labels the statement may add, move or convert, or
-   * null.
-   */
-  public @Nullable String findRearrangedTable() {
-    if (statement.findParsedDdl() instanceof DdlStatement.AlterTable alter
-        && alter.clauses().stream()
-            .anyMatch(clause ->
-                clause instanceof TableClause.AddColumn
-                    || clause instanceof TableClause.ChangeColumn
-                    || clause instanceof TableClause.SetCharacterSet
-                    || clause instanceof TableClause.DropColumn)) {
-      TableName table = statement.getTableNames().normalizeName(alter.newName());
-      return table.database() == null ? table.name() : null;
-    }
-    return null;
-  }
-
-  /** Returns whether the statement fills a new column with values that differ in each execution. */
-  public boolean addsVolatileColumn() {
+  /** Returns whether the statement alters a table, and deletes or exchanges no rows. */
+  public boolean isRedefinition() {
     return statement.findParsedDdl() instanceof DdlStatement.AlterTable alter
-        && findTable(alter.table()) != null
-        && alter.clauses().stream()
-            .anyMatch(clause ->
-                clause instanceof TableClause.AddColumn add
-                    && (add.column().defaultValue() instanceof DefaultSpec.CurrentTimestamp
-                        || (add.column().defaultValue() instanceof DefaultSpec.Expression expression
-                            && VOLATILE_CALL.matcher(expression.text()).find())));
+        && alter.clauses().stream().noneMatch(TableClause.ReplaceRows.class::isInstance);
   }
 
-  /**
-   * Returns whether {@code replica}, which has skipped the statement, has its effect on {@code
-   * source} anyway.
-   *
-   * @param isDeliberate whether an operator has skipped it, and not a filter
-   */
-  public boolean isAppliedSeparately(
-      String database, MysqlSession source, MysqlSession replica, boolean isDeliberate)
-      throws SQLException {
+  /** Returns whether the two servers have equal definitions of the statement's tracked tables. */
+  public boolean hasSameDefinitions(String database, ServerFacts first, ServerFacts second) {
     DdlStatement ddl = statement.findParsedDdl();
-    if (ddl == null) {
-      return statement.isDdl() && !mayChangeRows();
-    }
-    boolean isDrop = ddl instanceof DdlStatement.DropTables;
-    boolean isRedefinition =
-        isDeliberate
-            && ddl instanceof DdlStatement.AlterTable alter
-            && alter.clauses().stream().noneMatch(TableClause.ReplaceRows.class::isInstance);
-    if (!isDrop && !isRedefinition && mayChangeRows()) {
-      return false;
-    }
-    for (TableName written : ddl.listTables()) {
-      TableName table = statement.getTableNames().normalizeName(written);
-      if (table.database() == null) {
-        List<String> lines = queryDefinition(replica, database, table.name());
-        if (!lines.equals(isDrop ? List.of() : queryDefinition(source, database, table.name()))) {
-          return false;
-        }
-      }
-    }
-    return true;
-  }
-
-  /**
-   * Returns the stored columns of {@code replica} that the statement drops or renames, if it drops
-   * one of them.
-   */
-  public List<String> listRemovedColumns(String database, MysqlSession replica)
-      throws SQLException {
-    if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
-        || statement.getTableNames().normalizeName(alter.newName()).database() != null) {
-      return List.of();
-    }
-    List<String> removed =
-        replica
-            .queryRows(
-                "SELECT column_name FROM information_schema.columns WHERE table_schema = ? AND table_name = ? AND generation_expression = ''",
-                database,
-                alter.newName().name())
-            .stream()
-            .map(List::getFirst)
-            .filter(column -> removesName(alter, column))
-            .toList();
-    boolean dropsExistingColumn =
-        alter.clauses().stream()
-            .anyMatch(clause ->
-                clause instanceof TableClause.DropColumn(String name)
-                    && removed.stream().anyMatch(name::equalsIgnoreCase));
-    return dropsExistingColumn ? removed : List.of();
-  }
-
-  /**
-   * Returns the clause that names {@code column} again after {@code removal}, which may be this
-   * statement; or null.
-   */
-  public @Nullable TableClause findNameReuse(UnreplicatedStatement removal, String column) {
-    if (!(statement.findParsedDdl() instanceof DdlStatement.AlterTable alter)
-        || !(removal.statement.findParsedDdl() instanceof DdlStatement.AlterTable earlier)
-        || !statement
-            .getTableNames()
-            .normalizeName(alter.newName())
-            .equals(removal.statement.getTableNames().normalizeName(earlier.newName()))) {
-      return null;
-    }
-    return alter.clauses().stream()
-        .filter(clause ->
-            switch (clause) {
-              case TableClause.AddColumn add -> add.column().name().equalsIgnoreCase(column);
-              case TableClause.ChangeColumn change ->
-                  change.column().name().equalsIgnoreCase(column);
-              case TableClause.RenameColumn rename -> rename.newName().equalsIgnoreCase(column);
-              default -> false;
-            })
-        .findFirst()
-        .orElse(null);
+    return ddl == null
+        || ddl.listTables().stream()
+            .map(statement.getTableNames()::normalizeName)
+            .filter(table -> table.database() == null)
+            .allMatch(table ->
+                first
+                    .query(session -> queryDefinition(session, database, table.name()))
+                    .equals(
+                        second.query(session -> queryDefinition(session, database, table.name()))));
   }
 
   /**
@@ -174,26 +99,41 @@ public record UnreplicatedStatement(LoggedStatement statement, SchemaHistory his
         .toList();
   }
 
-  private boolean removesName(DdlStatement.AlterTable alter, String column) {
-    TableTrace.Alteration alteration =
-        new TableTrace.Alteration(alter.clauses(), statement.createRules(Collation.SERVER_DEFAULT));
-    return !column.equalsIgnoreCase(
-        new TableTrace(null, Set.of(), List.of(alteration))
-            .findColumnName(column, /* requiresDefinition= */ false));
+  private @Nullable TableDefinition findTable(TableName table) {
+    return tables.apply(statement.getTableNames().mapName(table).name());
   }
 
-  private @Nullable TableDefinition findTable(TableName table) {
-    return history.catalog().find(statement.getTableNames().mapName(table).name());
+  private boolean isTracked(TableName table) {
+    return statement.getTableNames().normalizeName(table).database() == null;
+  }
+
+  /** For a table that is absent, since a later statement may have renamed it. */
+  private static boolean mayChangeAnyValues(TableClause clause) {
+    return switch (clause) {
+      case TableClause.AddColumn add ->
+          add.column().defaultValue() instanceof DefaultSpec.CurrentTimestamp
+              || (add.column().defaultValue() instanceof DefaultSpec.Expression expression
+                  && VOLATILE_CALL.matcher(expression.text()).find());
+      case TableClause.SetEngine(String engine) -> !engine.equalsIgnoreCase("InnoDB");
+      case TableClause.DropColumn _,
+          TableClause.RenameColumn _,
+          TableClause.ReplaceRows _,
+          TableClause.ChangeColumn _,
+          TableClause.SetCharacterSet _ ->
+          true;
+      default -> false;
+    };
   }
 
   private boolean mayChangeValues(TableClause clause, TableDefinition table) {
     return switch (clause) {
       case TableClause.DropColumn(String name) -> table.findColumn(name) != null;
-      case TableClause.RenameColumn _ -> true;
+      case TableClause.RenameColumn rename -> table.findColumn(rename.oldName()) != null;
       case TableClause.ReplaceRows replace -> replace.canAffect(table);
-      case TableClause.SetEngine(String engine) -> !engine.equalsIgnoreCase("InnoDB");
-      case TableClause.ChangeColumn _, TableClause.SetCharacterSet _ -> !isWidening(clause, table);
-      default -> false;
+      case TableClause.ChangeColumn change ->
+          table.findColumn(change.oldName()) != null && !isWidening(clause, table);
+      case TableClause.SetCharacterSet _ -> !isWidening(clause, table);
+      default -> mayChangeAnyValues(clause);
     };
   }
 

@@ -1,160 +1,140 @@
 package io.schemalog.binlog.snapshot;
 
-import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 
-import io.schemalog.agent.stream.SnapshotRefusedException;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
-import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.binlog.source.SessionLease;
+import io.schemalog.catalog.Column;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.UnknownDefinitions;
+import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.protocol.stream.TableFilter;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
+import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The rows that some tables of one MySQL server had at a known GTID set. Every method but {@link
- * #close} blocks, and is confined to one thread at a time.
+ * The rows that the selected tables of MySQL's primary had at one saved position. Every method but
+ * {@link #close} blocks, and is confined to one thread at a time.
+ *
+ * <p>A read view does not cover definitions: after a rename it would return another table's or
+ * column's values. So a chunk is returned only once the log has all DDL that preceded its read, and
+ * none of that has changed the table's columns or rows. Later chunks are read in the meantime.
  */
-public final class MysqlSnapshot implements AutoCloseable {
-  /** How long DDL, and so the replica's applier and its queries, may wait for this snapshot. */
-  private static final int MAX_DDL_WAIT_SECONDS = 3;
-
-  private static final Duration PROBE_INTERVAL = Duration.ofSeconds(1);
-
-  /** Tables without transactions are copied to memory under the lock, up to this much in all. */
-  private static final long MAX_COPIED_BYTES = 32 << 20;
-
-  /** Tables are locked against DDL in groups of this many, while their rows are read. */
-  private static final int GROUP_SIZE = 50;
-
-  private static final Logger LOG = LoggerFactory.getLogger(MysqlSnapshot.class);
-
-  /** Checks that tables which are locked against DDL still have the expected definitions. */
+final class MysqlSnapshot implements AutoCloseable {
+  /** Connects on first use. */
   @FunctionalInterface
-  public interface DefinitionCheck {
-    /** {@code executed} includes all DDL that the server has executed on {@code tables}. */
-    void checkTables(List<String> tables, GtidSet executed) throws SQLException;
+  interface ViewSupplier {
+    ReadView getView() throws SQLException;
   }
 
-  private final MysqlSession session;
-  private final DefinitionCheck check;
-  private final MysqlSession probeSession;
-  private final SnapshotMemory memory;
-  private volatile List<String> lockedTables = List.of();
-  private volatile @Nullable TableScan scan;
-  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
+  private final MysqlConnector connector;
   private final String database;
-  private final NavigableMap<String, TableDefinition> tables;
-  private final Map<String, List<byte[]>> copiedRows = new HashMap<>();
-  private GtidSet executed = GtidSet.EMPTY;
+  private final AppliedLog log;
+  private final SnapshotLimits.Allocation allocation;
+  private final List<ReadView> views = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<@Nullable Void> closed = new CompletableFuture<>();
 
-  /** Of a copied table. The first scan throws it, which is how a reader learns of a refusal. */
-  private @Nullable SnapshotRefusedException refusal;
+  /** The chunks that have been read and not returned, which can be of several tables. */
+  private final Queue<Chunk> chunks = new ArrayDeque<>();
 
-  private MysqlSnapshot(
+  private @Nullable SnapshotCut cut;
+  private Iterator<String> unreadTables = Collections.emptyIterator();
+  private @Nullable TableReader reader;
+
+  /** Takes ownership of {@code allocation}. */
+  MysqlSnapshot(
       MysqlConnector connector,
       String database,
-      Map<String, TableDefinition> tables,
-      DefinitionCheck check,
-      SnapshotMemory memory)
-      throws SQLException {
-    this.session = new MysqlSession(connector);
-    try {
-      this.probeSession = new MysqlSession(connector);
-    } catch (SQLException failure) {
-      session.abort();
-      throw failure;
-    }
-    this.memory = memory;
-    this.check = check;
+      AppliedLog log,
+      SnapshotLimits.Allocation allocation) {
+    this.connector = connector;
     this.database = database;
-    this.tables = new TreeMap<>(tables);
+    this.log = log;
+    this.allocation = allocation;
+  }
+
+  /** Called once, first. Returns the position of the rows. */
+  LogPosition open(TableFilter filter) throws SQLException {
+    cut = SnapshotCut.openView(connectView(), this::connectView, log, filter, allocation);
+    unreadTables = cut.tables().keySet().iterator();
+    return cut.position();
   }
 
   /**
-   * Opens a read view while a second connection has a read lock on {@code tables}, so that no
-   * transaction on them is between its commit and {@code gtid_executed}. A disconnect releases it.
-   *
-   * @param tables the expected definitions, which the caller compares with those at {@link
-   *     #executed}
+   * Returns the rows of one of the tables, in the row codec. All tables are read whole, in name
+   * order. Failures are {@link UncheckedIOException}s, or a {@link SnapshotRefusedException} if
+   * they would recur in any other snapshot.
    */
-  public static MysqlSnapshot open(
-      MysqlConnector connector,
-      String database,
-      Map<String, TableDefinition> tables,
-      DefinitionCheck check,
-      SnapshotMemory memory)
-      throws SQLException {
-    MysqlSnapshot snapshot = new MysqlSnapshot(connector, database, tables, check, memory);
-    try (MysqlSession lockSession = new MysqlSession(connector)) {
-      try {
-        Runnable closer =
-            SessionLease.acquireLease(snapshot.session, snapshot.probeSession, connector);
-        snapshot.runAfterClose(() -> ReplicaSnapshot.THREADS.execute(closer));
-        snapshot.startTransaction(lockSession);
-      } catch (SnapshotRefusedException refusal) {
-        snapshot.refusal = refusal;
-      } finally {
-        // An orderly close would first read the rest of a result.
-        lockSession.abort();
-      }
-      return snapshot;
-    } catch (SQLException | RuntimeException failure) {
-      snapshot.close();
-      throw failure;
-    }
-  }
+  Iterator<byte[]> scanRows(String table) {
+    return new Iterator<>() {
+      private Chunk chunk = new Chunk(List.of(), GtidSet.EMPTY, 0, false);
+      private Iterator<byte[]> rows = Collections.emptyIterator();
+      private boolean isComplete;
 
-  /** Returns a set that has exactly those transactions on the tables that the rows include. */
-  public GtidSet executed() {
-    return executed;
-  }
-
-  /**
-   * Returns the rows of one of the tables, in the row codec. Tables are read whole, in name order.
-   * Failures are {@link UncheckedIOException}s; MySQL refuses a table that DDL has rebuilt. A
-   * {@link SnapshotRefusedException} would recur in any other snapshot.
-   */
-  public Iterator<byte[]> scanRows(String table) {
-    if (refusal != null) {
-      throw refusal;
-    }
-    try {
-      if (!lockedTables.contains(table)) {
-        lockTables(tables.tailMap(table).keySet().stream().limit(GROUP_SIZE).toList());
+      @Override
+      public boolean hasNext() {
+        try {
+          while (!rows.hasNext() && !isComplete) {
+            advanceRows();
+          }
+          return rows.hasNext();
+        } catch (SQLException failure) {
+          close();
+          throw new UncheckedIOException(
+              new IOException("the snapshot has failed: " + failure.getMessage(), failure));
+        } catch (RuntimeException failure) {
+          close();
+          throw failure;
+        }
       }
-      List<byte[]> copied = copiedRows.remove(table);
-      return copied != null ? copied.iterator() : startScan(session, table);
-    } catch (SQLException failure) {
-      throw TableScan.wrapFailure(table, failure);
-    }
+
+      @Override
+      public byte[] next() {
+        if (!hasNext()) {
+          throw new NoSuchElementException();
+        }
+        return rows.next();
+      }
+
+      private void advanceRows() throws SQLException {
+        allocation.removeBytes(chunk.chargedBytes());
+        isComplete = chunk.isLast();
+        // Releases the returned rows before further ones are read.
+        chunk = new Chunk(List.of(), GtidSet.EMPTY, 0, false);
+        rows = Collections.emptyIterator();
+        if (isComplete) {
+          allocation.trimReservation();
+          RowOverlay overlay = requireNonNull(cut).overlays().get(table);
+          rows = overlay == null ? rows : overlay.iterateRows();
+        } else {
+          chunk = takeChunk(table);
+          rows = chunk.rows().iterator();
+        }
+      }
+    };
   }
 
   /** Thread-safe, and does not wait for the rest of a result. */
   @Override
   public void close() {
     closed.complete(null);
-    session.abort();
-    probeSession.abort();
-    TableScan last = scan;
-    if (last != null) {
-      last.releaseMemory();
-    }
+    views.forEach(ReadView::close);
+    allocation.close();
   }
 
   /** Thread-safe. */
@@ -162,101 +142,104 @@ public final class MysqlSnapshot implements AutoCloseable {
     var _ = closed.thenRun(listener);
   }
 
-  private TableScan startScan(MysqlSession source, String table) throws SQLException {
-    TableScan started =
-        new TableScan(source, database, table, requireNonNull(tables.get(table)), memory);
-    scan = started;
-    return started;
+  private ReadView connectView() throws SQLException {
+    ReadView view = new ReadView(connector, database);
+    views.add(view);
+    if (closed.isDone()) {
+      view.close();
+    }
+    return view;
   }
 
-  /** Closes this snapshot if DDL waits for it for too long. A query waits behind such DDL. */
-  private void probeUntilClosed() {
-    try {
-      while (!closed.isDone()) {
-        List<String> group = lockedTables;
-        probeSession.execute(group.isEmpty() ? "DO 0" : formatEmptyQuery(group));
-        Thread.sleep(PROBE_INTERVAL);
+  private Chunk takeChunk(String table) throws SQLException {
+    while (chunks.isEmpty()
+        || (!log.isSaved(chunks.element().executed())
+            && (reader != null || unreadTables.hasNext())
+            && allocation.mayReadAhead())) {
+      TableReader current = reader != null ? reader : new TableReader(unreadTables.next());
+      Chunk chunk = current.readChunk();
+      chunks.add(chunk);
+      reader = chunk.isLast() ? null : current;
+    }
+    Chunk chunk = chunks.remove();
+    checkUnchanged(table, log.waitUntilSaved(chunk.executed()).history());
+    return chunk;
+  }
+
+  /** A change of indexes or defaults does not matter. After a rebuild, the scan itself fails. */
+  private void checkUnchanged(String table, SchemaHistory history) throws SQLException {
+    long index = requireNonNull(cut).position().index();
+    TableDefinition expected = requireNonNull(cut.tables().get(table));
+    if (history.oldestIndex() > index
+        || !history
+            .getChangeIndexes(table)
+            .takeWhile(changeIndex -> changeIndex > index)
+            .map(changeIndex -> requireNonNull(history.findChange(changeIndex)).findTable(table))
+            .allMatch(transition -> keepsColumns(requireNonNull(transition), expected))) {
+      throw new SQLException("table `" + table + "` has changed since the snapshot began");
+    }
+  }
+
+  private static boolean keepsColumns(TableTransition transition, TableDefinition expected) {
+    TableVersion after = transition.after();
+    return after != null
+        && !transition.isReplacement()
+        && FillValue.findUnloggedCause(transition.fillValues()) == null
+        && expected.columns().stream()
+            .allMatch(column -> {
+              Column current = after.definition().findColumnById(column.id());
+              return current != null
+                  && current.name().equals(column.name())
+                  && current.type().equals(column.type())
+                  && Objects.equals(current.generation(), column.generation());
+            });
+  }
+
+  /** Reads a table without the rows of its overlay, and then counts those if necessary. */
+  private final class TableReader {
+    private final String table;
+    private final @Nullable RowOverlay overlay;
+    private TableScan scan;
+    private boolean isCounting;
+
+    private TableReader(String table) {
+      this.table = table;
+      overlay = requireNonNull(cut).overlays().get(table);
+      scan = startScan(views.getFirst());
+    }
+
+    private Chunk readChunk() throws SQLException {
+      if (UnknownDefinitions.isPlaceholder(requireNonNull(cut).tables().get(table))) {
+        // No rows of such a table are streamed, so only a reader that accepts that gets here.
+        return new Chunk(List.of(), GtidSet.EMPTY, 0, true);
       }
-    } catch (SQLException | InterruptedException failure) {
-      if (!closed.isDone()) {
-        LOG.warn(
-            "a snapshot ends, since DDL on {} may wait for it: {}",
-            lockedTables,
-            failure.getMessage());
-        close();
+      Chunk chunk;
+      try {
+        chunk = scan.readChunk();
+      } catch (SQLException failure) {
+        throw new SQLException(
+            "cannot read table `" + table + "`: " + failure.getMessage(), failure);
       }
-    }
-  }
-
-  private void startTransaction(MysqlSession lockSession) throws SQLException {
-    // A reader that stops reading must not make MySQL end the transaction.
-    session.execute("SET net_write_timeout = 3600, wait_timeout = 3600, lock_wait_timeout = 60");
-    probeSession.execute("SET lock_wait_timeout = " + MAX_DDL_WAIT_SECONDS);
-    Thread.ofVirtual().name("mysql-snapshot-probe").start(this::probeUntilClosed);
-    List<String> untransactional = new ArrayList<>();
-    for (List<String> row :
-        lockSession.queryRows(
-            "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND engine <> 'InnoDB'",
-            database)) {
-      if (tables.containsKey(row.getFirst())) {
-        untransactional.add(row.getFirst());
+      if (overlay == null) {
+        return chunk;
+      } else if (isCounting) {
+        overlay.countRows(chunk.rows());
+        allocation.removeBytes(chunk.chargedBytes());
+        return new Chunk(List.of(), chunk.executed(), 0, chunk.isLast());
+      } else if (chunk.isLast() && overlay.needsCounts()) {
+        isCounting = true;
+        scan = startScan(views.getLast());
       }
+      return new Chunk(
+          overlay.selectUnchangedRows(chunk.rows()),
+          chunk.executed(),
+          chunk.chargedBytes(),
+          chunk.isLast() && !isCounting);
     }
-    // A prepared XA transaction keeps its metadata locks, and such transactions may always overlap.
-    boolean hasPreparedXa = !lockSession.queryRows("XA RECOVER CONVERT XID").isEmpty();
-    GtidSet unlockedSet = null;
-    if (hasPreparedXa) {
-      lockAgainstWrites(lockSession, untransactional);
-      unlockedSet = ReadViews.openBetweenTransactions(session);
-    }
-    if (unlockedSet == null) {
-      lockSession.execute("UNLOCK TABLES");
-      lockAgainstWrites(lockSession, tables.keySet());
-      ReadViews.openView(session);
-    }
-    executed = unlockedSet != null ? unlockedSet : lockSession.queryExecutedSet();
-    session.execute("SAVEPOINT unlocked");
-    long maxCopiedBytes = Math.min(MAX_COPIED_BYTES, memory.getLimit().maxBytes());
-    long copiedBytes = 0;
-    for (String table : untransactional) {
-      List<byte[]> rows = new ArrayList<>();
-      for (Iterator<byte[]> copy = startScan(lockSession, table); copy.hasNext(); ) {
-        rows.add(copy.next());
-        copiedBytes += rows.getLast().length + 32;
-        if (copiedBytes > maxCopiedBytes) {
-          throw new SnapshotRefusedException(
-              "table `%s` is not in InnoDB, and a snapshot can have only %d bytes of such tables"
-                  .formatted(table, maxCopiedBytes));
-        }
-      }
-      copiedRows.put(table, rows);
-    }
-    lockSession.execute("UNLOCK TABLES");
-  }
 
-  private void lockAgainstWrites(MysqlSession lockSession, Collection<String> names)
-      throws SQLException {
-    if (!names.isEmpty()) {
-      ReadLocks.lockTables(lockSession, names.stream().map(this::qualify).toList());
+    private TableScan startScan(ReadView view) {
+      return view.scanTable(
+          table, requireNonNull(requireNonNull(cut).tables().get(table)), allocation);
     }
-  }
-
-  /** Releases the metadata locks of the tables that have been read, and takes those of others. */
-  private void lockTables(List<String> group) throws SQLException {
-    lockedTables = List.of();
-    session.execute("ROLLBACK TO SAVEPOINT unlocked");
-    session.execute(formatEmptyQuery(group));
-    lockedTables = group;
-    check.checkTables(group, session.queryExecutedSet());
-  }
-
-  private String formatEmptyQuery(List<String> group) {
-    return group.stream()
-        .map(table -> "(SELECT 1 FROM " + qualify(table) + " LIMIT 0)")
-        .collect(joining(" UNION ALL "));
-  }
-
-  private String qualify(String table) {
-    return quoteIdentifier(database) + "." + quoteIdentifier(table);
   }
 }

@@ -76,7 +76,7 @@ final class SelectedRowEncoder {
    * Results are strings, so the driver interprets none. But MySQL shows a FLOAT with 6 digits, and
    * cuts a DOUBLE to 22 characters in a string.
    */
-  private static String formatExpression(Column column) {
+  static String formatExpression(Column column) {
     String name = SqlText.quoteIdentifier(column.name());
     if (column.type().kind() == TypeKind.TIMESTAMP) {
       // The value in UTC, whatever the session's time zone. A zero date has no instant.

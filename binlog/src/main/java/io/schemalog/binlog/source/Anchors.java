@@ -13,11 +13,9 @@ import org.jspecify.annotations.Nullable;
  * transactions of each originating server, so those are the ones to compare. Immutable.
  *
  * @param transactions for each originating server, its last transaction and its last with an effect
- * @param isLastRetained whether the primary, when it was last followed, had the last saved
- *     transaction in its binary log
  */
-public record Anchors(List<Anchor> transactions, boolean isLastRetained) {
-  public static final Anchors EMPTY = new Anchors(List.of(), false);
+public record Anchors(List<Anchor> transactions) {
+  public static final Anchors EMPTY = new Anchors(List.of());
 
   /**
    * One saved transaction.
@@ -39,7 +37,7 @@ public record Anchors(List<Anchor> transactions, boolean isLastRetained) {
     advanced.removeIf(
         anchor -> anchor.hasOrigin(record.gtid()) && (hasEffect || !anchor.hasEffect()));
     advanced.add(new Anchor(record.gtid(), record.commitMicros(), hasEffect));
-    return new Anchors(advanced, isLastRetained);
+    return new Anchors(advanced);
   }
 
   void encode(ByteWriter writer) {
@@ -50,16 +48,19 @@ public record Anchors(List<Anchor> transactions, boolean isLastRetained) {
           writer.writeVarLong(anchor.commitMicros());
           writer.writeBoolean(anchor.hasEffect());
         });
-    writer.writeBoolean(isLastRetained);
+    // Only release 0.4.1 used this flag.
+    writer.writeBoolean(true);
   }
 
   /** Returns {@code absent} if {@code reader} is at its end. */
   static Anchors decode(ByteReader reader, Anchors absent) {
-    return reader.remaining() == 0
-        ? absent
-        : new Anchors(
-            reader.readList(
-                _ -> new Anchor(Gtid.decode(reader), reader.readVarLong(), reader.readBoolean())),
-            reader.readBoolean());
+    if (reader.remaining() == 0) {
+      return absent;
+    }
+    List<Anchor> transactions =
+        reader.readList(
+            _ -> new Anchor(Gtid.decode(reader), reader.readVarLong(), reader.readBoolean()));
+    var _ = reader.readBoolean();
+    return new Anchors(transactions);
   }
 }

@@ -53,6 +53,13 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return intervals.isEmpty();
   }
 
+  public long countTransactions() {
+    return intervals.values().stream()
+        .flatMap(List::stream)
+        .mapToLong(interval -> interval.last() - interval.first() + 1)
+        .sum();
+  }
+
   public boolean contains(Gtid gtid) {
     for (Interval interval : intervals.getOrDefault(gtid.source(), List.of())) {
       if (interval.first() <= gtid.number() && gtid.number() <= interval.last()) {
@@ -90,19 +97,26 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return subtract(subtract(other));
   }
 
-  /** Returns the transactions among the {@code count} numbers up to each source's last. */
-  public GtidSet selectLatest(long count) {
-    SortedMap<String, List<Interval>> latest = new TreeMap<>(intervals);
-    latest.replaceAll((_, all) ->
-        List.of(new Interval(Math.max(1, all.getLast().last() - count + 1), all.getLast().last())));
-    return intersect(new GtidSet(latest));
+  /** Returns the transactions that originated on the server {@code uuid}, with any tag. */
+  public GtidSet selectOrigin(String uuid) {
+    return new GtidSet(intervals.subMap(uuid, uuid + Character.MAX_VALUE));
   }
 
-  /** Returns the transactions of the source of {@code first}, from its number on. */
-  public GtidSet selectFrom(Gtid first) {
-    SortedMap<String, List<Interval>> later = new TreeMap<>();
-    later.put(first.source(), List.of(new Interval(first.number(), Long.MAX_VALUE - 1)));
-    return intersect(new GtidSet(later));
+  /** Returns a superset in which a source with more than {@code maxCount} intervals has no gaps. */
+  public GtidSet limitIntervals(int maxCount) {
+    SortedMap<String, List<Interval>> result = new TreeMap<>(intervals);
+    result.replaceAll((_, all) ->
+        all.size() <= maxCount
+            ? all
+            : List.of(new Interval(all.getFirst().first(), all.getLast().last())));
+    return new GtidSet(Collections.unmodifiableSortedMap(result));
+  }
+
+  /** Returns each source's transactions up to its last in this set. */
+  public GtidSet addPredecessors() {
+    SortedMap<String, List<Interval>> result = new TreeMap<>(intervals);
+    result.replaceAll((_, all) -> List.of(new Interval(1, all.getLast().last())));
+    return new GtidSet(Collections.unmodifiableSortedMap(result));
   }
 
   public GtidSet remove(Gtid gtid) {

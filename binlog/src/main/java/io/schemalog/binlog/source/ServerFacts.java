@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Supplier;
 
 /**
  * What a shard's servers know and the binary log does not say, fetched on first use. Any method may
@@ -22,24 +21,14 @@ public final class ServerFacts {
   private static final Set<Integer> PARSER_ERRORS = Set.of(1064, 1582);
 
   private final MysqlConnector connector;
-  private final Supplier<List<MysqlConnector>> replicas;
+
   private final Map<String, Boolean> builtInCalls = new HashMap<>();
   private final Map<Integer, Collation> collations = new HashMap<>();
   private final Map<String, TextDecoder> textDecoders = new HashMap<>();
   private boolean foldsNames;
 
   public ServerFacts(MysqlConnector connector) {
-    this(connector, List::of);
-  }
-
-  /** {@code replicas} gives the other servers that are known to apply all rows. */
-  public ServerFacts(MysqlConnector connector, Supplier<List<MysqlConnector>> replicas) {
     this.connector = connector;
-    this.replicas = replicas;
-  }
-
-  public List<MysqlConnector> listReplicas() {
-    return replicas.get();
   }
 
   public Collation getCollation(int id) {

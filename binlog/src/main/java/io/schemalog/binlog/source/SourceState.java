@@ -46,29 +46,8 @@ public record SourceState(
         .max(Comparator.comparingLong(Anchors.Anchor::commitMicros))
         .map(last ->
             new SourceState(
-                executed,
-                last.gtid(),
-                last.commitMicros(),
-                0,
-                context,
-                new Anchors(transactions, true)))
+                executed, last.gtid(), last.commitMicros(), 0, context, new Anchors(transactions)))
         .orElse(this);
-  }
-
-  /**
-   * Returns a record that repeats the complete {@link #lastGtid} only to set {@link
-   * Anchors#isLastRetained}.
-   */
-  public SourceRecord createRetentionRecord(boolean isLastRetained) {
-    return new SourceRecord(
-        requireNonNull(lastGtid),
-        lastCommitMicros,
-        true,
-        0,
-        List.of(),
-        List.of(),
-        null,
-        encodeContext(new Anchors(anchors.transactions(), isLastRetained)));
   }
 
   /** Returns the anchor of {@link #lastGtid}, which must not be null. */

@@ -39,10 +39,10 @@ public record MysqlLogin(
     properties.setProperty("allowLocalInfile", "false");
     // Otherwise each connection searches the class path.
     properties.setProperty("cacheCodecs", "true");
-    if (authority == null && address.isLoopback()) {
-      properties.setProperty("allowPublicKeyRetrieval", "true");
-    } else if (sslMode == MysqlSslMode.REQUIRED) {
+    if (sslMode == MysqlSslMode.REQUIRED) {
       properties.setProperty("sslMode", "trust");
+    } else if (authority == null && address.isLoopback()) {
+      properties.setProperty("allowPublicKeyRetrieval", "true");
     } else if (authority == null) {
       return () -> {
         throw new UnverifiedServerException(

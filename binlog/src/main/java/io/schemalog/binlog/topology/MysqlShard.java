@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.List;
 
 /**
  * The MySQL servers of one shard, as the cluster directory lists them now. They are numbered from 0
@@ -22,8 +23,19 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
     return getSources().database();
   }
 
+  public int countServers() {
+    return getSources().shards().get(shard).size();
+  }
+
+  /** Returns how many replicas must have a transaction before it is saved. */
+  public int getConfirmationCount() {
+    return Math.max(1, getSources().confirmationCount());
+  }
+
+  /** Returns the last server for a number that a shorter list no longer has. */
   public Address getAddress(int server) {
-    return getSources().shards().get(shard).get(server);
+    List<Address> servers = getSources().shards().get(shard);
+    return servers.get(Math.min(server, servers.size() - 1));
   }
 
   /** Returns a connector whose connections fail if the server is silent for {@code timeout}. */
@@ -34,11 +46,12 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
     };
   }
 
-  private MysqlSources getSources() {
+  public MysqlSources getSources() {
     return requireNonNull(directory.config().findMysql(), "cluster.yaml has no mysql section");
   }
 
-  private MysqlLogin readLogin() throws SQLException {
+  /** Reads the credentials of the cluster's own account. */
+  public MysqlLogin readLogin() throws SQLException {
     Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory.path());
     Path modeFile = ClusterDirectory.getMysqlSslModeFile(directory.path());
     try {

@@ -4,91 +4,168 @@ import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
-import io.schemalog.protocol.change.Gtid;
+import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.SystemRecord;
 import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The records of a shard's MySQL servers by {@code server_uuid}. Thread-safe. */
 public final class ServerRecords {
   /** The key of the system record in which the leader logs them. */
-  public static final String KEY = "mysql/servers";
+  public static final String KEY = "mysql/comparisons";
+
+  /** The key of release 0.4.1. */
+  private static final String LEGACY_KEY = "mysql/servers";
+
+  private static final int FORMAT_VERSION = 1;
 
   private final Map<String, ServerRecord> records = new TreeMap<>();
   private final Map<String, GtidSet> errantSets = new TreeMap<>();
 
-  /**
-   * For each origin, the last DDL that a server has skipped and was seen to have applied anyway.
-   */
-  private final Map<String, GtidSet> separateDdlSets = new TreeMap<>();
+  /** The log entry with the first definitions to which {@link #baseline} belongs. */
+  private long attachedIndex;
+
+  /** What precedes those definitions or an upgrade, and is therefore never compared. */
+  private GtidSet baseline = GtidSet.EMPTY;
+
+  /** The server from which the last transactions were saved, or the empty string. */
+  private String sourceUuid = "";
+
+  /** Whether that server has all saved transactions, which its record does not list yet. */
+  private boolean isFollowing;
 
   /**
-   * The tables that a server has altered at another position than the primary, until their rows are
-   * compared.
+   * Adds the records that a leader has logged. {@code saved} and {@code currentAttachedIndex}
+   * describe the applied log, and replace what an earlier release has not recorded.
    */
-  private final Set<RearrangedTable> rearrangedTables = new LinkedHashSet<>();
-
-  /** {@code gtid} is the statement that only one of the two servers has logged. */
-  public record RearrangedTable(String uuid, String table, Gtid gtid) {}
-
-  /** Adds the records that a leader has logged. */
-  public synchronized void loadRecords(SystemRecords applied) {
+  public synchronized void loadRecords(
+      SystemRecords applied, GtidSet saved, long currentAttachedIndex) {
     SystemRecord logged = applied.find(KEY);
+    if (logged == null) {
+      attachedIndex = currentAttachedIndex;
+      baseline = saved;
+      loadLegacyRecords(applied.find(LEGACY_KEY));
+    } else {
+      decodeRecords(logged.value());
+    }
+  }
+
+  /** Adds the records in a result of {@link #toBytes}. */
+  public synchronized void decodeRecords(byte[] value) {
+    ByteReader reader = new ByteReader(value);
+    long version = reader.readVarLong();
+    if (version != FORMAT_VERSION) {
+      throw new MalformedDataException("record " + KEY + " has the unknown format " + version);
+    }
+    attachedIndex = reader.readVarLong();
+    baseline = GtidSet.parse(reader.readString());
+    sourceUuid = reader.readString();
+    isFollowing = reader.readBoolean();
+    for (int count = reader.readLength(); count > 0; count--) {
+      records.put(reader.readString(), ServerRecord.decode(reader));
+    }
+    readErrantSets(reader);
+  }
+
+  private void loadLegacyRecords(@Nullable SystemRecord logged) {
     if (logged != null) {
       ByteReader reader = new ByteReader(logged.value());
+      Map<String, LegacyServerRecord> legacy = new TreeMap<>();
       for (int count = reader.readLength(); count > 0; count--) {
-        records.put(reader.readString(), ServerRecord.decode(reader));
+        legacy.put(reader.readString(), LegacyServerRecord.decode(reader));
       }
-      readSets(reader, errantSets);
-      if (reader.remaining() > 0) {
-        rearrangedTables.addAll(
-            reader.readList(_ ->
-                new RearrangedTable(
-                    reader.readString(), reader.readString(), Gtid.decode(reader))));
-      }
-      readSets(reader, separateDdlSets);
+      readErrantSets(reader);
+      legacy.forEach(
+          (uuid, record) -> records.put(uuid, record.convert(baseline, getErrantSet(uuid))));
     }
   }
 
-  private static void readSets(ByteReader reader, Map<String, GtidSet> sets) {
-    for (int count = reader.remaining() == 0 ? 0 : reader.readLength(); count > 0; count--) {
-      sets.put(reader.readString(), GtidSet.parse(reader.readString()));
+  private void readErrantSets(ByteReader reader) {
+    for (int count = reader.readLength(); count > 0; count--) {
+      errantSets.put(reader.readString(), GtidSet.parse(reader.readString()));
     }
   }
 
-  private static void writeSets(Map<String, GtidSet> sets, ByteWriter writer) {
+  public synchronized byte[] toBytes() {
+    ByteWriter writer = new ByteWriter();
+    writer.writeVarLong(FORMAT_VERSION);
+    writer.writeVarLong(attachedIndex);
+    writer.writeString(baseline.toString());
+    writer.writeString(sourceUuid);
+    writer.writeBoolean(isFollowing);
     writer.writeList(
-        sets.entrySet(),
+        records.entrySet(),
+        (entry, _) -> {
+          writer.writeString(entry.getKey());
+          entry.getValue().encode(writer);
+        });
+    writer.writeList(
+        errantSets.entrySet(),
         (entry, _) -> {
           writer.writeString(entry.getKey());
           writer.writeString(entry.getValue().toString());
         });
+    return writer.finish();
   }
 
-  public synchronized void addSeparateDdl(String uuid, Gtid gtid) {
-    separateDdlSets.put(
-        uuid, separateDdlSets.getOrDefault(uuid, GtidSet.EMPTY).add(gtid).selectLatest(1));
+  public synchronized GtidSet getBaseline() {
+    return baseline;
   }
 
-  public synchronized boolean isSeparateDdl(String uuid, Gtid gtid) {
-    return separateDdlSets.getOrDefault(uuid, GtidSet.EMPTY).contains(gtid);
+  /**
+   * Exempts {@code attached} from comparisons, unless that was done for the entry {@code index}.
+   * Known differences remain. What the server {@code uuid}, whose definitions were read, is known
+   * to lack becomes a difference of the servers that have it.
+   */
+  public synchronized void setBaseline(long index, GtidSet attached, @Nullable String uuid) {
+    if (index == attachedIndex) {
+      return;
+    }
+    attachedIndex = index;
+    baseline = attached;
+    ServerRecord source = uuid == null ? ServerRecord.EMPTY : getRecord(uuid);
+    GtidSet lacked = source.missing().intersect(source.compared()).intersect(attached);
+    records.replaceAll((_, record) ->
+        record
+            .removeResults(record.missing().intersect(lacked))
+            .addDivergent(lacked.intersect(record.getVerifiedSet())));
+    if (uuid != null) {
+      // Without a mark, the server's binary log is accepted as it is now.
+      records.remove(uuid);
+    }
+    records.replaceAll((_, record) -> record.addCompared(attached.subtract(record.missing())));
   }
 
-  public synchronized void addRearrangedTable(RearrangedTable table) {
-    rearrangedTables.add(table);
+  /**
+   * Makes the server {@code uuid}, which has all of {@code saved}, the reference of the
+   * comparisons. The results for unsaved transactions were relative to the former one.
+   */
+  public synchronized void startFollowing(String uuid, GtidSet saved) {
+    if (!uuid.equals(sourceUuid)) {
+      GtidSet unchanged = saved.addAll(getRecord(uuid).getVerifiedSet());
+      records.replaceAll((other, record) ->
+          record.retainResults(unchanged.addAll(record.getVerifiedSet().selectOrigin(other))));
+    }
+    sourceUuid = uuid;
+    isFollowing = true;
   }
 
-  public synchronized void removeRearrangedTables(List<RearrangedTable> tables) {
-    tables.forEach(rearrangedTables::remove);
+  /** {@code saved} must cover everything that was read from the followed server. */
+  public synchronized void stopFollowing(GtidSet saved) {
+    if (isFollowing) {
+      updateRecord(sourceUuid, record -> record.addCompared(saved));
+      isFollowing = false;
+    }
   }
 
-  public synchronized List<RearrangedTable> listRearrangedTables(String uuid) {
-    return rearrangedTables.stream().filter(table -> table.uuid().equals(uuid)).toList();
+  /** Returns the transactions that the server is known to have as they are in {@code saved}. */
+  public synchronized GtidSet getVerifiedSet(String uuid, GtidSet saved) {
+    ServerRecord record = getRecord(uuid);
+    return ((isFollowing && uuid.equals(sourceUuid)) ? record.addCompared(saved) : record)
+        .getVerifiedSet();
   }
 
   /** Returns the value of {@link Topology.Observation#errantSet}. */
@@ -100,51 +177,24 @@ public final class ServerRecords {
     errantSets.compute(uuid, (_, _) -> set.isEmpty() ? null : set);
   }
 
+  public synchronized boolean hasRecord(String uuid) {
+    return records.containsKey(uuid);
+  }
+
   public synchronized ServerRecord getRecord(String uuid) {
     return records.getOrDefault(uuid, ServerRecord.EMPTY);
   }
 
   public synchronized void updateRecord(String uuid, UnaryOperator<ServerRecord> update) {
     records.put(uuid, update.apply(getRecord(uuid)));
-    records.remove(uuid, ServerRecord.EMPTY);
   }
 
-  synchronized void updateAllRecords(UnaryOperator<ServerRecord> update) {
-    records.replaceAll((_, record) -> update.apply(record));
-  }
-
-  public synchronized boolean hasLogFiles() {
-    return records.values().stream().anyMatch(record -> record.logFile() != null);
-  }
-
-  /** Removes the servers other than {@code uuids}, except those that need a rebuild. */
+  /** Removes the servers other than {@code uuids}, except those with a known difference. */
   public synchronized void retainServers(Collection<String> uuids) {
     errantSets.keySet().retainAll(uuids);
-    separateDdlSets.keySet().retainAll(uuids);
-    rearrangedTables.removeIf(table -> !uuids.contains(table.uuid()));
     records
         .entrySet()
-        .removeIf(
-            entry -> !uuids.contains(entry.getKey()) && entry.getValue().findProblem() == null);
-  }
-
-  public synchronized byte[] toBytes() {
-    ByteWriter writer = new ByteWriter();
-    writer.writeList(
-        records.entrySet(),
-        (entry, _) -> {
-          writer.writeString(entry.getKey());
-          entry.getValue().encode(writer);
-        });
-    writeSets(errantSets, writer);
-    writer.writeList(
-        rearrangedTables,
-        (table, _) -> {
-          writer.writeString(table.uuid());
-          writer.writeString(table.table());
-          table.gtid().encode(writer);
-        });
-    writeSets(separateDdlSets, writer);
-    return writer.finish();
+        .removeIf(entry ->
+            !uuids.contains(entry.getKey()) && entry.getValue().getDifferentSet().isEmpty());
   }
 }

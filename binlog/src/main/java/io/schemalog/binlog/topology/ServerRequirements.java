@@ -45,6 +45,10 @@ public final class ServerRequirements {
       List.of("REPLICATION SLAVE", "REPLICATION CLIENT", "BACKUP_ADMIN", "XA_RECOVER_ADMIN");
   public static final List<String> DATABASE_PRIVILEGES = List.of("SELECT", "LOCK TABLES");
 
+  /** Global privileges, without which MySQL hides views, triggers, events and routines. */
+  public static final List<String> OBJECT_PRIVILEGES =
+      List.of("SHOW VIEW", "TRIGGER", "EVENT", "SHOW_ROUTINE");
+
   private static final List<String> ROLLOUT_PRIVILEGES =
       List.of("ALTER", "CREATE", "DROP", "INDEX", "INSERT", "REFERENCES");
   private static final Pattern GRANT =
@@ -60,7 +64,7 @@ public final class ServerRequirements {
           "Replicate_Wild_Ignore_Table",
           "Replicate_Rewrite_DB");
 
-  static final String FILTER_PREFIX = "remove the filter ";
+  private static final String FILTER_PREFIX = "remove the filter ";
 
   private ServerRequirements() {}
 
@@ -134,6 +138,44 @@ public final class ServerRequirements {
     return findMissingGrants(session, database, List.of("TRIGGER"));
   }
 
+  /**
+   * Returns the GRANT statements that the account lacks to read all stored objects, given that it
+   * cannot read a view in each of {@code unreadableDatabases}.
+   */
+  public static List<String> findObjectGrants(MysqlSession session, Set<String> unreadableDatabases)
+      throws SQLException {
+    Set<String> granted = new HashSet<>();
+    Set<String> revoked = new HashSet<>();
+    for (List<String> row : session.queryRows("SHOW GRANTS")) {
+      Matcher grant = GRANT.matcher(row.getFirst());
+      if (grant.matches() && (grant.group(3) == null || grant.group(1).equals("REVOKE"))) {
+        (grant.group(3) == null ? granted : revoked)
+            .addAll(List.of(grant.group(2).split(", ?", -1)));
+      }
+    }
+    if (granted.contains("SELECT")) {
+      granted.add("SHOW_ROUTINE");
+    }
+    granted.removeAll(revoked);
+    List<String> missing =
+        OBJECT_PRIVILEGES.stream().filter(name -> !granted.contains(name)).toList();
+    String grantee = formatGrantee(session);
+    return missing.isEmpty()
+        ? unreadableDatabases.stream()
+            .map(name -> "GRANT SELECT ON " + quote(name) + ".*" + grantee)
+            .toList()
+        : List.of("GRANT " + String.join(", ", missing) + " ON *.*" + grantee);
+  }
+
+  private static String formatGrantee(MysqlSession session) throws SQLException {
+    String account = session.queryValue("SELECT CURRENT_USER()");
+    int separator = account.lastIndexOf('@');
+    return " TO "
+        + quote(account.substring(0, separator))
+        + "@"
+        + quote(account.substring(separator + 1));
+  }
+
   private static List<String> findMissingGrants(
       MysqlSession session, String database, List<String> databasePrivileges) throws SQLException {
     List<String> missingGlobal = new ArrayList<>(GLOBAL_PRIVILEGES);
@@ -163,13 +205,7 @@ public final class ServerRequirements {
       }
     }
     databasePrivileges.stream().filter(revoked::contains).forEach(missingOnDatabase::add);
-    String account = session.queryValue("SELECT CURRENT_USER()");
-    int separator = account.lastIndexOf('@');
-    String grantee =
-        " TO "
-            + quote(account.substring(0, separator))
-            + "@"
-            + quote(account.substring(separator + 1));
+    String grantee = formatGrantee(session);
     List<String> grants = new ArrayList<>();
     if (!missingGlobal.isEmpty()) {
       grants.add("GRANT " + String.join(", ", missingGlobal) + " ON *.*" + grantee);

@@ -17,8 +17,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isReceiving whether its replication receiver runs, connected or not
  * @param isApplying whether its replication applier runs
- * @param applierStartCount its {@code Com_replica_start}; a filter changes only while the applier
- *     is stopped
  * @param sourceUuid the server to which the receiver is connected, or null if it is not
  * @param replicationError the last error of its receiver or applier, or null if it has none
  * @param isRefusedBySource whether its source has refused its GTID set, so that the two may use one
@@ -33,7 +31,6 @@ public record ServerState(
     boolean isWritable,
     boolean isReceiving,
     boolean isApplying,
-    long applierStartCount,
     @Nullable String sourceUuid,
     @Nullable String replicationError,
     boolean isRefusedBySource,
@@ -87,7 +84,6 @@ public record ServerState(
         row.get(3).equals("0"),
         isReceiving,
         isApplying,
-        session.queryStatus("Com_replica_start"),
         sourceUuid,
         error,
         isRefused,
@@ -98,35 +94,6 @@ public record ServerState(
   /** Returns whether this server, as a replica, applies whole transactions and syncs them. */
   public boolean isUsableReplica() {
     return !isRefusedBySource && replicaProblems.isEmpty();
-  }
-
-  /**
-   * Returns whether a filter may drop rows of {@code database}. One that ignores other databases
-   * drops only DDL, which MySQL filters by the session's default database or by its first table.
-   */
-  boolean hasRowFilter(String database) {
-    return replicaProblems.stream()
-        .filter(problem -> problem.startsWith(ServerRequirements.FILTER_PREFIX))
-        .map(problem -> problem.substring(ServerRequirements.FILTER_PREFIX.length()).split("=", 2))
-        .anyMatch(filter -> mayDropRows(filter[0], List.of(filter[1].split(",", -1)), database));
-  }
-
-  private static boolean mayDropRows(String filter, List<String> values, String database) {
-    String prefix = database + ".";
-    return database.contains(",")
-        || switch (filter) {
-          case "replicate_do_db" -> !values.contains(database);
-          case "replicate_ignore_db" -> values.stream().anyMatch(database::equalsIgnoreCase);
-          case "replicate_ignore_table", "replicate_wild_ignore_table" ->
-              values.stream()
-                  .map(value -> value.split("[%_\\\\]", 2)[0])
-                  .anyMatch(literal -> isEitherPrefix(literal, prefix));
-          default -> true;
-        };
-  }
-
-  private static boolean isEitherPrefix(String first, String second) {
-    return first.regionMatches(true, 0, second, 0, Math.min(first.length(), second.length()));
   }
 
   /**
@@ -144,7 +111,6 @@ public record ServerState(
 
   /** Returns the executed transactions that originated on this server. */
   public GtidSet getOwnTransactions() {
-    // The keys with this prefix are the UUID and its tagged variants.
-    return new GtidSet(executed.intervals().subMap(uuid, uuid + Character.MAX_VALUE));
+    return executed.selectOrigin(uuid);
   }
 }

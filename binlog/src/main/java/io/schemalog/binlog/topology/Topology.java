@@ -3,22 +3,27 @@ package io.schemalog.binlog.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
-import io.schemalog.protocol.change.Gtid;
+import io.schemalog.binlog.source.QuorumSet;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.control.SourceStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest observation of each of a shard's servers. Immutable.
  *
  * @param servers by server number
+ * @param confirmationCount how many replicas must have a transaction before it is saved
  */
-public record Topology(List<Observation> servers) {
+public record Topology(List<Observation> servers, int confirmationCount) {
   public static final int NO_SERVER = -1;
 
   private static final String SECOND_PRIMARY_PREFIX = "two primaries: ";
@@ -32,7 +37,7 @@ public record Topology(List<Observation> servers) {
    * @param tookWrites whether it has committed transactions of its own while another server was
    *     followed, for longer than a switchover takes
    * @param errantSet the transactions of its own that it had while it last replicated
-   * @param record covers every transaction in {@code state}
+   * @param record as it was after {@code state} was read
    * @param problem why it does not answer, or what must be changed on it
    */
   public record Observation(
@@ -69,28 +74,49 @@ public record Topology(List<Observation> servers) {
         .orElse(NO_SERVER);
   }
 
-  /** Returns the durable set of a server other than {@code source} that satisfies {@code test}. */
-  public @Nullable GtidSet findReplicaSet(int source, Predicate<GtidSet> test) {
-    ServerState sourceState = findState(source);
-    for (Observation server : servers) {
-      ServerState state = server.state();
-      if (sourceState != null && state != null && !state.uuid().equals(sourceState.uuid())) {
-        GtidSet durable = state.getDurableSet().subtract(server.record().getUntrustedSet());
-        if (state.isUsableReplica() && test.test(durable)) {
-          return durable;
-        }
-      }
-    }
-    return null;
+  /**
+   * Returns what enough replicas of {@code source} have as it has. A transaction that can no longer
+   * be compared counts, since nothing else could end its wait.
+   */
+  public GtidSet getConfirmedSet(int source) {
+    ServerState primary = findState(source);
+    GtidSet purged = primary == null ? GtidSet.EMPTY : primary.purged();
+    return collectReplicaSets(
+        source,
+        (state, record) ->
+            state
+                .getDurableSet()
+                .intersect(record.compared().addAll(state.purged()).addAll(purged))
+                .subtract(record.missing()));
   }
 
-  /** Returns whether a usable replica has executed {@code gtid}, compared or not. */
-  public boolean isOnReplica(int source, Gtid gtid) {
-    return IntStream.range(0, servers.size())
-        .filter(server -> server != source)
-        .mapToObj(this::findState)
-        .anyMatch(
-            state -> state != null && state.isUsableReplica() && state.executed().contains(gtid));
+  /** Returns {@link #getConfirmedSet} with what still awaits its comparison. */
+  public GtidSet getReplicatedSet(int source) {
+    return collectReplicaSets(
+        source, (state, record) -> state.getDurableSet().subtract(record.missing()));
+  }
+
+  /** Returns what enough replicas of {@code source} have executed, with any content. */
+  public GtidSet getDurableSet(int source) {
+    return collectReplicaSets(source, (state, _) -> state.getDurableSet());
+  }
+
+  private GtidSet collectReplicaSets(
+      int source, BiFunction<ServerState, ServerRecord, GtidSet> mapper) {
+    ServerState primary = findState(source);
+    QuorumSet quorum = new QuorumSet(confirmationCount);
+    Set<String> uuids = new HashSet<>();
+    for (Observation server : servers) {
+      ServerState state = server.state();
+      if (primary != null
+          && state != null
+          && !state.uuid().equals(primary.uuid())
+          && state.isUsableReplica()
+          && uuids.add(state.uuid())) {
+        quorum.addSet(mapper.apply(state, server.record()));
+      }
+    }
+    return quorum.getSet();
   }
 
   /**
@@ -117,25 +143,106 @@ public record Topology(List<Observation> servers) {
 
   /**
    * Returns the time up to which {@code saved} has all that MySQL has committed, or null if it
-   * lacks an observed transaction. A read-only {@code source} may have a successor, so then every
-   * server must answer.
+   * lacks an observed transaction or {@code source} may have a successor.
    */
   public @Nullable Long findCoveredMillis(GtidSet saved, int source) {
-    ServerState primary = findState(source);
-    if (primary == null) {
+    List<Observation> witnesses = findWitnesses(source);
+    if (witnesses == null) {
       return null;
     }
-    long coveredMillis = Long.MAX_VALUE;
-    for (Observation server :
-        primary.isWritable() && hasReplicas(source) ? List.of(servers.get(source)) : servers) {
-      ServerState state = server.state();
-      if (state == null ? !primary.isWritable() : !saved.containsAll(state.executed())) {
-        return null;
-      } else if (state != null) {
-        coveredMillis = Math.min(coveredMillis, server.polledMillis());
+    // Without a quorum's evidence, another server may have been promoted and have taken writes.
+    List<Observation> writers = hasQuorum(source) ? List.of(servers.get(source)) : servers;
+    return writers.stream()
+            .allMatch(server -> saved.containsAll(requireNonNull(server.state()).executed()))
+        ? witnesses.stream().mapToLong(Observation::polledMillis).min().orElseThrow()
+        : null;
+  }
+
+  /** Returns whether the observations show that {@code source} is the primary. */
+  public boolean isConfirmedPrimary(int source) {
+    return findWitnesses(source) != null;
+  }
+
+  /**
+   * Returns the observations which show that {@code source} was still the primary at the oldest of
+   * them, or null. A failover stops so many receivers that no quorum remains connected.
+   */
+  private @Nullable List<Observation> findWitnesses(int source) {
+    if (hasQuorum(source)) {
+      return Stream.concat(
+              Stream.of(servers.get(source)),
+              listReplicas(source).stream()
+                  .sorted(Comparator.comparingLong(Observation::polledMillis).reversed())
+                  .limit(confirmationCount))
+          .toList();
+    }
+    return (hasAllStates()
+            && (hasReplicas(source) || actsAsPrimary(source))
+            && findOtherPrimary(source) == null
+            && IntStream.range(0, servers.size()).noneMatch(server -> maySucceed(server, source)))
+        ? servers
+        : null;
+  }
+
+  private boolean maySucceed(int server, int source) {
+    return server != source
+        && (!findDivergedSet(server, source).isEmpty()
+            || (hasReplicas(server) && !requireState(server).isReceiving()));
+  }
+
+  private boolean hasQuorum(int source) {
+    ServerState primary = findState(source);
+    return primary != null
+        && primary.isWritable()
+        && listReplicas(source).size() >= confirmationCount;
+  }
+
+  public boolean hasAllStates() {
+    return servers.stream().allMatch(server -> server.state() != null);
+  }
+
+  /**
+   * Describes a replica whose primary is not {@code source} and cannot be read, or returns null. A
+   * replica may also receive the transactions of {@code source} through an unlisted server.
+   *
+   * @param source can be {@link #NO_SERVER}
+   */
+  public @Nullable String findOtherPrimary(int source) {
+    ServerState primary = findState(source);
+    if (hasQuorum(source) || (primary == null && !hasAllStates())) {
+      return null;
+    }
+    boolean isDemoted = primary == null || (!primary.isWritable() && !hasReplicas(source));
+    for (int server = 0; server < servers.size(); server++) {
+      if (hasUnknownSource(server) && (isDemoted || !findForeignSet(server, source).isEmpty())) {
+        return "%s replicates from the server %s, which %s; list it in the file of --mysql, and run 'cluster up --mysql'"
+            .formatted(
+                servers.get(server).address(),
+                requireState(server).sourceUuid(),
+                hasAllStates() ? "is not listed" : "is not listed or does not answer");
       }
     }
-    return coveredMillis;
+    return null;
+  }
+
+  private boolean hasUnknownSource(int server) {
+    ServerState state = findState(server);
+    return state != null
+        && state.sourceUuid() != null
+        && findServer(state.sourceUuid()) == NO_SERVER;
+  }
+
+  /** Returns what {@code server} has received from an unknown source, and {@code source} lacks. */
+  private GtidSet findForeignSet(int server, int source) {
+    ServerState primary = findState(source);
+    if (primary == null || server == source || !hasUnknownSource(server)) {
+      return GtidSet.EMPTY;
+    }
+    ServerState state = requireState(server);
+    String origin = requireNonNull(state.sourceUuid());
+    return origin.equals(primary.sourceUuid())
+        ? GtidSet.EMPTY
+        : state.executed().selectOrigin(origin).subtract(primary.executed());
   }
 
   /** Returns whether {@code stopReason} is a result of {@link #findSecondPrimary}. */
@@ -143,7 +250,9 @@ public record Topology(List<Observation> servers) {
     return stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
   }
 
-  public List<SourceStatus.Server> describeServers(int primary, GtidSet saved) {
+  /** {@code comparisonProblems} gives, by server, why its binary log cannot be compared. */
+  public List<SourceStatus.Server> describeServers(
+      int primary, IntFunction<@Nullable String> comparisonProblems) {
     List<SourceStatus.Server> descriptions = new ArrayList<>();
     ServerState primaryState = findState(primary);
     for (int server = 0; server < servers.size(); server++) {
@@ -157,14 +266,18 @@ public record Topology(List<Observation> servers) {
         GtidSet diverged = findDivergedSet(server, primary);
         if (!diverged.isEmpty()) {
           problem = "it is writable, and has " + diverged + ", which the primary lacks";
+        } else if (!findForeignSet(server, primary).isEmpty()) {
+          problem =
+              "it has received " + findForeignSet(server, primary) + ", which the primary lacks";
         } else if (problem == null && server != primary) {
           problem =
               state.replicationError() != null
                   ? state.replicationError()
-                  : observation.record().findProblem();
+                  : observation.record().findProblem(state);
+          problem = problem != null ? problem : comparisonProblems.apply(server);
         }
         if (primaryState != null) {
-          missingCount = countTransactions(primaryState.executed().subtract(state.executed()));
+          missingCount = primaryState.executed().subtract(state.executed()).countTransactions();
         }
       }
       descriptions.add(
@@ -181,6 +294,14 @@ public record Topology(List<Observation> servers) {
   /** Returns null if {@code server} does not answer or is {@link #NO_SERVER}. */
   public @Nullable ServerState findState(int server) {
     return server == NO_SERVER ? null : servers.get(server).state();
+  }
+
+  /** Returns the server that answers with {@code uuid}, or {@link #NO_SERVER}. */
+  public int findServer(String uuid) {
+    return IntStream.range(0, servers.size())
+        .filter(server -> findState(server) != null && requireState(server).uuid().equals(uuid))
+        .findFirst()
+        .orElse(NO_SERVER);
   }
 
   private GtidSet findDivergedSet(int server, int primary) {
@@ -206,17 +327,16 @@ public record Topology(List<Observation> servers) {
 
   /** Returns whether the receiver of another server is connected to {@code server}. */
   public boolean hasReplicas(int server) {
-    ServerState state = findState(server);
-    return state != null
-        && servers.stream()
-            .map(Observation::state)
-            .anyMatch(other -> other != null && state.uuid().equals(other.sourceUuid()));
+    return !listReplicas(server).isEmpty();
   }
 
-  private static long countTransactions(GtidSet set) {
-    return set.intervals().values().stream()
-        .flatMap(List::stream)
-        .mapToLong(interval -> interval.last() - interval.first() + 1)
-        .sum();
+  private List<Observation> listReplicas(int server) {
+    ServerState state = findState(server);
+    return servers.stream()
+        .filter(other ->
+            state != null
+                && other.state() != null
+                && state.uuid().equals(other.state().sourceUuid()))
+        .toList();
   }
 }

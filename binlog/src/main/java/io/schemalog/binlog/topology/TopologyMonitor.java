@@ -5,7 +5,6 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SessionLease;
 import io.schemalog.binlog.topology.Topology.Observation;
 import io.schemalog.protocol.cluster.Address;
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.rpc.Deadline;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -25,7 +24,7 @@ public final class TopologyMonitor implements AutoCloseable {
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration ROLE_INTERVAL = Duration.ofMillis(500);
   private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
-  private static final Duration OBSERVED_INTERVAL = Duration.ofMinutes(1);
+
   private static final Duration LEASE_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REQUIREMENTS_INTERVAL = Duration.ofSeconds(30);
 
@@ -49,12 +48,13 @@ public final class TopologyMonitor implements AutoCloseable {
   private final ServerRecords records = new ServerRecords();
   private volatile Topology topology;
   private volatile int source = Topology.NO_SERVER;
+  private volatile @Nullable SourceClock sourceClock;
   private volatile boolean closed;
 
   public TopologyMonitor(MysqlShard shard) {
     this.shard = shard;
     List<Observation> unknown = new ArrayList<>();
-    for (int server = 0; server < MysqlSources.SERVER_COUNT; server++) {
+    for (int server = 0; server < shard.countServers(); server++) {
       unknown.add(
           new Observation(
               shard.getAddress(server),
@@ -67,15 +67,11 @@ public final class TopologyMonitor implements AutoCloseable {
               null));
       pollers.add(new Poller(server));
     }
-    topology = new Topology(unknown);
+    topology = new Topology(unknown, shard.getConfirmationCount());
   }
 
-  /** {@code saved} is what earlier leaders have saved, or null before the first definitions. */
-  public void start(@Nullable GtidSet saved) {
-    for (Poller poller : pollers) {
-      poller.initialSet = saved;
-      poller.thread.start();
-    }
+  public void start() {
+    pollers.forEach(poller -> poller.thread.start());
   }
 
   public ServerRecords getRecords() {
@@ -92,28 +88,22 @@ public final class TopologyMonitor implements AutoCloseable {
     return topology.servers().stream().allMatch(server -> server.connectionNumber() > 0);
   }
 
+  /** Makes each poll of the source read its clock. */
+  public void setSourceClock(SourceClock clock) {
+    sourceClock = clock;
+  }
+
+  /** Returns the last connection on which {@code server} answered before its latest one, or 0. */
+  public long getPreviousConnection(int server) {
+    return pollers.get(server).previousConnection;
+  }
+
   public int getSource() {
     return source;
   }
 
-  /**
-   * Sets the server that is followed. What the former one has beyond {@code saved} may be errant.
-   */
-  public void setSource(int server, GtidSet saved) {
-    int former = source;
+  public void setSource(int server) {
     source = server;
-    ServerState last =
-        former == server || former == Topology.NO_SERVER ? null : pollers.get(former).lastState;
-    if (last != null) {
-      records.updateRecord(
-          last.uuid(),
-          record ->
-              record.addUnverified(
-                  last.executed()
-                      .subtract(saved)
-                      .subtract(last.purged())
-                      .subtract(record.prior())));
-    }
   }
 
   /** Makes the servers other than the source report their executed sets soon. */
@@ -123,6 +113,11 @@ public final class TopologyMonitor implements AutoCloseable {
         poller.requests.release();
       }
     }
+  }
+
+  /** Makes every server report soon. */
+  public void requestStates() {
+    pollers.forEach(poller -> poller.requests.release());
   }
 
   /** Waits until there is an observation after {@code known}, or the monitor is closed. */
@@ -143,7 +138,7 @@ public final class TopologyMonitor implements AutoCloseable {
   private synchronized void publish(int server, Observation observation) {
     List<Observation> servers = new ArrayList<>(topology.servers());
     servers.set(server, observation);
-    topology = new Topology(servers);
+    topology = new Topology(servers, shard.getConfirmationCount());
     notifyAll();
   }
 
@@ -154,7 +149,7 @@ public final class TopologyMonitor implements AutoCloseable {
             .filter(Objects::nonNull)
             .map(ServerState::uuid)
             .toList();
-    if (uuids.size() == MysqlSources.SERVER_COUNT) {
+    if (uuids.size() == pollers.size()) {
       records.retainServers(uuids);
     }
   }
@@ -164,12 +159,9 @@ public final class TopologyMonitor implements AutoCloseable {
     private final Thread thread;
     private final Semaphore requests = new Semaphore(0);
     private long connectionNumber;
-    private @Nullable GtidSet initialSet;
+    private long answeredConnection;
+    private volatile long previousConnection;
 
-    /** The last state, also of an earlier connection. */
-    private volatile @Nullable ServerState lastState;
-
-    private Deadline observedDue = Deadline.after(Duration.ZERO);
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
     private boolean tookWrites;
@@ -192,7 +184,7 @@ public final class TopologyMonitor implements AutoCloseable {
               new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
             pollSession(session, address);
           } catch (SQLException e) {
-            recordFailure();
+
             publish(
                 server,
                 new Observation(
@@ -234,20 +226,26 @@ public final class TopologyMonitor implements AutoCloseable {
           leasesDue = Deadline.after(LEASE_INTERVAL);
         }
         while (true) {
+          SourceClock clock = sourceClock;
+          if (clock != null && server == source) {
+            clock.readClock(server, session);
+          }
           ServerState previous = state;
           long polledMillis = System.currentTimeMillis();
           state = ServerState.query(session);
           // After a restore, or a pause that may hide one, the server gets a new connection number.
           if (previous != null
               && (pollDue.hasPassed() || !state.executed().containsAll(previous.executed()))) {
-            lastState = pollDue.hasPassed() ? previous : state;
+
             return;
           }
           pollDue = Deadline.after(MAX_POLL_INTERVAL);
+          if (previous == null) {
+            previousConnection = answeredConnection;
+            answeredConnection = connectionNumber;
+          }
           recordWrites(previous == null ? state : previous, state);
-          recordUntrusted(previous, state);
-          recordApplierStarts(previous, state);
-          recordObserved(state);
+
           publish(
               server,
               new Observation(
@@ -289,94 +287,6 @@ public final class TopologyMonitor implements AutoCloseable {
       if (server != source && state.sourceUuid() != null && !tookWrites) {
         records.setErrantSet(state.uuid(), state.getOwnTransactions());
       }
-    }
-
-    /** {@code previous} is null at the first poll of a connection. */
-    private void recordUntrusted(@Nullable ServerState previous, ServerState state) {
-      ServerState last = lastState;
-      lastState = state;
-      if (server == source) {
-        return;
-      }
-      // The recorded count was read before the executed set of the previous poll.
-      if (previous != null
-          && appliesAll(previous)
-          && appliesAll(state)
-          && records.getRecord(state.uuid()).applierStartCount() == state.applierStartCount()) {
-        // The primary may later get an empty transaction under such a GTID.
-        GtidSet errant = state.getOwnTransactions().subtract(previous.executed());
-        records.updateRecord(state.uuid(), record -> record.addUnverified(errant));
-        return;
-      }
-      boolean isFiltered = hasRowFilter(state);
-      GtidSet observed = records.getRecord(state.uuid()).observed();
-      GtidSet known = GtidSet.EMPTY;
-      if (last != null && last.uuid().equals(state.uuid())) {
-        known = last.executed();
-        isFiltered |= hasRowFilter(last);
-      } else if (observed != null) {
-        known = observed;
-      } else if (last == null && initialSet != null) {
-        known = initialSet;
-      } else if (last == null && !isFiltered) {
-        known = state.executed();
-      }
-      GtidSet added = state.executed().subtract(known).subtract(state.purged());
-      records.updateRecord(
-          state.uuid(),
-          isFiltered ? record -> record.addFiltered(added) : record -> record.addUnverified(added));
-    }
-
-    /** Only the next poll's executed set has all that preceded the count of {@code state}. */
-    private void recordApplierStarts(@Nullable ServerState previous, ServerState state) {
-      records.updateRecord(
-          state.uuid(),
-          record -> {
-            if (record.applierStartCount() == ServerRecord.UNKNOWN_COUNT) {
-              return record
-                  .withApplierStartCount(state.applierStartCount())
-                  .withPrior(
-                      state.executed().subtract(state.purged()).subtract(record.getUntrustedSet()));
-            }
-            return previous == null
-                ? record
-                : record.withApplierStartCount(previous.applierStartCount());
-          });
-      if (records.getRecord(state.uuid()).applierStartCount() != state.applierStartCount()) {
-        requests.release();
-      }
-    }
-
-    /** A later leader takes a replica without an observed set to have had all that was saved. */
-    private void recordObserved(ServerState state) {
-      if (server == source
-          || state.actsAsPrimary()
-          || (state.isApplying() && state.sourceUuid() != null && state.lagSeconds() <= 1)) {
-        records.updateRecord(state.uuid(), record -> record.withObserved(null));
-        observedDue = Deadline.after(Duration.ZERO);
-      } else if (observedDue.hasPassed()) {
-        records.updateRecord(state.uuid(), record -> record.withObserved(state.executed()));
-        observedDue = Deadline.after(OBSERVED_INTERVAL);
-      }
-    }
-
-    private void recordFailure() {
-      ServerState last = lastState;
-      GtidSet initial = initialSet;
-      if (last != null) {
-        records.updateRecord(last.uuid(), record -> record.withObservedIfAbsent(last.executed()));
-      } else if (initial != null && connectionNumber == 1) {
-        // This server's UUID is unknown. The next polls correct the other records.
-        records.updateAllRecords(record -> record.withObservedIfAbsent(initial));
-      }
-    }
-
-    private static boolean appliesAll(ServerState state) {
-      return state.isApplying() && state.isUsableReplica();
-    }
-
-    private boolean hasRowFilter(ServerState state) {
-      return state.hasRowFilter(shard.getDatabase());
     }
   }
 

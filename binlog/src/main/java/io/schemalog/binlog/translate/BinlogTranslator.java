@@ -1,6 +1,7 @@
 package io.schemalog.binlog.translate;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogScanner;
@@ -9,6 +10,7 @@ import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
+import io.schemalog.binlog.schema.CopyEvidence;
 import io.schemalog.binlog.schema.LogLookahead;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.schema.RangeBounds;
@@ -20,6 +22,7 @@ import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
@@ -36,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +62,12 @@ public final class BinlogTranslator implements Closeable {
     private List<String> movedTables = List.of();
     private ScannedTables scannedTables = ScannedTables.EMPTY;
 
+    /** The cause for each table that has changes which are not in {@link #rows}. */
+    private final Map<String, String> skipCauses = new HashMap<>();
+
+    /** By name, the tables whose definitions were not those of their table maps. */
+    private final Map<String, TableChange> redefinitions = new TreeMap<>();
+
     private Group(GtidEvent header, RowSpool rows) {
       this.header = header;
       this.rows = rows;
@@ -65,7 +75,7 @@ public final class BinlogTranslator implements Closeable {
   }
 
   /** The rows of a prepared XA transaction, and the definitions that they are encoded in. */
-  private record PreparedRows(RowSpool rows, Catalog catalog) {}
+  private record PreparedRows(RowSpool rows, Catalog catalog, Map<String, String> skipCauses) {}
 
   private final String database;
   private final ServerFacts server;
@@ -79,6 +89,7 @@ public final class BinlogTranslator implements Closeable {
   private final UnloggedWrites unloggedWrites;
   private final LogLookahead lookahead;
   private final RangeBounds rangeBounds;
+  private final CopyEvidence copyEvidence;
   private final Map<String, PreparedRows> preparedRows = new HashMap<>();
   private SourceContext context;
   private SourceContext returnedContext;
@@ -114,7 +125,8 @@ public final class BinlogTranslator implements Closeable {
     this.loggedRecords = loggedRecords;
     this.spoolDirectory = spoolDirectory;
     this.limit = limit;
-    this.rowReader = new RowEventReader(database, server, limit, this::findDefinition);
+    this.rowReader = new RowEventReader(database, server, limit, new GroupDefinitions());
+    this.copyEvidence = new CopyEvidence(database, server);
     this.context = start.context();
     this.returnedContext = context;
     this.unloggedWrites = new UnloggedWrites(context.scannedTables());
@@ -148,9 +160,30 @@ public final class BinlogTranslator implements Closeable {
   public void inspectServer() throws IOException {
     try {
       rangeBounds.inspectServer("");
+      copyEvidence.inspectServer();
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
+  }
+
+  /**
+   * Returns the change by which an operator invalidates {@code table} between two transactions, or
+   * null if it is saved or the table is absent. No event may be passed until the history includes
+   * it.
+   */
+  public @Nullable SchemaChange invalidateTable(String changeId, String table) {
+    if (history.get().findCurrent(table) == null
+        || history.get().findChangePosition(changeId) != null) {
+      return null;
+    }
+    SchemaChange change =
+        UnloggedWrites.addMarkers(
+            changeId,
+            null,
+            Map.of(table, "a write that 'cluster resync --table' reported"),
+            history.get());
+    copyEvidence.markFilled(table);
+    return change;
   }
 
   public boolean isInsideTransaction() {
@@ -176,7 +209,7 @@ public final class BinlogTranslator implements Closeable {
           EventTypes.UPDATE_ROWS,
           EventTypes.DELETE_ROWS,
           EventTypes.PARTIAL_UPDATE_ROWS ->
-          rowReader.readRows(event, getGroup().rows);
+          rowReader.readRows(event, getGroup().rows, getGroup().skipCauses);
       case EventTypes.QUERY, EventTypes.EXECUTE_LOAD_QUERY -> {
         return readQuery(QueryEvent.parse(event, readBody(event)), getGroup());
       }
@@ -269,7 +302,12 @@ public final class BinlogTranslator implements Closeable {
     if (!isPartlyLogged(current.header.gtid())) {
       current.change =
           statement.resolveChange(
-              history.get(), context.databaseCollation(), attempts.get(), lookahead, rangeBounds);
+              history.get(),
+              context.databaseCollation(),
+              attempts.get(),
+              lookahead,
+              rangeBounds,
+              copyEvidence);
       rangeBounds.acceptStatement(statement, current.change);
       current.scannedTables = statement.getScannedTables();
       context =
@@ -312,8 +350,11 @@ public final class BinlogTranslator implements Closeable {
   private @Nullable SourceTransaction prepareXa(Group current)
       throws UnfollowableException, IOException {
     Gtid gtid = current.header.gtid();
-    boolean isEmpty = current.rows.isEmpty();
-    preparedRows.put(current.xid, new PreparedRows(current.rows, history.get().catalog()));
+    boolean isEmpty = current.rows.isEmpty() && current.skipCauses.isEmpty();
+    preparedRows.put(
+        current.xid,
+        new PreparedRows(current.rows, history.get().catalog(), Map.copyOf(current.skipCauses)));
+    current.skipCauses.clear();
     current.rows = new RowSpool(spoolDirectory);
     if (start.executed().contains(gtid)) {
       discardGroup();
@@ -336,6 +377,7 @@ public final class BinlogTranslator implements Closeable {
     } else if (isCommit) {
       current.rows.close();
       current.rows = prepared.rows();
+      current.skipCauses.putAll(prepared.skipCauses());
       for (String table : prepared.rows().getTables()) {
         if (!Objects.equals(prepared.catalog().find(table), history.get().catalog().find(table))) {
           throw new UnfollowableException("table `" + table + "` has changed since XA PREPARE");
@@ -366,17 +408,31 @@ public final class BinlogTranslator implements Closeable {
         RowDifference.copyUnloggedRows(allRows, loggedRecords, loggedRowCount, finished.rows);
       }
     }
-    if (!isPartlyLogged(finished.header.gtid())) {
+    if (isPartlyLogged(finished.header.gtid())) {
+      checkMarked(finished);
+    } else {
+      if (!finished.redefinitions.isEmpty()) {
+        finished.change =
+            new SchemaChange(
+                finished.header.gtid().toChangeId(),
+                UnloggedWrites.INVALIDATION_TEXT,
+                null,
+                List.copyOf(finished.redefinitions.values()));
+        rowReader.clearCache();
+      }
       finished.change =
           unloggedWrites.markTables(
               finished.header.gtid(),
               finished.change,
               finished.rows,
-              rowReader.getMergeCauses(),
+              finished.skipCauses,
               history.get());
       unloggedWrites.addScan(finished.scannedTables);
       context = context.withScannedTables(unloggedWrites.getScannedTables());
     }
+    copyEvidence.acceptTransaction(
+        finished.change,
+        finished.movedTables.isEmpty() ? finished.rows.getTables() : finished.movedTables);
     // A changed context would give an effect to a transaction that has none.
     boolean mayHaveSmallBounds =
         context.hasSmallBounds() || finished.change != null || !finished.rows.isEmpty();
@@ -394,6 +450,16 @@ public final class BinlogTranslator implements Closeable {
         changedContext,
         loggedRowCount,
         history);
+  }
+
+  /** Throws unless the saved part of {@code finished} has the markers that its rows need. */
+  private void checkMarked(Group finished) throws UnfollowableException {
+    LogPosition position = history.get().findChangePosition(finished.header.gtid().toChangeId());
+    for (Map.Entry<String, String> cause : finished.skipCauses.entrySet()) {
+      if (!requireNonNull(history.get().findCurrent(cause.getKey())).position().equals(position)) {
+        throw new UnfollowableException("table `" + cause.getKey() + "` has " + cause.getValue());
+      }
+    }
   }
 
   private void discardGroup() throws IOException {
@@ -414,19 +480,42 @@ public final class BinlogTranslator implements Closeable {
     return group;
   }
 
-  /** The rows of {@code CREATE TABLE ... SELECT} belong to their own transaction's change. */
-  private @Nullable TableDefinition findDefinition(String table) {
-    if (group != null && group.change != null) {
-      for (TableChange change : group.change.tables()) {
-        if (change instanceof TableChange.Create create && create.name().equals(table)) {
-          return create.definition();
+  /** The history's definitions, with the changes of the current transaction. */
+  private final class GroupDefinitions implements RowEventReader.Definitions {
+    /** The rows of {@code CREATE TABLE ... SELECT} belong to their own transaction's change. */
+    @Override
+    public @Nullable TableDefinition findDefinition(String table) {
+      if (group != null && group.change != null) {
+        for (TableChange change : group.change.tables()) {
+          if (change instanceof TableChange.Create create && create.name().equals(table)) {
+            return create.definition();
+          }
         }
       }
+      return history.get().catalog().find(table);
     }
-    TableDefinition definition = history.get().catalog().find(table);
-    // A failover can have lost the statement that was to end the placeholder.
-    return UnknownDefinitions.isPlaceholder(definition) && lookahead.isDefinitionReadable(table)
-        ? null
-        : definition;
+
+    @Override
+    public @Nullable TableDefinition replaceDefinition(
+        String table, String mismatch, Predicate<TableDefinition> fitsMap)
+        throws UnfollowableException {
+      Group current = getGroup();
+      TableVersion version = history.get().findCurrent(table);
+      boolean isUnknown = version != null && UnknownDefinitions.isPlaceholder(version.definition());
+      if (current.change != null
+          || !current.xid.isEmpty()
+          || isPartlyLogged(current.header.gtid())) {
+        if (!isUnknown) {
+          throw new UnfollowableException(
+              "its table map contradicts the history, as after DDL with sql_log_bin=0: "
+                  + mismatch);
+        }
+        return null;
+      }
+      TableChange change =
+          current.redefinitions.computeIfAbsent(
+              table, _ -> Redefinitions.createChange(table, version, mismatch, fitsMap, lookahead));
+      return change instanceof TableChange.Alter alter ? alter.definition() : null;
+    }
   }
 }

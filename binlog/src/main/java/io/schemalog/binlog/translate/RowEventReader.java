@@ -3,10 +3,10 @@ package io.schemalog.binlog.translate;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.row.TableDecoder;
+import io.schemalog.binlog.row.TableMap;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.binlog.source.UnfollowableException;
-import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.codec.ByteWriter;
@@ -14,14 +14,10 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.RowBatch;
 import java.io.IOException;
 import java.nio.BufferOverflowException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,40 +25,40 @@ import org.jspecify.annotations.Nullable;
  * when its bytes or the history have changed. Confined to one thread.
  */
 final class RowEventReader {
-  private static final String ROW_SUBJECT = "a changed row with its images";
-
   private static final int MAX_CACHED_MAPS = 20_000;
   private static final int TABLE_ID_LENGTH = 6;
 
   /** {@code decoder} is null for a table in another database, or with an unknown definition. */
-  private record MappedTable(
-      byte[] body,
-      String name,
-      int columnCount,
-      boolean isMyIsam,
-      @Nullable TableDecoder decoder) {}
+  private record MappedTable(byte[] body, @Nullable TableDecoder decoder) {}
+
+  /** Gives the definitions of the current transaction. */
+  interface Definitions {
+    @Nullable TableDefinition findDefinition(String table);
+
+    /**
+     * Replaces the definition of {@code table}, which is absent, unknown or not that of its table
+     * map.
+     *
+     * @param mismatch says so
+     * @param fitsMap tests a candidate
+     * @return null if the definition is unknown from this transaction on
+     * @throws UnfollowableException if this transaction cannot have another change
+     */
+    @Nullable TableDefinition replaceDefinition(
+        String table, String mismatch, Predicate<TableDefinition> fitsMap)
+        throws UnfollowableException;
+  }
 
   private final String database;
   private final ServerFacts server;
   private final RowLimit limit;
-  private final Function<String, @Nullable TableDefinition> definitions;
+  private final Definitions definitions;
   private final Map<Long, MappedTable> tablesById = new HashMap<>();
 
-  /** By the name of a table in another database, the tracked tables that may be its members. */
-  private final Map<String, Set<String>> possibleMembers = new HashMap<>();
-
-  /** The tables of other databases in the latest run of maps with one column count. */
-  private final List<MappedTable> possibleMergeTables = new ArrayList<>();
-
-  private final Map<String, String> mergeCauses = new HashMap<>();
   private TableDecoder.Buffers buffers;
   private ByteWriter images = new ByteWriter();
 
-  RowEventReader(
-      String database,
-      ServerFacts server,
-      RowLimit limit,
-      Function<String, @Nullable TableDefinition> definitions) {
+  RowEventReader(String database, ServerFacts server, RowLimit limit, Definitions definitions) {
     this.database = database;
     this.server = server;
     this.limit = limit;
@@ -70,18 +66,8 @@ final class RowEventReader {
     this.definitions = definitions;
   }
 
-  /**
-   * Returns the cause for each table that the transaction may have written through another
-   * database.
-   */
-  Map<String, String> getMergeCauses() {
-    return mergeCauses;
-  }
-
   void startTransaction() {
-    possibleMembers.clear();
-    possibleMergeTables.clear();
-    mergeCauses.clear();
+
     if (tablesById.size() > MAX_CACHED_MAPS) {
       clearCache();
     }
@@ -100,58 +86,43 @@ final class RowEventReader {
     MappedTable cached = tablesById.get(tableId);
     if (cached == null
         || !Arrays.equals(cached.body, 0, cached.body.length, body.array(), start, end)) {
-      cached = createMappedTable(Arrays.copyOfRange(body.array(), start, end), body);
-      tablesById.put(tableId, cached);
-    }
-    recordMembership(cached);
-  }
-
-  /** MySQL maps the members of a MERGE table directly after it, and logs no rows for them. */
-  private void recordMembership(MappedTable table) {
-    if (!possibleMergeTables.isEmpty()
-        && possibleMergeTables.getFirst().columnCount != table.columnCount) {
-      possibleMergeTables.clear();
-    }
-    if (table.decoder == null) {
-      possibleMergeTables.add(table);
-    } else if (table.isMyIsam) {
-      for (MappedTable merge : possibleMergeTables) {
-        possibleMembers.computeIfAbsent(merge.name, _ -> new HashSet<>()).add(table.name);
-      }
-    } else {
-      possibleMergeTables.clear();
+      tablesById.put(
+          tableId,
+          new MappedTable(Arrays.copyOfRange(body.array(), start, end), createDecoder(body)));
     }
   }
 
-  void readRows(BinlogEvent event, RowSpool spool) throws UnfollowableException, IOException {
+  /** {@code skipCauses} gets the cause if a table of the database has rows that cannot be read. */
+  void readRows(BinlogEvent event, RowSpool spool, Map<String, String> skipCauses)
+      throws UnfollowableException, IOException {
     long tableId = event.getHead().readLittleEndian(TABLE_ID_LENGTH);
     MappedTable table = tablesById.get(tableId);
     if (table == null) {
       throw new MalformedDataException("a row event has no table map for id " + tableId);
     }
     TableDecoder decoder = table.decoder;
-    possibleMergeTables.clear();
     if (decoder == null) {
-      for (String member : possibleMembers.getOrDefault(table.name, Set.of())) {
-        mergeCauses.put(member, "a write through possible MERGE table " + table.name);
-      }
       return;
     }
+    long eventBytes = event.getBodyLength() - TABLE_ID_LENGTH;
+    if (eventBytes > limit.maxBytes()) {
+      skipLargeRow(decoder.getTable(), eventBytes > RowLimit.LARGEST.maxBytes(), skipCauses);
+      return;
+    }
+    EventReader body = event.readBody();
+    body.skip(TABLE_ID_LENGTH);
+    images.clear();
     try {
-      limit.checkSize(ROW_SUBJECT, event.getBodyLength() - TABLE_ID_LENGTH);
-      EventReader body = event.readBody();
-      body.skip(TABLE_ID_LENGTH);
-      images.clear();
       int rowCount = decoder.writeRows(event.getType(), body, images, buffers);
-      limit.checkSize(ROW_SUBJECT, images.size());
-      if (rowCount > 0) {
+      if (images.size() > limit.maxBytes()) {
+        skipLargeRow(decoder.getTable(), limit.equals(RowLimit.LARGEST), skipCauses);
+      } else if (rowCount > 0) {
         spool.addBatch(new RowBatch(decoder.getTable(), 0, rowCount, images.toByteArray()));
       }
     } catch (UnfollowableException failure) {
-      throw addTable(decoder.getTable(), failure);
+      skipCauses.put(decoder.getTable(), "an unreadable row event (" + failure.getMessage() + ")");
     } catch (BufferOverflowException _) {
-      String message = ROW_SUBJECT + " has too many bytes, and " + limit.describeLimit();
-      throw addTable(decoder.getTable(), new UnfollowableException(message));
+      skipLargeRow(decoder.getTable(), limit.equals(RowLimit.LARGEST), skipCauses);
     }
     if (images.size() > RowSpool.BLOCK_BYTES) {
       images = new ByteWriter();
@@ -159,28 +130,38 @@ final class RowEventReader {
     }
   }
 
-  private MappedTable createMappedTable(byte[] bytes, EventReader body)
+  /** Stops the shard if a larger heap may let it continue without losing the row. */
+  private void skipLargeRow(
+      String table, boolean exceedsLargestLimit, Map<String, String> skipCauses)
       throws UnfollowableException {
+    if (!exceedsLargestLimit) {
+      throw addTable(
+          table,
+          new UnfollowableException(
+              "a changed row with its images has too many bytes, and " + limit.describeLimit()));
+    }
+    skipCauses.put(table, "a row event of over " + RowLimit.LARGEST.maxBytes() + " bytes");
+  }
+
+  private @Nullable TableDecoder createDecoder(EventReader body) throws UnfollowableException {
     String tableDatabase = body.readName();
     String table = body.readName();
-    int columnCount =
-        new EventReader(body.array(), body.position(), body.remaining()).readPackedSize();
     if (!server.isSameName(tableDatabase, database)) {
-      return new MappedTable(bytes, tableDatabase + "." + table, columnCount, false, null);
+      return null;
     }
     try {
-      TableDefinition definition = definitions.apply(table);
-      if (definition == null) {
-        throw new UnfollowableException("the history lacks it, as after DDL with sql_log_bin=0");
-      } else if (UnknownDefinitions.isPlaceholder(definition)) {
-        return new MappedTable(bytes, table, columnCount, false, null);
+      TableMap map = new TableMap(body, server);
+      TableDefinition definition = definitions.findDefinition(table);
+      String mismatch =
+          definition == null || UnknownDefinitions.isPlaceholder(definition)
+              ? "the history lacks its definition"
+              : map.findContradiction(definition);
+      if (mismatch != null) {
+        definition =
+            definitions.replaceDefinition(
+                table, mismatch, candidate -> map.findContradiction(candidate) == null);
       }
-      return new MappedTable(
-          bytes,
-          table,
-          columnCount,
-          MergeTables.isMyIsamTable(definition),
-          new TableDecoder(table, definition, body, server));
+      return definition == null ? null : new TableDecoder(table, definition, map);
     } catch (UnfollowableException failure) {
       throw addTable(table, failure);
     }

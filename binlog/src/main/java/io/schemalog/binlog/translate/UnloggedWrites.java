@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.catalog.Column;
-import io.schemalog.catalog.MergeTables;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
@@ -13,27 +12,24 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.change.Gtid;
 import io.schemalog.protocol.change.RowBatch;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the changes without events that a transaction reveals: a date that an earlier copy set to
- * zero, and a write through a MERGE table. Confined to one thread.
+ * Invalidates single tables: it adds the markers at which their readers are refused, while the
+ * shard and all other readers continue. It also finds a date that an earlier copy set to zero.
+ * Confined to one thread.
  */
 final class UnloggedWrites {
-  /**
-   * The MERGE tables whose members are marked since the last DDL. A later reader is refused at its
-   * start.
-   */
-  private final Set<String> markedMergeTables = new HashSet<>();
+  /** In place of the statement, in a change that has only invalidations. */
+  static final String INVALIDATION_TEXT = "-- Rows change without events";
 
   /** The cause for each table that the current transaction must mark. */
   private final Map<String, String> causes = new TreeMap<>();
@@ -73,45 +69,21 @@ final class UnloggedWrites {
     }
     causes.clear();
     causes.putAll(knownCauses);
-    if (change != null) {
-      markedMergeTables.clear();
-      change.tables().forEach(table -> inspectChange(table, history));
-    }
+
     for (String table : rows.getTables()) {
       TableVersion version = history.findCurrent(table);
-      if (version != null) {
-        markMembers(table, version.definition(), history);
-        if (scanned.tableIds().contains(version.tableId())
-            && hadZeroDate(table, version.definition(), rows)) {
-          markCopy(table, version);
-        }
+      if (version != null
+          && scanned.tableIds().contains(version.tableId())
+          && hadZeroDate(table, version.definition(), rows)) {
+        markCopy(table, version);
       }
     }
     return causes.isEmpty() ? change : addMarkers(gtid.toChangeId(), change, causes, history);
   }
 
-  private void inspectChange(TableChange change, SchemaHistory history) {
-    TableVersion source = history.findCurrent(change.name());
-    if (source != null && change instanceof TableChange.Create) {
-      markMembers(change.name(), source.definition(), history);
-    }
-  }
-
   private void markCopy(String table, TableVersion version) {
     causes.put(table, ScannedTables.UNLOGGED_CAUSE);
     scanned = scanned.removeTable(version.tableId());
-  }
-
-  private void markMembers(String table, TableDefinition definition, SchemaHistory history) {
-    if (MergeTables.isMergeTable(definition) && markedMergeTables.add(table)) {
-      history
-          .catalog()
-          .forEach((name, other) -> {
-            if (MergeTables.mayBeMember(other, definition)) {
-              causes.put(name, "a write through MERGE table " + table);
-            }
-          });
-    }
   }
 
   /**
@@ -129,7 +101,7 @@ final class UnloggedWrites {
     return addMarkers("rows " + gtid.toChangeId(), null, causes, history);
   }
 
-  private static SchemaChange addMarkers(
+  static SchemaChange addMarkers(
       String changeId,
       @Nullable SchemaChange change,
       Map<String, String> causes,
@@ -140,13 +112,16 @@ final class UnloggedWrites {
             ? alter.markUnlogged(requireNonNull(causes.remove(alter.sourceName())))
             : table);
     causes.forEach((name, cause) -> {
+      if (tables.stream().anyMatch(table -> table.name().equals(name))) {
+        throw new MalformedDataException("the new table `" + name + "` has " + cause);
+      }
       TableVersion version = requireNonNull(history.findCurrent(name));
       tables.add(
           new TableChange.Alter(name, version.index(), name, version.definition(), List.of())
               .markUnlogged(cause));
     });
     return change == null
-        ? new SchemaChange(changeId, "-- Rows change without events", null, tables)
+        ? new SchemaChange(changeId, INVALIDATION_TEXT, null, tables)
         : new SchemaChange(change.changeId(), change.ddl(), change.rolloutId(), tables);
   }
 

@@ -43,6 +43,6 @@ final class FloatDefaultTest {
         new TableInspector(database.session, database.mysql, "orders")
             .inspectTable("t", database.history.catalog().find("t"));
 
-    assertThat(table.differingParts().containsKey("column c")).isEqualTo(recorded == 122.419f);
+    assertThat(table.differingParts().contains("column c")).isEqualTo(recorded == 122.419f);
   }
 }

@@ -11,8 +11,10 @@ import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.follow.DumpScanner;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.schema.FirstDefinitions;
-import io.schemalog.binlog.snapshot.MysqlSnapshot;
-import io.schemalog.binlog.snapshot.SnapshotMemory;
+import io.schemalog.binlog.snapshot.Chunk;
+import io.schemalog.binlog.snapshot.ReadView;
+import io.schemalog.binlog.snapshot.SnapshotLimits;
+import io.schemalog.binlog.snapshot.TableScan;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
@@ -58,7 +60,7 @@ final class FollowedDatabase implements AutoCloseable {
   private static final String FILE_NAME = "binlog.000001";
 
   final LocalMysql mysql;
-  final List<MysqlConnector> replicas = new ArrayList<>();
+
   final List<SourceRecord> records = new ArrayList<>();
   final Map<String, List<byte[]>> mirror = new HashMap<>();
   final List<String> unloggedCauses = new ArrayList<>();
@@ -75,6 +77,12 @@ final class FollowedDatabase implements AutoCloseable {
    */
   boolean defersSnapshots;
 
+  /** Otherwise a wrongly resolved statement could pass for one that MySQL has not logged. */
+  boolean expectsUnloggedDdl;
+
+  /** The translator's, from the next {@link #resume} on. */
+  MysqlConnector connector;
+
   private final Path directory;
   private BinlogTranslator translator;
   private GtidSet resumeSet;
@@ -86,6 +94,7 @@ final class FollowedDatabase implements AutoCloseable {
 
   FollowedDatabase(LocalMysql mysql, Path directory) {
     this.mysql = mysql;
+    this.connector = mysql;
     this.directory = directory;
     try {
       reset();
@@ -139,7 +148,7 @@ final class FollowedDatabase implements AutoCloseable {
     translator =
         new BinlogTranslator(
             "orders",
-            new ServerFacts(mysql, () -> replicas),
+            new ServerFacts(connector),
             this::scanEvents,
             () -> history,
             () -> Attempts.EMPTY,
@@ -227,12 +236,18 @@ final class FollowedDatabase implements AutoCloseable {
   Map<String, List<byte[]>> readSnapshot() throws SQLException {
     Map<String, List<byte[]>> tables = new HashMap<>();
     Map<String, TableDefinition> definitions = history.catalog().toSortedMap();
-    try (MysqlSnapshot snapshot =
-        MysqlSnapshot.open(
-            mysql, "orders", definitions, (_, _) -> {}, new SnapshotMemory(RowLimit.LARGEST))) {
+    try (ReadView view = new ReadView(mysql, "orders")) {
+      view.start(GtidSet.EMPTY);
       for (String table : definitions.keySet()) {
         tables.put(table, new ArrayList<>());
-        snapshot.scanRows(table).forEachRemaining(tables.get(table)::add);
+        try (var allocation = new SnapshotLimits(RowLimit.LARGEST).allocate()) {
+          TableScan scan = view.scanTable(table, definitions.get(table), allocation);
+          Chunk chunk;
+          do {
+            chunk = scan.readChunk();
+            tables.get(table).addAll(chunk.rows());
+          } while (!chunk.isLast());
+        }
       }
     }
     return tables;
@@ -304,6 +319,12 @@ final class FollowedDatabase implements AutoCloseable {
     Map<String, List<byte[]>> oldRows = new HashMap<>(mirror);
     Set<String> oldRefused = Set.copyOf(refusedTables);
     SchemaHistory before = history;
+    if (!expectsUnloggedDdl && change.ddl().equals(UnloggedWrites.INVALIDATION_TEXT)) {
+      assertThat(change.tables())
+          .allMatch(table ->
+              table instanceof TableChange.Alter alter
+                  && alter.definition().equals(before.catalog().find(alter.name())));
+    }
     history = history.apply(change, getNextPosition());
     for (TableChange table : change.tables()) {
       refusedTables.remove(table.name());

@@ -3,14 +3,16 @@ package io.schemalog.binlog.translate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.protocol.control.ControlRequest.TryStatements;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.IntendedSchema;
+import io.schemalog.sql.drift.MysqlTables;
 import io.schemalog.sql.drift.RepairPlanner;
 import io.schemalog.sql.drift.TableOrigins;
+import io.schemalog.sql.drift.TableScripts;
 import io.schemalog.sql.replay.SchemaReplay;
 import io.schemalog.sql.script.MigrationScript;
-import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -42,28 +44,28 @@ final class RepairFormsTest {
         "ALTER TABLE p MODIFY n BIGINT COLUMN_FORMAT DYNAMIC; ALTER TABLE p ALTER n SET DEFAULT 1",
         "CREATE TABLE u (n INT, PRIMARY KEY (n) USING BTREE, FOREIGN KEY (n) REFERENCES p (id) ON DELETE RESTRICT ON UPDATE CASCADE); RENAME TABLE u TO t",
         "CREATE TABLE t (n INT, KEY (n) KEY_BLOCK_SIZE 4) ENGINE InnoDB, ROW_FORMAT COMPRESSED DEFAULT CHARACTER SET latin1 COMMENT 'x' PARTITION BY HASH (n) PARTITIONS 3; CREATE TABLE u LIKE t",
+        "ALTER TABLE p ADD f FLOAT DEFAULT 1.2345678, ADD d DATE DEFAULT '2027-01-02'",
         "CREATE TABLE t (n INT) PARTITION BY HASH (n); ALTER TABLE t REMOVE PARTITIONING"
       })
   void repairGivesMysqlsOwnDefinition(String migration, FollowedDatabase database)
       throws Exception {
     String script = TABLES + "; " + migration;
-    IntendedSchema intended = replayScript(script);
     RepairPlanner.Shard migrated = createShard(script, database);
-    Map<String, String> expected = readDefinitions(database);
-
-    for (IntendedSchema schema : new IntendedSchema[] {intended, null}) {
+    Map<String, String> expected = RecordedRollout.readTexts(database);
+    for (boolean usesFile : List.of(true, false)) {
+      TableScripts scripts = new TableScripts();
       String repair =
           new RepairPlanner(
                   new TreeMap<>(Map.of(0, migrated, 1, migrated, 2, createShard(TABLES, database))),
-                  schema,
+                  usesFile ? replayScript(script, scripts) : null,
                   DdlRules.OFFLINE,
                   /* allowsBreaking= */ true,
-                  (_, table) -> UnrecordedClauses.readClauses(expected.get(table)))
+                  new Tables(new TrialServer(database), expected, scripts))
               .planRepair(Map.of())
               .format(_ -> "");
       assertThat(repair).startsWith("-- shard 2");
       database.execute(repair.replaceAll("(?m)^-- .*", "").strip().split(";"));
-      assertThat(readDefinitions(database)).as(repair).isEqualTo(expected);
+      assertThat(RecordedRollout.readTexts(database)).as(repair).isEqualTo(expected);
       database.check();
     }
   }
@@ -73,26 +75,34 @@ final class RepairFormsTest {
       delimiter = '|',
       textBlock =
           """
-          ALTER TABLE p MODIFY id BIGINT | foreign key c_ibfk_1 of table c needs column id
-          ALTER TABLE c MODIFY n BIGINT  | foreign key c_ibfk_1 of table c needs column n
-          DROP TABLE v; CREATE TABLE v (a INT, b TEXT, g INT) | whether column g is virtual
+          ALTER TABLE p MODIFY id BIGINT | error 3780
+          ALTER TABLE c MODIFY n BIGINT  | error 3780
+          DROP TABLE v; CREATE TABLE v (a INT, b TEXT, g INT) | error 3106
           ALTER TABLE v RENAME COLUMN b TO c; ALTER TABLE v RENAME COLUMN a TO b, ADD KEY (g) | , FORCE;
+          ALTER TABLE v ADD e ENUM('a', '?') | MySQL does not show
           """)
   void printsNoStatementThatFailsOrCorruptsTheTable(
       String migration, String expected, FollowedDatabase database) throws Exception {
     String tables = TABLES + "; CREATE TABLE v (a INT, b TEXT, g INT AS (1))";
+    TableScripts scripts = new TableScripts();
     RepairPlanner planner =
         new RepairPlanner(
             new TreeMap<>(Map.of(0, createShard(tables, database))),
-            replayScript(tables + "; " + migration),
+            replayScript(tables + "; " + migration, scripts),
             DdlRules.OFFLINE,
-            true);
+            true,
+            new Tables(new TrialServer(database), Map.of(), scripts));
     assertThat(planner.planRepair(Map.of()).format()).contains(expected);
   }
 
-  private static IntendedSchema replayScript(String script) {
+  private static IntendedSchema replayScript(String script, TableScripts scripts) {
     IntendedSchema intended = new IntendedSchema();
-    new SchemaReplay(DdlRules.OFFLINE, intended::applyChanges)
+    new SchemaReplay(
+            DdlRules.OFFLINE,
+            (sql, changes) -> {
+              intended.applyChanges(changes);
+              scripts.addStatement(sql, changes);
+            })
         .applyScript(MigrationScript.parse(script));
     return intended;
   }
@@ -113,14 +123,30 @@ final class RepairFormsTest {
     return new RepairPlanner.Shard(database.history.catalog().toSortedMap(), origins.build());
   }
 
-  private static Map<String, String> readDefinitions(FollowedDatabase database)
-      throws SQLException {
-    Map<String, String> definitions = new TreeMap<>();
-    for (List<String> row : database.session.queryRows("SHOW TABLES")) {
-      definitions.put(
-          row.getFirst(),
-          database.session.queryRows("SHOW CREATE TABLE " + row.getFirst()).getFirst().get(1));
+  /** The repaired shard is {@code server}, and the others have {@code texts}. */
+  private record Tables(TrialServer server, Map<String, String> texts, TableScripts scripts)
+      implements MysqlTables {
+    @Override
+    public TableText getText(int shard, String table) {
+      return new TableText(texts.get(table));
     }
-    return definitions;
+
+    @Override
+    public TableText replayTable(String table) {
+      TableScripts.Script script = scripts.getScript(table);
+      return runTrial(
+          new TryStatements(
+              script.statements(), List.of(table), false, true, script.collation().name()));
+    }
+
+    @Override
+    public TableText tryStatements(
+        int shard, List<String> statements, String table, boolean copiesTables) {
+      return runTrial(new TryStatements(statements, List.of(table), copiesTables, true, null));
+    }
+
+    private TableText runTrial(TryStatements trial) {
+      return new TableText(server.runTrial(trial).get(trial.tables().getFirst()));
+    }
   }
 }

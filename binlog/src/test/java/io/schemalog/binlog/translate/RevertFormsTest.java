@@ -4,32 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.schemalog.binlog.change.FormerClauses;
 import io.schemalog.binlog.change.RenameCheck;
 import io.schemalog.binlog.change.ValueCheck;
-import io.schemalog.binlog.schema.TableInspector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
-import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.RolloutArchive;
-import io.schemalog.catalog.history.SavedChange;
-import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.protocol.control.InspectedTable;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.revert.Revert;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -55,6 +46,8 @@ final class RevertFormsTest {
           c TEXT, FULLTEXT (c) WITH PARSER ngram COMMENT 'x' | DROP TABLE t
           c TEXT, FULLTEXT f (c), FULLTEXT g (c) WITH PARSER ngram | ALTER TABLE t DROP INDEX f, DROP INDEX g
           c INT PRIMARY KEY, n INT, FOREIGN KEY (n) REFERENCES t (c) | ALTER TABLE t DROP FOREIGN KEY t_ibfk_1
+          n INT, c CHAR(3) CHARSET gbk DEFAULT '漢', e ENUM('Ж') CHARSET cp1251 | ALTER TABLE t DROP c, DROP e
+          c CHAR(1) CHARSET gb18030 DEFAULT '👍', n INT     | ALTER TABLE t DROP c
           c TEXT, g TEXT AS (CONVERT(c USING 'latin1'))     | ALTER TABLE t DROP g
           c INT, KEY k (c) USING BTREE COMMENT 'USING x' INVISIBLE | ALTER TABLE t DROP KEY k
           c INT, UNIQUE k (c) USING BTREE                   | ALTER TABLE t RENAME KEY k TO m, RENAME TO u
@@ -76,7 +69,9 @@ final class RevertFormsTest {
     Revert revert = planRevert(rollout, database);
 
     assertThat(revert.conflicts()).isEmpty();
-    database.execute(revert.changes().getFirst().statements().getFirst());
+    for (Revert.Change change : revert.changes()) {
+      database.execute(change.statements().getFirst());
+    }
     assertThat(readTable(database)).isEqualTo(expected);
   }
 
@@ -111,15 +106,177 @@ final class RevertFormsTest {
           CONCAT(n, 'x') | MODIFY n TEXT CHARSET latin1
           CONCAT(n, m)   | MODIFY n TEXT CHARSET utf16
           CONCAT(n, m)   | CHARSET swe7
+          CONCAT(n, n)   | CHARSET sjis
           """)
-  void refusesToLeaveAnOperandThatMysqlHasConverted(
+  void restoresAnOperandThatMysqlHasConverted(
       String expression, String clause, FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (n INT, m INT, g TEXT AS (" + expression + "))");
 
-    assertThat(planRevert("ALTER TABLE t " + clause, database).conflicts())
-        .singleElement()
-        .asString()
-        .contains("cannot be restored exactly");
+    Map<String, String> expected = RecordedRollout.readTexts(database);
+
+    assertThat(runRevert(planRevert("ALTER TABLE t " + clause, database), true, database)).isNull();
+
+    assertThat(RecordedRollout.readTexts(database)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          n INT, KEY k (n) USING BTREE | ADD KEY j (n); DROP KEY k, RENAME KEY j TO k, ADD z INT
+          n INT, KEY k (n) USING BTREE | DROP KEY k, ADD KEY k (n), ADD z INT
+          n INT COLUMN_FORMAT FIXED    | CHANGE n m INT
+          n INT, KEY k (n) USING BTREE | RENAME COLUMN n TO m; RENAME KEY k TO j; MODIFY m BIGINT STORAGE DISK
+          n TEXT, g INT AS (n NOT LIKE 'a%'), CHECK (n NOT REGEXP 'b') | DROP g, DROP CHECK t_chk_1
+          n FLOAT DEFAULT 1.2345678, e ENUM('a', '👍'), g TEXT AS (CONCAT(n, '👍')), m INT | DROP g, DROP e, MODIFY n DOUBLE
+          e ENUM('a', '👍') DEFAULT '👍', s SET('👍') DEFAULT '👍' | DROP s
+          n CHAR(9), m CHAR(9) COLLATE latin1_bin | CONVERT TO CHARSET utf8mb3
+          """)
+  void restoresEachLineOfAFollowedTable(String elements, String clauses, FollowedDatabase database)
+      throws Exception {
+    database.execute("CREATE TABLE t (" + elements + ")");
+    database.follow(Integer.MAX_VALUE);
+    Map<String, String> expected = RecordedRollout.readTexts(database);
+    RecordedRollout rollout = new RecordedRollout(database);
+    for (String clause : clauses.split("; ", -1)) {
+      rollout.execute("ALTER TABLE t " + clause);
+    }
+
+    assertThat(runRevert(rollout.planRevert(), true, database)).isNull();
+
+    assertThat(RecordedRollout.readTexts(database)).isEqualTo(expected);
+  }
+
+  @Test
+  void refusesToRestoreAnInvisibleImplicitIndexAsAVisibleOne(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (c INT KEY, n INT, CONSTRAINT k FOREIGN KEY (n) REFERENCES t (c))",
+        "ALTER TABLE t ALTER INDEX k INVISIBLE");
+    Revert revert = planRevert("ALTER TABLE t ADD FOREIGN KEY (n) REFERENCES t (c)", database);
+
+    assertThat(runRevert(revert, false, database))
+        .contains("cannot be restored exactly", "INVISIBLE");
+  }
+
+  @Test
+  void refusesASelfReferenceThatOnlyAnEmptyCopyConverts(FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t (c VARCHAR(9) KEY, up VARCHAR(9), CONSTRAINT k FOREIGN KEY (up) REFERENCES t (c)) CHARSET latin1",
+        "INSERT t VALUES ('é', NULL), ('x', 'é')");
+    RecordedRollout rollout = new RecordedRollout(database);
+    rollout.execute("ALTER TABLE t DROP FOREIGN KEY k");
+    rollout.execute("ALTER TABLE t CONVERT TO CHARSET utf8mb4");
+
+    assertThat(runRevert(rollout.planRevert(), false, database)).contains("self-referencing");
+  }
+
+  @Test
+  void keepsALaterClauseOfARenamedColumn(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (n INT)");
+    Revert revert =
+        planRevert(
+            "ALTER TABLE t CHANGE n m INT",
+            database,
+            "ALTER TABLE t MODIFY m INT COLUMN_FORMAT FIXED");
+
+    assertThat(runRevert(revert, false, database)).isNull();
+
+    assertThat(RecordedRollout.readTexts(database).get("t")).containsPattern("`n` int.*FIXED");
+  }
+
+  @Test
+  void refusesToDiscardALaterClause(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t (n INT)");
+    Revert revert =
+        planRevert(
+            "ALTER TABLE t MODIFY n BIGINT",
+            database,
+            "ALTER TABLE t MODIFY n BIGINT COLUMN_FORMAT FIXED");
+
+    assertThat(runRevert(revert, true, database)).contains("column n of table t was changed again");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER TABLE t DROP KEY n, true",
+    "ALTER TABLE t ALTER n SET DEFAULT 1, true",
+    "ALTER TABLE t CHARSET latin1, true",
+    "DROP TABLE t, true",
+    "ALTER TABLE t ADD m INT UNIQUE, false",
+    "ALTER TABLE t RENAME COLUMN n TO m, false",
+    "ALTER TABLE t ALTER INDEX n INVISIBLE, false"
+  })
+  void withoutStoredTextNoPartIsRecreated(String sql, boolean isRefused, FollowedDatabase database)
+      throws Exception {
+    database.executeAndCheck("CREATE TABLE t (n INT, KEY (n) USING BTREE)");
+    RecordedRollout rollout = new RecordedRollout(database);
+    rollout.execute(sql);
+    rollout.texts.clear();
+
+    String refusal = runRevert(rollout.planRevert(), true, database);
+
+    assertThat(String.valueOf(refusal))
+        .matches(isRefused ? "(?s).*former definition.*unknown.*" : "null");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | ADD KEY j (n)
+          FOREIGN KEY (n) REFERENCES p (id) ON DELETE CASCADE             | ADD UNIQUE j (n, m), ADD z INT
+          FOREIGN KEY (n) REFERENCES p (id), FOREIGN KEY i (m) REFERENCES p (id) | ADD KEY (n, m), ADD KEY (m, n)
+          FOREIGN KEY (n) REFERENCES p (id)                               | ADD KEY j (n), RENAME TO u
+          FOREIGN KEY (n) REFERENCES p (id)                               | ADD KEY (n)
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | ADD KEY k (n)
+          KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)       | ADD KEY j (n)
+          FOREIGN KEY (n) REFERENCES p (id)                               | ADD PRIMARY KEY (n, m)
+          FOREIGN KEY (n) REFERENCES p (id)                               | DROP FOREIGN KEY t_ibfk_1
+          KEY (n), FOREIGN KEY (n) REFERENCES p (id)                      | DROP FOREIGN KEY t_ibfk_1
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | DROP FOREIGN KEY k
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | DROP FOREIGN KEY k, ADD CONSTRAINT j FOREIGN KEY (n) REFERENCES p (id)
+          FOREIGN KEY (n) REFERENCES p (id)                               | DROP FOREIGN KEY t_ibfk_1, ADD KEY j (n, m)
+          FOREIGN KEY (n) REFERENCES p (id), FOREIGN KEY (m) REFERENCES p (id) | DROP FOREIGN KEY t_ibfk_1, DROP FOREIGN KEY t_ibfk_2
+          FOREIGN KEY (n) REFERENCES p (id), c INT                        | ADD KEY j (n), MODIFY c BIGINT
+          CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id)                  | ADD CONSTRAINT j FOREIGN KEY (n) REFERENCES p (id)
+          """)
+  void restoredIndexOfAForeignKeyIsImplicitAgain(
+      String elements, String clauses, FollowedDatabase database) throws Exception {
+    String rollout = "ALTER TABLE t " + clauses;
+    // A later index shows which of the others are implicit.
+    String later =
+        "ALTER TABLE %s ADD KEY later1 (n, m), ADD KEY later2 (m, n)"
+            .formatted(clauses.endsWith("TO u") ? "u" : "t");
+    String[] setup = {
+      "CREATE TABLE p (id INT KEY)",
+      "CREATE TABLE t (n INT NOT NULL, m INT NOT NULL, " + elements + ")",
+      "INSERT p VALUES (1)",
+      "INSERT t (n, m) VALUES (1, 1)"
+    };
+    database.execute(setup);
+    Map<String, String> original = RecordedRollout.readTexts(database);
+    database.execute(rollout, later);
+    Map<String, String> expected = RecordedRollout.readTexts(database);
+    for (boolean precedesAttach : List.of(true, false)) {
+      database.reset();
+      database.execute(setup);
+      if (precedesAttach) {
+        database.attach();
+      }
+      database.check();
+
+      assertThat(runRevert(planRevert(rollout, database), false, database)).isNull();
+
+      assertThat(RecordedRollout.readTexts(database)).isEqualTo(original);
+      database.check();
+      database.executeAndCheck(rollout, later);
+      assertThat(RecordedRollout.readTexts(database)).isEqualTo(expected);
+    }
   }
 
   @ParameterizedTest
@@ -152,7 +309,7 @@ final class RevertFormsTest {
     database.follow(Integer.MAX_VALUE);
 
     assertThat(runRevert(planRevert(rollout, database), false, database))
-        .contains("refuses the default '" + date);
+        .contains("DEFAULT '" + date, "error 1067");
   }
 
   @Test
@@ -208,7 +365,7 @@ final class RevertFormsTest {
     changes.addAll(planRevert("ALTER TABLE u ADD CONSTRAINT k CHECK (n > 0)", database).changes());
 
     assertThat(runRevert(new Revert(changes, List.of(), List.of()), false, database))
-        .contains("cannot both");
+        .contains("error 3822");
   }
 
   @Test
@@ -316,27 +473,6 @@ final class RevertFormsTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
-      textBlock =
-          """
-          FULLTEXT (c)                          | true
-          g INT AS (NOT n BETWEEN 1 AND 5)      | true
-          CHECK (CAST(n AS REAL) > 0)           | true
-          at TIMESTAMP NOT NULL                 | true
-          FULLTEXT (c) WITH PARSER ngram        | false
-          CHECK (n IS NOT NULL OR n NOT IN (1)) | false
-          """)
-  void withoutAComparisonOnlyAmbiguousTextIsRefused(
-      String element, boolean isRefused, FollowedDatabase database) throws Exception {
-    database.execute("CREATE TABLE t (n INT, c TEXT, " + element + ")");
-    database.follow(Integer.MAX_VALUE);
-    String problem =
-        HistoryErrors.UNKNOWN.findProblem("t", null, database.history.catalog().find("t"));
-    assertThat(problem != null).isEqualTo(isRefused);
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
       quoteCharacter = '~',
       textBlock =
           """
@@ -350,13 +486,13 @@ final class RevertFormsTest {
           c CHAR(9) UNIQUE          | MODIFY c CHAR(9) BINARY | INSERT t VALUES (1, 'a'), (2, 'A')      | same value
           UNIQUE k ((ABS(n)))       | DROP KEY k              | INSERT t VALUES (1), (-1)               | same value
           CONSTRAINT k CHECK (n > 0) | DROP CHECK k, RENAME COLUMN n TO m | INSERT t VALUES (0)         | violates
-          CONSTRAINT k CHECK (n > 0) | DROP CHECK k | CREATE TABLE u (n INT, CONSTRAINT k CHECK (n > 0)) | cannot both
+          CONSTRAINT k CHECK (n > 0) | DROP CHECK k | CREATE TABLE u (n INT, CONSTRAINT k CHECK (n > 0)) | error 3822
           KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id) | DROP FOREIGN KEY k | INSERT t VALUES (1) | violates
-          KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id) | DROP FOREIGN KEY k | DROP TABLE p | its parent table
-          c INT        | ADD UNIQUE (c)  | CREATE TABLE u (c INT, FOREIGN KEY (c) REFERENCES t (c))     | their index
-          c INT UNIQUE | MODIFY c BIGINT | CREATE TABLE u (c BIGINT, FOREIGN KEY (c) REFERENCES t (c))  | same types
+          KEY k (n), CONSTRAINT k FOREIGN KEY (n) REFERENCES p (id) | DROP FOREIGN KEY k | DROP TABLE p | error 1824
+          c INT        | ADD UNIQUE (c)  | CREATE TABLE u (c INT, FOREIGN KEY (c) REFERENCES t (c))     | error 1553
+          c INT UNIQUE | MODIFY c BIGINT | CREATE TABLE u (c BIGINT, FOREIGN KEY (c) REFERENCES t (c))  | error 3780
           c INT        | RENAME TO u     | CREATE VIEW t AS SELECT 1                                    | a view
-          c INT UNIQUE | DROP KEY c      | ALTER TABLE t PARTITION BY HASH (n)                          | The partitioning
+          c INT UNIQUE | DROP KEY c      | ALTER TABLE t PARTITION BY HASH (n)                          | error 1503
           """)
   void revertThatMysqlWouldRejectIsRefusedBeforeItsFirstStatement(
       String elements, String clauses, String later, String reason, FollowedDatabase database)
@@ -418,54 +554,6 @@ final class RevertFormsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      textBlock =
-          """
-          false | DROP TABLE t
-          false | ALTER TABLE t DROP KEY k, MODIFY c BIGINT, DROP FOREIGN KEY t_ibfk_1
-          false | ALTER TABLE t DROP KEY n, ADD KEY m (n) USING BTREE
-          true  | ALTER TABLE t RENAME INDEX k TO j, RENAME TO u
-          true  | ALTER TABLE t DROP KEY n, ADD KEY m (n) USING BTREE, ALTER c SET DEFAULT 1
-          """)
-  void restoresClausesThatNoInspectionHasSaved(
-      boolean precedesAttach, String rollout, FollowedDatabase database) throws Exception {
-    database.execute(
-        "CREATE TABLE s (id INT KEY, c INT COLUMN_FORMAT FIXED, n INT, KEY (n), FOREIGN KEY (n) REFERENCES s (id) ON DELETE RESTRICT)",
-        "CREATE INDEX k USING BTREE ON s (c)",
-        "TRUNCATE s",
-        "RENAME TABLE s TO t");
-    if (precedesAttach) {
-      database.attach();
-    }
-    List<String> expected = readSortedLines(database);
-    database.check();
-    SchemaHistory before = database.history;
-    database.executeAndCheck(rollout);
-    SchemaHistory history =
-        before.apply(
-            new SchemaChange("r1.1", rollout, "r1", database.records.getLast().change().tables()),
-            new LogPosition(0, 1, database.history.knownIndex()));
-
-    Revert revert =
-        planRevert(
-            List.copyOf(history.getChangesAfter(before.knownIndex())),
-            FormerClauses.traceTables(
-                    history, "r1", new TableInspector(database.session, database.mysql, "orders"))
-                .get("t"),
-            database);
-    assertThat(runRevert(revert, false, database)).isNull();
-    assertThat(readSortedLines(database)).isEqualTo(expected);
-  }
-
-  private static List<String> readSortedLines(FollowedDatabase database) throws SQLException {
-    return Stream.of(
-            database.session.queryRows("SHOW CREATE TABLE t").getFirst().getLast().split(",?\n"))
-        .sorted()
-        .toList();
-  }
-
-  @ParameterizedTest
   @ValueSource(
       strings = {"DROP KEY k, ROW_FORMAT = COMPACT", "MODIFY c VARCHAR(9), ROW_FORMAT = REDUNDANT"})
   void refusesAKeyThatIsTooLongForTheRowFormat(String clauses, FollowedDatabase database)
@@ -475,7 +563,7 @@ final class RevertFormsTest {
         .isNull();
     database.executeAndCheck("ALTER TABLE t MODIFY c VARCHAR(192), ROW_FORMAT = DYNAMIC");
     assertThat(runRevert(planRevert("ALTER TABLE t " + clauses, database), false, database))
-        .contains("ROW_FORMAT");
+        .contains("error 1071");
   }
 
   @ParameterizedTest
@@ -489,7 +577,7 @@ final class RevertFormsTest {
                 planRevert("ALTER TABLE t DROP FOREIGN KEY k, " + clause, database),
                 false,
                 database))
-        .contains("self-referencing");
+        .containsPattern("error (1215|1824)");
   }
 
   @ParameterizedTest
@@ -504,14 +592,14 @@ final class RevertFormsTest {
           true  | RENAME TO u            | VIEW x AS SELECT c FROM u
           true  | RENAME TO u            | VIEW x AS SELECT COUNT(*) FROM u
           true  | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT SUM(fee) FROM t)
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = (SELECT SUM(c) FROM t)
-          false | ADD fee INT            | VIEW x AS SELECT a.c FROM t a UNION SELECT a.fee FROM log a
+          true  | ADD fee INT            | TRIGGER x AFTER INSERT ON log FOR EACH ROW UPDATE t SET fee = 1
+          true  | ADD fee INT            | TRIGGER x AFTER INSERT ON log FOR EACH ROW INSERT t VALUES (1, 2, 3)
           true  | ADD fee INT            | VIEW x AS SELECT c FROM t WHERE c IN (SELECT 1 UNION SELECT 2) AND fee > 0
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = (SELECT COUNT(*) FROM t WHERE 'fee' <> '')
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW BEGIN DECLARE n, fee INT; SELECT COUNT(*) INTO fee FROM t; END
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON log FOR EACH ROW INSERT t (c) VALUES (1)
+          false | ADD fee INT            | VIEW x AS SELECT c FROM t
           false | RENAME TO u            | TRIGGER x BEFORE INSERT ON u FOR EACH ROW SET @n = NEW.c
-          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW UPDATE log SET fee = NEW.fees
-          false | ADD fee INT            | VIEW x AS SELECT log.fee, fees FROM t, log
+          false | ADD fee INT            | TRIGGER x AFTER INSERT ON t FOR EACH ROW SET @n = NEW.fees
+          false | ADD fee INT            | VIEW x AS SELECT fee FROM log
           """)
   void breakingALaterTriggerOrViewNeedsTheFlag(
       boolean isRefused, String clause, String object, FollowedDatabase database) throws Exception {
@@ -519,13 +607,14 @@ final class RevertFormsTest {
     Revert revert = planRevert("ALTER TABLE t " + clause, database, "CREATE " + object);
     if (isRefused) {
       // The last assertion verifies this refusal.
-      assertThat(runRevert(revert, false, database, (_, _) -> {})).contains(" x uses ");
+      assertThat(runRevert(revert, false, database, (_, _) -> {})).contains(" x uses");
     }
     assertThat(runRevert(revert, /* allowBreaking= */ isRefused, database)).isNull();
     Throwable failure =
         catchThrowable(() ->
             database.execute(
                 "INSERT t (c) VALUES (1)",
+                "INSERT log VALUES (1)",
                 object.startsWith("VIEW") ? "TABLE x" : "DELETE FROM t"));
     assertThat(failure != null).as("the trigger or view fails").isEqualTo(isRefused);
   }
@@ -636,13 +725,6 @@ final class RevertFormsTest {
         .contains("cannot copy the zero");
   }
 
-  @Test
-  void refusesToLeaveAnExpressionConvertedToSjis(FollowedDatabase database) throws Exception {
-    database.executeAndCheck("CREATE TABLE t (n INT, c TEXT AS (CONCAT(n, n)))");
-    assertThat(runRevert(planRevert("ALTER TABLE t CHARSET sjis", database), false, database))
-        .contains("rewrites expressions");
-  }
-
   @ParameterizedTest
   @ValueSource(strings = {"sjis", "utf16", "swe7"})
   void restoresTheCharacterSetOfATableWithNumericExpressions(
@@ -675,7 +757,7 @@ final class RevertFormsTest {
             database,
             "CREATE TABLE u (n INT, FOREIGN KEY (n) REFERENCES t (c))");
     assertThat(runRevert(revert, false, database, CheckedRevert::assertBreaksForeignKey))
-        .contains("whose names other columns take");
+        .contains("adds or drops a column");
   }
 
   @Test
@@ -731,11 +813,7 @@ final class RevertFormsTest {
       CheckedRevert.RefusalVerifier verifier)
       throws Exception {
     return revert.conflicts().isEmpty()
-        ? new CheckedRevert(
-                database,
-                revert.changes().stream().map(undo -> undo.toSchemaChange("r2")).toList(),
-                allowBreaking)
-            .runUnlessRefused(_ -> {}, verifier)
+        ? new CheckedRevert(database, revert, allowBreaking).runUnlessRefused(_ -> {}, verifier)
         : revert.conflicts().getFirst();
   }
 
@@ -744,36 +822,12 @@ final class RevertFormsTest {
         database.history, RolloutArchive.EMPTY, revert.changes().getFirst().toSchemaChange("r2"));
   }
 
-  private static Revert planRevert(
-      String rollout, FollowedDatabase database, String... laterStatements) throws Exception {
-    long startIndex = database.history.knownIndex();
-    InspectedTable inspected =
-        new TableInspector(database.session, database.mysql, "orders")
-            .inspectTable("t", database.history.catalog().find("t"));
-    database.execute(rollout);
+  private static Revert planRevert(String sql, FollowedDatabase database, String... laterStatements)
+      throws Exception {
+    RecordedRollout rollout = new RecordedRollout(database);
+    rollout.execute(sql);
     database.execute(laterStatements);
-    database.follow(Integer.MAX_VALUE);
-    List<SavedChange> changes = new ArrayList<>(database.history.getChangesAfter(startIndex));
-    SavedChange own = changes.getFirst();
-    changes.set(0, new SavedChange(own.position(), own.changeId(), own.ddl(), "r1", own.tables()));
-    return planRevert(changes, inspected, database);
-  }
-
-  private static Revert planRevert(
-      List<SavedChange> changes, InspectedTable inspected, FollowedDatabase database) {
-    Map<HistoryErrors.Difference, String> clauses = new HashMap<>();
-    inspected
-        .omittedClauses()
-        .forEach((part, clause) ->
-            clauses.put(
-                new HistoryErrors.Difference("t", part, clause.recordedHash()), clause.sql()));
-    return Revert.plan(
-        "r1",
-        changes,
-        database.history.getVersionsAt(database.history.knownIndex()),
-        DdlRules.OFFLINE,
-        new HistoryErrors(List.of(), true, clauses),
-        Instant.EPOCH);
+    return rollout.planRevert();
   }
 
   /** A row has the characters that the definition does not show. */

@@ -27,6 +27,8 @@ final class RowLayoutTest {
 
   private static RowLayout parseLayout(String names) {
     return new RowLayout(
-        Stream.of(names.split(" ")).map(name -> new RowLayout.Field(name, List.of(), "")).toList());
+        Stream.of(names.split(" "))
+            .map(name -> new RowLayout.Field(name, "", List.of(), ""))
+            .toList());
   }
 }

@@ -14,7 +14,6 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.TypeKind;
-import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
@@ -42,7 +41,14 @@ import org.junit.jupiter.params.provider.CsvSource;
  */
 @ExtendWith(MysqlExtension.class)
 final class SeededRevertTest {
+  private interface Executor {
+    void execute(String sql) throws Exception;
+  }
+
   private static final int ROUND_COUNT = 25;
+
+  /** The trial has refused an inexact plan. Every plan for the fixed seeds must be exact. */
+  private static final String INEXACT_OUTCOME = "would be inexact";
 
   /** By seed, the one statement after which MySQL 8.4.2 corrupts a table or crashes. */
   private static final Map<Integer, String> CRASHING_STATEMENTS =
@@ -73,6 +79,9 @@ final class SeededRevertTest {
         allowBreaking,
         database);
     assertThat(outcomeCounts.get("restored")).isGreaterThan(ROUND_COUNT);
+    if (firstSeed == 0 && Integer.getInteger("binlog.seeds") == null) {
+      assertThat(outcomeCounts).doesNotContainKey(INEXACT_OUTCOME);
+    }
   }
 
   @ParameterizedTest
@@ -91,7 +100,7 @@ final class SeededRevertTest {
       int seed, boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database)
       throws Exception {
     runSeeds(seed, 1, usesUncommonText, allowBreaking, database);
-    assertThat(outcomeCounts).containsKey("restored");
+    assertThat(outcomeCounts).containsKey("restored").doesNotContainKey(INEXACT_OUTCOME);
   }
 
   @Test
@@ -123,7 +132,8 @@ final class SeededRevertTest {
       RandomStatements statements = new RandomStatements(seed);
       try {
         for (int round = 0; round < ROUND_COUNT; round++) {
-          executeStatements(database, statements, "(CREATE|ALTER) TABLE|INSERT", 3);
+          executeStatements(
+              database, statements, "(CREATE|ALTER) TABLE|INSERT", 3, database::execute);
           if (usesUncommonText && round % 5 == 0) {
             createUncommonTables(database);
           }
@@ -165,30 +175,23 @@ final class SeededRevertTest {
       throws Exception {
     executed.clear();
     Map<String, String> original = readDefinitions(database);
-    long startIndex = database.history.knownIndex();
-    executeStatements(database, statements, "(CREATE|ALTER|RENAME|DROP) TABLE", ddlCount);
-    executeStatements(database, statements, "INSERT|UPDATE", 1);
-    Revert revert =
-        Revert.plan(
-            "r1",
-            database.history.getChangesAfter(startIndex).stream()
-                .map(change ->
-                    new SavedChange(
-                        change.position(), change.changeId(), change.ddl(), "r1", change.tables()))
-                .toList(),
-            database.history.getVersionsAt(database.history.knownIndex()),
-            DdlRules.OFFLINE,
-            Instant.EPOCH);
+    RecordedRollout rollout = new RecordedRollout(database);
+    executeStatements(
+        database, statements, "(CREATE|ALTER|RENAME|DROP) TABLE", ddlCount, rollout::execute);
+    executeStatements(database, statements, "INSERT|UPDATE", 1, database::execute);
+    Revert revert = rollout.planRevert();
     if (!revert.conflicts().isEmpty()) {
       return "conflict";
     }
     Map<String, String> values = readValues(database);
-    List<SchemaChange> changes =
-        revert.changes().stream().map(undo -> undo.toSchemaChange("r2")).toList();
-    String refusal =
-        new CheckedRevert(database, changes, allowBreaking)
-            .runUnlessRefused(executed::add, this::verifyRefusal);
-    if (refusal != null) {
+    CheckedRevert checked = new CheckedRevert(database, revert, allowBreaking);
+    String refusal = checked.runUnlessRefused(executed::add, this::verifyRefusal);
+    if (refusal != null && refusal.contains("cannot be restored exactly")) {
+
+      checked.executeChanges();
+      assertThat(readDefinitions(database)).as(refusal).isNotEqualTo(original);
+      return INEXACT_OUTCOME;
+    } else if (refusal != null) {
       return refusal.endsWith("--allow-breaking") ? "would discard values" : "would fail";
     }
     assertThat(readDefinitions(database)).containsExactlyEntriesOf(original);
@@ -219,7 +222,11 @@ final class SeededRevertTest {
 
   /** Executes {@code count} statements that start with {@code pattern}, and that MySQL accepts. */
   private void executeStatements(
-      FollowedDatabase database, RandomStatements statements, String pattern, int count)
+      FollowedDatabase database,
+      RandomStatements statements,
+      String pattern,
+      int count,
+      Executor executor)
       throws Exception {
     for (int attempt = 0, remaining = count; remaining > 0 && attempt < 100; attempt++) {
       String sql = statements.createStatement(database.history.catalog());
@@ -229,7 +236,7 @@ final class SeededRevertTest {
       } else if (sql.matches("(?s)(" + pattern + ") .*")
           && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
         try {
-          database.execute(sql);
+          executor.execute(sql);
           executed.add(sql);
           remaining--;
         } catch (SQLNonTransientConnectionException crash) {

@@ -13,6 +13,7 @@ final class SnapshotCloseTest {
   /** MySQL can send the reply of a session that is being killed to another client. */
   @Test
   void closeKillsNoWatchdog(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE keyless (n INT)");
     long firstCount = countKills(database);
     for (int count = 0; count < SNAPSHOT_COUNT; count++) {
       database.readSnapshot();

@@ -87,7 +87,7 @@ final class TableInspectorTest {
     assertThat(inspectTable(database).differingParts()).isEmpty();
     database.execute(
         "SET sql_log_bin = 0", "ALTER TABLE t MODIFY c " + column.replace("%s", otherText));
-    assertThat(inspectTable(database).differingParts()).containsOnlyKeys("column c");
+    assertThat(inspectTable(database).differingParts()).containsOnly("column c");
   }
 
   private static List<String> listMissing(TableStorage expected, FollowedDatabase database)

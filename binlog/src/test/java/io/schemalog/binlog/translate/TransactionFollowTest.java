@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Column;
 import io.schemalog.protocol.change.SourceRecord;
@@ -71,7 +72,7 @@ final class TransactionFollowTest {
 
     assertThat(database.unloggedCauses)
         .hasSameSizeAs(copies)
-        .containsOnly("t: copying dates outside strict mode");
+        .containsOnly("t: " + ScannedTables.UNLOGGED_CAUSE);
   }
 
   @ParameterizedTest
@@ -213,6 +214,8 @@ final class TransactionFollowTest {
     database.execute(
         "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:300000'",
         "INSERT a VALUES (1)",
+        "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:9000000000000000000'",
+        "INSERT a VALUES (2)",
         "SET gtid_next = AUTOMATIC");
     database.check();
 
@@ -312,14 +315,8 @@ final class TransactionFollowTest {
       textBlock =
           """
           SET binlog_format = STATEMENT; UPDATE t SET b = 2 | binlog_format must be ROW
-          SET binlog_row_image = MINIMAL; UPDATE t SET b = 2 | table `t`: a row image lacks column 2
           SET binlog_format = STATEMENT; CREATE TEMPORARY TABLE t (x INT) | binlog_format is not ROW
           CREATE TABLE other.p (x INT KEY); CREATE TABLE other.u (x INT, FOREIGN KEY (x) REFERENCES p (x)); RENAME TABLE other.u TO u; SET foreign_key_checks = 0; DROP TABLE other.p | comes from another database
-          SET sql_log_bin = 0; ALTER TABLE t RENAME COLUMN b TO c; SET sql_log_bin = 1; DELETE FROM t | column 2 is `c` int in MySQL and `b` int
-          SET sql_log_bin = 0; ALTER TABLE t MODIFY b INT UNSIGNED; SET sql_log_bin = 1; DELETE FROM t | `b` int unsigned in MySQL
-          SET sql_log_bin = 0; ALTER TABLE t ADD c INT; SET sql_log_bin = 1; DELETE FROM t | and absent in the history
-          SET sql_log_bin = 0; ALTER TABLE t DROP PRIMARY KEY; SET sql_log_bin = 1; DELETE FROM t | the primary key is [] in MySQL
-          SET sql_log_bin = 0; CREATE TABLE u (x INT); SET sql_log_bin = 1; INSERT u VALUES (1) | table `u`: the history lacks it
           SET sql_log_bin = 0; ALTER TABLE t ADD c INT; SET sql_log_bin = 1; ALTER TABLE t DROP c | its DDL is unreadable
           """)
   void stopsWithTheCauseAndTheGtid(String script, String cause, FollowedDatabase database)

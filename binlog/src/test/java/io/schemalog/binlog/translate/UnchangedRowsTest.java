@@ -32,8 +32,7 @@ final class UnchangedRowsTest {
         "CREATE TABLE t (n INT, d DATE, v TEXT, g " + column + " STORED)",
         "INSERT t (n, d, v) VALUES (1, 20270109, '2027-01-09'), (200, NULL, NULL), (NULL, NULL, NULL)",
         "ALTER TABLE t ADD note INT",
-        "CREATE INDEX i ON t (n)",
-        "OPTIMIZE TABLE t");
+        "CREATE INDEX i ON t (n)");
     database.checkMirror();
 
     assertThat(database.unloggedCauses).isEmpty();
@@ -131,36 +130,8 @@ final class UnchangedRowsTest {
   }
 
   @Test
-  void triggerThatWritesAnotherDatabaseIsNoMergeTable(FollowedDatabase database) throws Exception {
-    database.executeAndCheck(
-        "CREATE TABLE t (n INT) ENGINE MyISAM",
-        "CREATE TABLE other.audit LIKE t",
-        "CREATE TRIGGER copy_row AFTER INSERT ON t FOR EACH ROW INSERT other.audit VALUES (NEW.n)",
-        "INSERT t VALUES (1), (2)");
-
-    assertThat(database.unloggedCauses).isEmpty();
-  }
-
-  @Test
-  void truncationOfAMergeTableMarksOnlyItsMember(FollowedDatabase database) throws Exception {
-    database.executeAndCheck(
-        "CREATE TABLE part (n INT) ENGINE MyISAM",
-        "CREATE TABLE idle LIKE part",
-        "CREATE TABLE busy LIKE part",
-        "INSERT part VALUES (1)",
-        "INSERT busy SELECT id FROM information_schema.collations",
-        "CREATE TABLE other.merged (n INT) ENGINE MERGE UNION (orders.part)");
-    database.unloggedCauses.clear();
-    // The times of a file and of a statement have whole seconds.
-    database.execute("DO SLEEP(2)", "TRUNCATE other.merged", "INSERT busy VALUES (1)");
-    database.check();
-
-    assertThat(database.unloggedCauses).singleElement().asString().startsWith("part: ");
-  }
-
-  @Test
   void scanMayTakeAsLongAsItsStatement(FollowedDatabase database) throws Exception {
-    database.executeAndCheck("CREATE TABLE t (d DATE)");
+    database.executeAndCheck("CREATE TABLE t (d DATE)", "INSERT t VALUES (NULL)");
     database.execute(
         "SET timestamp = UNIX_TIMESTAMP() - 1000",
         "OPTIMIZE TABLE t",

@@ -106,32 +106,6 @@ final class UnloggedRowsTest {
     assertThat(database.unloggedCauses).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT merged VALUES (2)",
-        "INSERT merged VALUES (2); DELETE FROM merged WHERE m = 2",
-        "TRUNCATE merged",
-        "CREATE TABLE other.m (n INT) ENGINE MERGE UNION (orders.t)"
-      })
-  void marksTheTablesUnderAMergeTable(String sql, FollowedDatabase database) throws Exception {
-    database.execute(
-        "CREATE TABLE merged (m INT) ENGINE MERGE UNION (t) INSERT_METHOD LAST",
-        "CREATE TABLE t (n INT) ENGINE MyISAM",
-        "CREATE TABLE other_columns (n INT, m INT) ENGINE MyISAM",
-        "CREATE TABLE other_engine (n INT)",
-        "INSERT t VALUES (1)");
-    database.execute(sql.split("; ", -1));
-
-    database.follow(Integer.MAX_VALUE);
-
-    assertThat(database.unloggedCauses)
-        .singleElement()
-        .asString()
-        .startsWith("t: ")
-        .contains("MERGE");
-  }
-
   @Test
   void marksARepairOutsideInnodb(FollowedDatabase database) throws Exception {
     database.executeAndCheck(

@@ -71,8 +71,7 @@ final class UnusualStatementsTest {
         LATIN1 + "ALTER TABLE t ADD a TEXT DEFAULT ('é')",
         LATIN1 + "ALTER TABLE t ADD a TEXT DEFAULT (N'é')",
         LATIN1 + "ALTER TABLE t ADD a TEXT DEFAULT (_utf8mb4'é')",
-        "ALTER TABLE t ADD g TEXT AS (n / 3) STORED; SET div_precision_increment = 20, old_alter_table = ON; ALTER TABLE t ADD KEY (n)",
-        "ALTER TABLE t ENGINE MyISAM; CREATE TABLE other.m (m INT) ENGINE MERGE UNION (orders.t) INSERT_METHOD LAST; INSERT other.m VALUES (2); UPDATE other.m SET m = 3; TRUNCATE other.m"
+        "ALTER TABLE t ADD g TEXT AS (n / 3) STORED; SET div_precision_increment = 20, old_alter_table = ON; ALTER TABLE t ADD KEY (n)"
       })
   void mirrorIsExactOrMarked(String script, FollowedDatabase database) throws Exception {
     database.executeAndCheck("CREATE TABLE t (n INT)", "INSERT t VALUES (1)");

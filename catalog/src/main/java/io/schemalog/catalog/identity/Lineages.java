@@ -82,7 +82,7 @@ public final class Lineages {
   }
 
   /** Returns the name under which {@code column} was added, as far as it is recorded. */
-  static Name getFirstName(Column column) {
+  public static Name getFirstName(Column column) {
     List<Name> formerNames = column.lineage().formerNames();
     return formerNames.isEmpty() ? getCurrentName(column) : formerNames.getFirst();
   }

@@ -7,7 +7,6 @@ import io.schemalog.cli.ProgressReporter;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.backup.BackupResponse;
-import io.schemalog.protocol.backup.GenerationQuery;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
@@ -18,7 +17,6 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -52,15 +50,6 @@ final class ClusterCopy implements AutoCloseable {
 
   private NodeName selectSource(int shard) {
     NodeName primary = control.findPrimary(shard);
-    if (NodeName.serversOf(shard).stream()
-            .allMatch(server -> config.getNode(server).generation() > 0)
-        && Collections.frequency(GenerationQuery.fetchGenerations(rpc, primary).generations(), 0)
-            > 1) {
-      throw new CommandException(
-          ExitStatus.FAILURE,
-          "cluster.yaml is from after a restore, but the servers of shard %d were not restored; restore their machines"
-              .formatted(shard));
-    }
     return NodeName.server(shard, NodeName.getStreamMember(primary.member()));
   }
 

@@ -3,8 +3,8 @@ package io.schemalog.cli.backup;
 import static io.schemalog.launcher.ServerDirectories.STAGING_NAME;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.RestoreIdMarker;
 import io.schemalog.agent.replica.ReplicaHost;
-import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.codec.file.FileOwners;
 import io.schemalog.launcher.ClusterInitializer;
@@ -13,11 +13,9 @@ import io.schemalog.launcher.PrivateFiles;
 import io.schemalog.launcher.ServerDirectories;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.replication.storage.MachineTime;
-import io.schemalog.replication.storage.RestoreMarker;
+import io.schemalog.replication.storage.LocalDisk;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,14 +23,12 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.security.SecureRandom;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
 /** Replaces the servers' data in a stopped, locked cluster. An interrupted run can be repeated. */
-record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, MachineTime startTime) {
+record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
   private static final int MAX_CONCURRENT_SERVERS = 8;
 
   /** Returns whether a server has ever started in the target. */
@@ -66,14 +62,10 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Mach
                 linked.contains(server)
                     ? target.getDataDirectory(server).resolve(STAGING_NAME)
                     : staging.resolve(server.toString())));
-    // Several machines keep their generations in a second restore, so routers would not notice it.
-    for (NodeConfig router : config.routers()) {
-      Files.deleteIfExists(target.getUsageFile(router.name()));
-    }
     boolean keepsPrevious = hasExistingData();
     Path previous = createPreviousDirectory(data, staging);
 
-    // From here on, servers refuse previous data of an earlier generation.
+    // From here on, servers refuse previous data of another restore.
     ClusterInitializer.update(target, config);
     try {
       moveServerDirectories(data, previous, linked);
@@ -159,17 +151,10 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target, Mach
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + directory + ": " + e, e);
     }
-    LogPosition position = manifest.positions().get(server.shard());
-    ReplicaHost.adoptCopy(
-        config,
-        server,
-        directory,
-        new RestoreMarker(
-            position.index(),
-            position.term(),
-            RestoreMarker.computeStartTerm(position.term(), Instant.now(), new SecureRandom()),
-            ReplicaHost.readUsedTerm(target.getDataDirectory(server)),
-            startTime));
+    try (LocalDisk copy = new LocalDisk(directory)) {
+      RestoreIdMarker.writeId(copy, config.restoreIds().current());
+      ReplicaHost.adoptCopy(config, server, copy);
+    }
   }
 
   private Path getDataPath() {

@@ -170,7 +170,7 @@ record Manifest(Instant time, List<LogPosition> positions, SortedMap<String, Str
     return HexFormat.of().formatHex(digest.digest());
   }
 
-  private static String computeChecksum(String text) {
+  static String computeChecksum(String text) {
     return HexFormat.of().formatHex(createDigest().digest(text.getBytes(UTF_8)));
   }
 

@@ -13,12 +13,12 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.RestoreIds;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.replication.storage.MachineTime;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -57,6 +57,12 @@ public final class RestoreCommand implements Runnable {
   private @Nullable String host;
 
   @Option(
+      names = "--id",
+      paramLabel = "ID",
+      description = "With --host: the id that this restore has printed on its first machine.")
+  private @Nullable String restoreId;
+
+  @Option(
       names = "--base-port",
       paramLabel = "P",
       description = "The first port of a new directory (default: as in the backup).")
@@ -64,6 +70,9 @@ public final class RestoreCommand implements Runnable {
 
   @Override
   public void run() {
+    if (restoreId != null) {
+      var _ = RestoreIds.checkId(restoreId);
+    }
     try {
       Manifest manifest = Manifest.read(backup);
       manifest.verifyFiles(backup);
@@ -73,9 +82,8 @@ public final class RestoreCommand implements Runnable {
         createDirectory(source);
       }
       try (var _ = cluster.lock()) {
-        MachineTime startTime = MachineTime.readClocks();
         restoreServers(
-            manifest, source, isNew ? cluster.open() : openStoppedDirectory(source), startTime);
+            manifest, source, isNew ? cluster.open() : openStoppedDirectory(source), isNew);
       }
     } catch (IOException e) {
       throw new UncheckedIOException("cannot restore " + backup + ": " + e, e);
@@ -83,17 +91,25 @@ public final class RestoreCommand implements Runnable {
   }
 
   private void restoreServers(
-      Manifest manifest, ClusterDirectory source, ClusterDirectory target, MachineTime startTime)
+      Manifest manifest, ClusterDirectory source, ClusterDirectory target, boolean isNew)
       throws IOException {
-    DataRestore data = new DataRestore(source.path(), manifest, target, startTime);
+    DataRestore data = new DataRestore(source.path(), manifest, target);
     ClusterConfig config = createConfig(source.config(), target.config(), data.hasExistingData());
     List<NodeName> servers = selectServers(config);
-    for (Path previousData : data.restoreServers(config, servers)) {
+    boolean isPartial = servers.size() < config.servers().size();
+    RestoreIds ids =
+        new RestoreIdentity(manifest, source.config().restoreIds(), target, servers)
+            .chooseIds(restoreId, isPartial && !isNew);
+    for (Path previousData : data.restoreServers(config.withRestoreIds(ids), servers)) {
       System.err.println("The previous data is kept in " + previousData + ".");
     }
     System.out.printf(
         "Restored %d server(s) in %s to %s. Start them with 'cluster up'.%n",
         servers.size(), target.path(), manifest.time());
+    if (isPartial) {
+      System.out.println(
+          "First restore every other machine that has servers, with --id " + ids.current());
+    }
   }
 
   private void createDirectory(ClusterDirectory source) {
@@ -152,17 +168,21 @@ public final class RestoreCommand implements Runnable {
 
   private static boolean isOwnServer(RpcClient<?, ?> rpc, NodeName node) {
     try {
-      var _ = Futures.await(rpc.getPeerRevision(node, HANDSHAKE_TIMEOUT));
+      Futures.await(rpc.connect(node, HANDSHAKE_TIMEOUT));
       return true;
-    } catch (HandshakeException | UncheckedIOException _) {
+    } catch (HandshakeException e) {
+      if (e.isReleaseMismatch()) {
+        throw e;
+      }
       return false; // The address belongs to another cluster, such as that of the backup.
+    } catch (UncheckedIOException _) {
+      return false;
     }
   }
 
   /**
-   * Returns the target's settings and addresses under the backup's cluster id. Several machines
-   * must compute equal generations, whatever data they have and however often they are restored. On
-   * one machine they always rise, so that the servers refuse what an interrupted restore has left.
+   * Returns the target's settings and addresses under the backup's cluster id. The generations are
+   * above 0, so that no machine's unused creation flags can start an empty log.
    */
   private static ClusterConfig createConfig(
       ClusterConfig source, ClusterConfig target, boolean hasExistingData) {
@@ -175,13 +195,9 @@ public final class RestoreCommand implements Runnable {
       throw createRefusal("the directory holds another cluster's data; pass another --cluster DIR");
     }
     ClusterConfig config = new ClusterConfig(source.clusterId(), target.settings(), target.nodes());
-    boolean isOneMachine =
-        target.servers().stream().map(server -> server.address().host()).distinct().count() == 1;
     for (NodeConfig server : target.servers()) {
       int generation =
-          Math.max(
-              source.getNode(server.name()).generation() + 1,
-              server.generation() + (isOneMachine ? 1 : 0));
+          Math.max(source.getNode(server.name()).generation() + 1, server.generation());
       config = config.withNode(new NodeConfig(server.name(), server.address(), generation));
     }
     return config;

@@ -103,7 +103,7 @@ final class ShardCopy implements AutoCloseable {
     files.close();
   }
 
-  /** A server of release 0.4.0 that has lost a segment answers as if it had pruned it. */
+  /** Asks the other servers for entries that the source lacks although they are not pruned. */
   private LogPage readPage(BackupRequest.ReadLog request) {
     LogPage page = call(request, LogPage.class);
     if (page.firstIndex() == request.firstIndex()) {

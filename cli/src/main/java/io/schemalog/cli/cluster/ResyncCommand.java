@@ -12,6 +12,9 @@ import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,8 +34,15 @@ final class ResyncCommand implements Runnable {
   private int shard;
 
   @Option(
+      names = "--table",
+      paramLabel = "NAME",
+      description =
+          "Only refuse the readers of this table, as after writes to it under sql_log_bin=0. The shard must not be stopped.")
+  private @Nullable String table;
+
+  @Option(
       names = "--force",
-      description = "Also if the shard is not stopped, as after a change under sql_log_bin=0.")
+      description = "Also if the shard is not stopped, as after DDL under sql_log_bin=0.")
   private boolean isForced;
 
   @Option(
@@ -47,7 +57,10 @@ final class ResyncCommand implements Runnable {
       loop.getDirectory().config().checkShard(shard);
       ControlClient control = new ControlClient(loop);
       SourceStatus status = sendRequest(control, new ControlRequest.GetSourceStatus());
-      if (status.state() != SourceStatus.State.STOPPED && !isForced) {
+      if (table != null) {
+        invalidateTable(control, table);
+        return;
+      } else if (status.state() != SourceStatus.State.STOPPED && !isForced) {
         throw new CommandException(
             ExitStatus.FAILURE,
             "shard "
@@ -73,6 +86,33 @@ final class ResyncCommand implements Runnable {
               + shard
               + " follows MySQL again. Start its readers anew, with '--from snapshot'.");
     }
+  }
+
+  private void invalidateTable(ControlClient control, String name) {
+    ControlRequest lookup = new ControlRequest.DescribeTables(List.of(name));
+    ControlRequest request =
+        new ControlRequest.InvalidateTable("resync " + UUID.randomUUID(), name);
+    Deadline deadline = Deadline.after(timeout);
+    // The request is repeated, so that it reaches a new leader too.
+    while (control.callPrimary(shard, request)
+        instanceof ControlResponse.Source(SourceStatus status)) {
+      if (control.callPrimary(shard, lookup, ControlResponse.Tables.class).tables().isEmpty()) {
+        throw new CommandException(
+            ExitStatus.FAILURE, "shard " + shard + " has no table `" + name + "`");
+      } else if (deadline.hasPassed() || status.state() == SourceStatus.State.STOPPED) {
+        throw new CommandException(
+            ExitStatus.FAILURE,
+            "the table is not yet invalidated; repeat the command once this is resolved: "
+                + SourceOutput.describeShard(shard, status));
+      }
+      Futures.sleep(POLL_INTERVAL);
+    }
+    System.out.println(
+        "Shard "
+            + shard
+            + " refuses the earlier readers of table `"
+            + name
+            + "`. Start them anew, with '--from snapshot'.");
   }
 
   private SourceStatus sendRequest(ControlClient control, ControlRequest request) {

@@ -22,6 +22,7 @@ import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.rollout.MysqlDrift;
 import io.schemalog.rollout.RolloutReport;
 import io.schemalog.rollout.RolloutReporter;
 import io.schemalog.sql.drift.TableDrift;
@@ -29,9 +30,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +48,7 @@ import picocli.CommandLine.Mixin;
     footer = "%nExample:%n  schemalog status --json")
 public final class StatusCommand implements Runnable {
   private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(5);
+  private static final Duration MYSQL_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_NAMES_SHOWN = 20;
 
   @Mixin private ClusterOption cluster = new ClusterOption();
@@ -68,6 +72,8 @@ public final class StatusCommand implements Runnable {
       ReaderSurvey readers = Futures.await(readerSurvey);
       List<RolloutReport> rollouts = findOpenRollouts(control, survey);
       ObjectNode status = describeCluster(loop, Futures.await(routers), survey);
+      List<String> differingTables = listDifferingTables(control, config, survey);
+      differingTables.forEach(status.putArray("differing_tables")::add);
       Map<Integer, SourceStatus> sources = SourceOutput.collectStatuses(control, config);
       if (json.isEnabled()) {
         SourceOutput.addJson(status, config, sources);
@@ -83,7 +89,7 @@ public final class StatusCommand implements Runnable {
         } else {
           RolloutOutput.printOpenRollouts(rollouts);
         }
-        printDifferences(survey);
+        printDifferences(differingTables, survey);
       }
     }
   }
@@ -149,8 +155,7 @@ public final class StatusCommand implements Runnable {
             .put("log_bytes", status.logBytes());
       }
     }
-    TableDrift.listDifferingTables(survey.tablesByShard().values())
-        .forEach(root.putArray("differing_tables")::add);
+
     return root;
   }
 
@@ -224,8 +229,28 @@ public final class StatusCommand implements Runnable {
     }
   }
 
-  private static void printDifferences(ClusterSurvey survey) {
+  /** Omits the tables that MySQL shows as equal, if it answers in time. */
+  private static List<String> listDifferingTables(
+      ControlClient control, ClusterConfig config, ClusterSurvey survey) {
     List<String> tables = TableDrift.listDifferingTables(survey.tablesByShard().values());
+    if (config.findMysql() == null) {
+      return tables;
+    }
+    List<TableDrift> drifts =
+        tables.stream()
+            .map(table -> TableDrift.compareShards(table, survey.tablesByShard(), Map::get))
+            .toList();
+    Set<String> equalTables =
+        CompletableFuture.supplyAsync(
+                () -> MysqlDrift.create(control).findEqualTables(drifts),
+                Thread::startVirtualThread)
+            .orTimeout(MYSQL_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+            .exceptionally(_ -> Set.of())
+            .join();
+    return tables.stream().filter(table -> !equalTables.contains(table)).toList();
+  }
+
+  private static void printDifferences(List<String> tables, ClusterSurvey survey) {
     if (!tables.isEmpty()) {
       System.out.println(
           "\n"

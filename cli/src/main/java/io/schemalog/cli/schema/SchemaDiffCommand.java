@@ -1,6 +1,6 @@
 package io.schemalog.cli.schema;
 
-import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
@@ -10,27 +10,18 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
-import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.rollout.MysqlInspection;
 import io.schemalog.rollout.NameFolding;
 import io.schemalog.rollout.UnfinishedRollouts;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.HistoryErrors;
 import io.schemalog.sql.drift.IntendedSchema;
-import io.schemalog.sql.drift.RepairPlanner;
-import io.schemalog.sql.drift.RepairScript;
-import io.schemalog.sql.drift.TableDrift;
+import io.schemalog.sql.drift.TableScripts;
 import io.schemalog.sql.replay.SchemaReplay;
+import io.schemalog.sql.script.MigrationScript;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -78,23 +69,25 @@ final class SchemaDiffCommand implements Callable<Integer> {
           mysql == null ? null : FollowedShards.collect(control, config, mysql);
       DdlRules rules =
           followed == null ? DdlRules.forCluster(config.shardCount()) : followed.createRules();
+      TableScripts scripts = new TableScripts();
       IntendedSchema intended =
-          files.isEmpty()
-              ? null
-              : replayFiles(rules, followed != null && followed.foldsNames(control));
+          files.isEmpty() ? null : replayFiles(control, followed, rules, scripts);
       // A rollout that ends during the survey has changed only some of the shards in it.
       Map<String, String> rolloutIds =
           printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
       survey.tablesByShard().keySet().removeIf(shard -> !survey.hasPrimary(shard));
+      MysqlSchemas schemas = null;
       if (followed != null) {
         survey.tablesByShard().keySet().retainAll(followed.statuses().keySet());
+        schemas = new MysqlSchemas(control, survey.tablesByShard().keySet(), scripts);
       }
+      DriftReport report = new DriftReport(control, followed, schemas, survey, intended, rules);
       boolean differs =
-          printsRepair
-              ? printRepair(control, followed, survey, intended, rules, rolloutIds)
-              : printDifferences(survey, intended)
-                  || printTableSwaps(control, followed, survey, intended, rules);
+          printsRepair ? report.printRepair(allowsBreaking, rolloutIds) : report.printDifferences();
+      if (schemas != null && !schemas.getProblems().isEmpty()) {
+        throw new CommandException(ExitStatus.FAILURE, String.join("\n", schemas.getProblems()));
+      }
       List<Integer> silentShards =
           IntStream.range(0, config.shardCount())
               .filter(shard -> !survey.tablesByShard().containsKey(shard))
@@ -119,136 +112,37 @@ final class SchemaDiffCommand implements Callable<Integer> {
     }
   }
 
-  private IntendedSchema replayFiles(DdlRules rules, boolean foldsNames) {
+  private IntendedSchema replayFiles(
+      ControlClient control,
+      @Nullable FollowedShards followed,
+      DdlRules rules,
+      TableScripts scripts) {
+    List<MigrationScript> parsed =
+        files.stream()
+            .map(file -> SchemaReplayCommand.processFile(file, script -> script))
+            .toList();
     IntendedSchema intended = new IntendedSchema();
     SchemaReplay replay =
         new SchemaReplay(
-            rules,
-            intended::applyChanges,
-            foldsNames ? NameFolding::foldStatement : UnaryOperator.identity());
-    files.forEach(file -> SchemaReplayCommand.replayFile(replay, file));
+            followed == null ? rules : followed.fetchScriptRules(control, parsed),
+            (sql, changes) -> {
+              intended.applyChanges(changes);
+              scripts.addStatement(sql, changes);
+            },
+            followed != null && followed.foldsNames(control)
+                ? NameFolding::foldStatement
+                : UnaryOperator.identity());
+    for (int index = 0; index < files.size(); index++) {
+      try {
+        replay.applyScript(parsed.get(index), scripts::setSettings);
+      } catch (SqlException e) {
+        throw new CommandException(ExitStatus.FAILURE, files.get(index) + ": " + e.getMessage());
+      }
+    }
     if (intended.getTableNames().isEmpty()) {
       throw new CommandException(
           ExitStatus.FAILURE, "--file " + files.getLast() + " defines no table");
     }
     return intended;
-  }
-
-  /** Returns whether there is a difference. */
-  private static boolean printDifferences(ClusterSurvey survey, @Nullable IntendedSchema intended) {
-    Set<String> tables = new TreeSet<>();
-    if (intended == null) {
-      tables.addAll(TableDrift.listDifferingTables(survey.tablesByShard().values()));
-    } else {
-      tables.addAll(intended.getTableNames());
-      survey.tablesByShard().values().forEach(shardTables -> tables.addAll(shardTables.keySet()));
-    }
-    boolean differs = false;
-    for (String table : tables) {
-      TableDrift drift = TableDrift.compareShards(table, survey.tablesByShard(), Map::get);
-      StringBuilder text = new StringBuilder(table + "\n");
-      boolean tableDiffers = drift.variants().size() > 1;
-      for (TableDrift.Variant variant : drift.variants()) {
-        TableDefinition definition = variant.definition();
-        List<String> lines =
-            intended == null
-                ? drift.describeDifferences(variant)
-                : intended.describeDifferences(drift, variant);
-        tableDiffers |= definition == null || !lines.isEmpty();
-        text.append(
-            "  shards %s: %s\n"
-                .formatted(
-                    ShardRanges.format(variant.shards()),
-                    definition == null ? "absent" : definition.fingerprint()));
-        lines.forEach(line -> text.append("    ").append(line).append('\n'));
-      }
-      System.out.print(tableDiffers ? text : "");
-      differs |= tableDiffers;
-    }
-    return differs;
-  }
-
-  /** Returns whether equal definitions may hide a swap of tables, which only histories show. */
-  private static boolean printTableSwaps(
-      ControlClient control,
-      @Nullable FollowedShards followed,
-      ClusterSurvey survey,
-      @Nullable IntendedSchema intended,
-      DdlRules rules) {
-    NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard = new TreeMap<>();
-    survey
-        .statuses()
-        .forEach((server, status) -> {
-          if (status.role() == ServerRole.PRIMARY) {
-            tablesByShard.compute(server.shard(), (shard, _) -> survey.tablesByShard().get(shard));
-          }
-        });
-    RepairScript script =
-        new RepairPlanner(
-                ShardHistories.read(control, followed, tablesByShard).shards(),
-                intended,
-                rules,
-                true)
-            .planRepair(Map.of());
-    if (!script.isEmpty()) {
-      System.out.println(
-          "The definitions agree, but a name may mean another table than intended; see 'schema diff --repair'.");
-    }
-    return !script.isEmpty();
-  }
-
-  private record PrimaryReader(ControlClient control) implements RepairPlanner.ClauseReader {
-    @Override
-    public @Nullable Map<String, String> readClauses(int shard, String table) {
-      return MysqlInspection.create(control, shard).findClauses(table);
-    }
-
-    @Override
-    public HistoryErrors readErrors(int shard, String table) {
-      return MysqlInspection.create(control, shard).fetchHistoryErrors(table);
-    }
-  }
-
-  /** Returns whether there is a difference, repairable or not. */
-  private boolean printRepair(
-      ControlClient control,
-      @Nullable FollowedShards followed,
-      ClusterSurvey survey,
-      @Nullable IntendedSchema intended,
-      DdlRules rules,
-      Map<String, String> earlierRolloutIds) {
-    ShardHistories histories = ShardHistories.read(control, followed, survey.tablesByShard());
-    Map<String, String> exclusions = new HashMap<>();
-    if (followed != null && !followed.listPendingShards().isEmpty()) {
-      exclusions.putAll(
-          followed.findUnsavedTables(
-              control,
-              new RepairPlanner(histories.shards(), intended, rules, true).listDifferingNames()));
-      // DDL that was saved meanwhile no longer differs from the history.
-      histories = ShardHistories.read(control, followed, survey.tablesByShard());
-    }
-    histories
-        .changedTables()
-        .forEach(table -> exclusions.put(table, "it changed just now; repeat this command"));
-    for (Map<String, String> rolloutIds :
-        List.of(earlierRolloutIds, UnfinishedRollouts.readRolloutIdsByTable(control))) {
-      rolloutIds.forEach((table, id) ->
-          exclusions.put(
-              table, "rollout " + id + " is unfinished; resume, revert or cancel it first"));
-    }
-    RepairScript script =
-        new RepairPlanner(
-                histories.shards(),
-                intended,
-                rules,
-                allowsBreaking,
-                followed == null ? (_, _) -> Map.of() : new PrimaryReader(control))
-            .planRepair(exclusions);
-    System.out.print(followed == null ? script.format() : script.format(followed::formatPreamble));
-    if (script.hasOmissions()) {
-      System.err.println(
-          "Some differences remain after this script; its 'not repaired' comments say why.");
-    }
-    return !script.isEmpty();
   }
 }

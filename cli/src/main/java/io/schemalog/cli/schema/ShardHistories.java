@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.HistoryPages;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.drift.RepairPlanner;
@@ -76,6 +78,14 @@ record ShardHistories(
     if (!change.isEmpty()) {
       moveChange(change, builder, attachedIndex, Long.MAX_VALUE);
     }
+    control
+        .callPrimary(
+            shard,
+            new ControlRequest.GetLineages(List.copyOf(tables.keySet())),
+            ControlResponse.Lineages.class)
+        .tables()
+        .forEach((name, table) ->
+            builder.addLineage(name, table.formerNames(), table.identity().origin()));
     lastItems.forEach((table, item) -> {
       TableDefinition surveyed = tables.get(table);
       if (!Objects.equals(item.fingerprint(), surveyed == null ? null : surveyed.fingerprint())) {

@@ -1,6 +1,7 @@
 package io.schemalog.cli.stream;
 
 import io.schemalog.stream.Checkpoint;
+import io.schemalog.stream.CheckpointLock;
 import io.schemalog.stream.StartPoint;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -30,12 +31,17 @@ public final class CheckpointFile {
     }
   }
 
-  /** Returns null if {@code path} does not exist, but can be created. */
-  public static @Nullable Checkpoint read(Path path) throws IOException {
+  /** Must precede {@link #read}. */
+  public static CheckpointLock lock(Path path) throws IOException {
     Path directory = path.toAbsolutePath().getParent();
     if (directory == null || !Files.isDirectory(directory) || !Files.isWritable(directory)) {
       throw new IOException("--checkpoint " + path + " is not in a writable directory");
     }
+    return CheckpointLock.acquire(path);
+  }
+
+  /** Returns null if {@code path} does not exist. */
+  public static @Nullable Checkpoint read(Path path) throws IOException {
     Checkpoint checkpoint = Checkpoint.readIfExists(path);
     if (checkpoint != null) {
       System.err.println("resuming from " + path);

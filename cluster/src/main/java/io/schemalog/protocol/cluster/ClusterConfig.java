@@ -16,18 +16,21 @@ public final class ClusterConfig {
   private final int shardCount;
   private final int routerCount;
   private final @Nullable MysqlSources mysql;
+  private final RestoreIds restoreIds;
   private volatile @Nullable ProcessLayout processes;
 
   /** Requires routers and shards numbered from 0 without gaps, and three servers a shard. */
   public ClusterConfig(String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs) {
-    this(clusterId, settings, nodeConfigs, null);
+    this(clusterId, settings, nodeConfigs, null, RestoreIds.NONE);
   }
 
   private ClusterConfig(
       String clusterId,
       Settings settings,
       Collection<NodeConfig> nodeConfigs,
-      @Nullable MysqlSources mysql) {
+      @Nullable MysqlSources mysql,
+      RestoreIds restoreIds) {
+    this.restoreIds = restoreIds;
     this.mysql = mysql;
     this.clusterId = clusterId;
     this.settings = settings;
@@ -55,6 +58,10 @@ public final class ClusterConfig {
 
   public String clusterId() {
     return clusterId;
+  }
+
+  public RestoreIds restoreIds() {
+    return restoreIds;
   }
 
   public Settings settings() {
@@ -124,16 +131,20 @@ public final class ClusterConfig {
   }
 
   public ClusterConfig withSettings(Settings newSettings) {
-    return new ClusterConfig(clusterId, newSettings, nodes.values(), mysql);
+    return new ClusterConfig(clusterId, newSettings, nodes.values(), mysql, restoreIds);
   }
 
   public ClusterConfig withMysql(@Nullable MysqlSources newMysql) {
-    return new ClusterConfig(clusterId, settings, nodes.values(), newMysql);
+    return new ClusterConfig(clusterId, settings, nodes.values(), newMysql, restoreIds);
+  }
+
+  public ClusterConfig withRestoreIds(RestoreIds ids) {
+    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, ids);
   }
 
   public ClusterConfig withNode(NodeConfig node) {
     Map<NodeName, NodeConfig> updated = new HashMap<>(nodes);
     updated.put(node.name(), node);
-    return new ClusterConfig(clusterId, settings, updated.values(), mysql);
+    return new ClusterConfig(clusterId, settings, updated.values(), mysql, restoreIds);
   }
 }

@@ -1,11 +1,13 @@
 package io.schemalog.protocol.cluster;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.schemalog.catalog.Catalog;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -98,6 +100,11 @@ public final class ClusterDirectory {
 
   public static Path getMysqlPasswordFile(Path directory) {
     return directory.resolve("secrets/mysql.secret");
+  }
+
+  /** Returns the file with the password of one of {@link MysqlSources#accounts}. */
+  public static Path getAccountPasswordFile(Path directory, String account) {
+    return directory.resolve("secrets/account-" + URLEncoder.encode(account, UTF_8) + ".secret");
   }
 
   /** Returns the file that, if it exists, has the authorities of MySQL's certificates. */
@@ -217,6 +224,23 @@ public final class ClusterDirectory {
       }
     }
     return requireNonNull(secrets.get(credential));
+  }
+
+  /**
+   * Reads the password of {@code account}, so that a replaced one applies to the next connection.
+   * Returns null if routers do not accept that account.
+   */
+  public @Nullable String findAccountPassword(String account) {
+    MysqlSources mysql = config.findMysql();
+    if (mysql == null || !mysql.accounts().contains(account)) {
+      return null;
+    }
+    try {
+      return Files.readString(getAccountPasswordFile(path, account));
+    } catch (IOException e) {
+      throw new ClusterConfigException(
+          "cannot read the password of account '" + account + "': " + e, e);
+    }
   }
 
   /** Forgets the secrets and loads the certificate again, for a server that a process restarts. */

@@ -2,7 +2,9 @@ package io.schemalog.protocol.cluster;
 
 import static io.schemalog.protocol.cluster.YamlDocument.getText;
 
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.nodes.Node;
@@ -17,6 +19,8 @@ public final class ClusterFile {
   private Settings settings = Settings.DEFAULTS;
   private @Nullable String clusterId;
   private @Nullable MysqlSources mysql;
+  private String restoreId = RestoreIds.NO_ID;
+  private final List<String> formerRestoreIds = new ArrayList<>();
   private boolean hasVersion;
 
   private ClusterFile(String fileName) {
@@ -31,8 +35,14 @@ public final class ClusterFile {
 
   public static String format(ClusterConfig config) {
     StringBuilder text = new StringBuilder();
-    text.append(
-        "version: " + FORMAT_VERSION + "\ncluster_id: " + config.clusterId() + "\nsettings:\n");
+    text.append("version: " + FORMAT_VERSION + "\ncluster_id: " + config.clusterId() + "\n");
+    RestoreIds restoreIds = config.restoreIds();
+    if (!restoreIds.equals(RestoreIds.NONE)) {
+      text.append("# Written by 'restore'. Every machine needs the same restore_id.\n");
+      text.append("restore_id: " + restoreIds.current() + "\n");
+      text.append("former_restore_ids: [" + String.join(", ", restoreIds.former()) + "]\n");
+    }
+    text.append("settings:\n");
     for (Setting<?> setting : Settings.getDeclared()) {
       String value = config.settings().getOverrides().get(setting.key());
       text.append("  # " + setting.description() + "\n");
@@ -61,7 +71,9 @@ public final class ClusterFile {
     if (!hasVersion || clusterId == null) {
       throw new IllegalArgumentException((hasVersion ? "cluster_id" : "version") + " is missing");
     }
-    return new ClusterConfig(clusterId, settings, nodes.values()).withMysql(mysql);
+    return new ClusterConfig(clusterId, settings, nodes.values())
+        .withMysql(mysql)
+        .withRestoreIds(RestoreIds.of(restoreId, formerRestoreIds));
   }
 
   private void parseTopLevelEntry(String key, Node value) {
@@ -80,6 +92,9 @@ public final class ClusterFile {
               "cluster_id must be 1 to 64 letters, digits or hyphens");
         }
       }
+      case "restore_id" -> restoreId = RestoreIds.checkId(getText(value));
+      case "former_restore_ids" ->
+          document.forEachItem(value, id -> formerRestoreIds.add(RestoreIds.checkId(getText(id))));
       case "settings" -> document.forEachEntry(value, this::parseSetting);
       case "nodes" -> document.forEachEntry(value, this::parseNode);
       case "generations" -> document.forEachEntry(value, this::parseGeneration);
@@ -88,7 +103,7 @@ public final class ClusterFile {
           throw new IllegalArgumentException(
               "unknown key '"
                   + key
-                  + "'; expected version, cluster_id, settings, nodes, generations or mysql");
+                  + "'; expected version, cluster_id, restore_id, former_restore_ids, settings, nodes, generations or mysql");
     }
   }
 

@@ -1,10 +1,12 @@
 package io.schemalog.protocol.cluster;
 
 import static io.schemalog.protocol.cluster.YamlDocument.getText;
+import static io.schemalog.protocol.cluster.YamlDocument.quote;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.placement.Placement;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -15,6 +17,7 @@ import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,9 +32,20 @@ public final class MysqlFile {
    * The file with those that it names.
    *
    * @param authority the PEM certificates that have signed the servers', or null if there are none
+   * @param accountPasswords by the names of {@link MysqlSources#accounts}
    */
   public record Content(
-      MysqlSources sources, String password, @Nullable String authority, MysqlSslMode sslMode) {
+      MysqlSources sources,
+      String password,
+      @Nullable String authority,
+      MysqlSslMode sslMode,
+      Map<String, String> accountPasswords) {
+    /** Creates the content of a file without accounts. */
+    public Content(
+        MysqlSources sources, String password, @Nullable String authority, MysqlSslMode sslMode) {
+      this(sources, password, authority, sslMode, Map.of());
+    }
+
     @Override
     public String toString() {
       return sources.toString();
@@ -41,7 +55,11 @@ public final class MysqlFile {
   private static final Pattern CERTIFICATE =
       Pattern.compile("(?s)-----BEGIN CERTIFICATE-----.*?(-----END CERTIFICATE-----|\\z)");
 
+  private static final int MAX_ACCOUNT_NAME_LENGTH = 32;
+
   private final YamlDocument document;
+  private final Map<String, Node> sections = new HashMap<>();
+  private final Map<String, String> accountPasswords = new LinkedHashMap<>();
   private final Map<String, String> values = new HashMap<>();
   private final List<List<Address>> shards = new ArrayList<>();
   private final Set<Address> addresses = new HashSet<>();
@@ -70,34 +88,52 @@ public final class MysqlFile {
               .map(server -> quote(server.toString()))
               .collect(Collectors.joining(", ", "    - [", "]\n")));
     }
-    return text.toString();
+    if (!sources.placement().entries().isEmpty()) {
+      text.append("  placement:\n");
+      for (Placement.Entry entry : sources.placement().entries()) {
+        text.append("    - " + PlacementSection.formatEntry(entry) + "\n");
+      }
+    }
+    if (!sources.accounts().isEmpty()) {
+      text.append("  accounts:\n");
+      sources.accounts().forEach(name -> text.append("    - {name: " + quote(name) + "}\n"));
+    }
+    return text + "  confirmations: " + sources.confirmationCount() + "\n";
   }
 
   MysqlSources parseSection(Node section) {
-    return parseSources(section, List.of("database", "user", "shards"));
+    return parseSources(section, List.of("database", "user"), null);
   }
 
   private Content parseFile(Node root, Path file) {
     MysqlSources sources =
         parseSources(
-            root, List.of("database", "user", "password_file", "ca_file", "ssl_mode", "shards"));
-    // Spaces can be part of a password; an editor's byte order mark and line ending cannot.
-    String password =
-        readNamedFile(file, "password_file", UTF_8).replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
+            root, List.of("database", "user", "password_file", "ca_file", "ssl_mode"), file);
+    if (values.containsKey("ssl_mode")
+        && MysqlSslMode.parse(getValue("ssl_mode")) != MysqlSslMode.REQUIRED
+        && !values.containsKey("ca_file")) {
+      throw new IllegalArgumentException("ssl_mode " + getValue("ssl_mode") + " needs a ca_file");
+    }
     return new Content(
         sources,
-        password,
+        readPassword(file, getValue("password_file")),
         values.containsKey("ca_file") ? readAuthority(file) : null,
         values.containsKey("ssl_mode")
             ? MysqlSslMode.parse(getValue("ssl_mode"))
-            : MysqlSslMode.VERIFY_IDENTITY);
+            : MysqlSslMode.VERIFY_IDENTITY,
+        Map.copyOf(accountPasswords));
+  }
+
+  /** Spaces can be part of a password; an editor's byte order mark and line ending cannot. */
+  private static String readPassword(Path file, String name) {
+    return readNamedFile(file, "password_file", name, UTF_8).replaceAll("\\A\uFEFF|[\r\n]+\\z", "");
   }
 
   /** Returns only the certificates. The driver takes text that starts otherwise for a file name. */
   private String readAuthority(Path file) {
     String certificates =
         CERTIFICATE
-            .matcher(readNamedFile(file, "ca_file", ISO_8859_1))
+            .matcher(readNamedFile(file, "ca_file", getValue("ca_file"), ISO_8859_1))
             .results()
             .map(match -> match.group() + "\n")
             .collect(Collectors.joining());
@@ -115,7 +151,10 @@ public final class MysqlFile {
     return certificates;
   }
 
-  private MysqlSources parseSources(Node node, List<String> keys) {
+  /** {@code file} is null for the section of a cluster file, which names no other file. */
+  private MysqlSources parseSources(Node node, List<String> textKeys, @Nullable Path file) {
+    List<String> keys = new ArrayList<>(textKeys);
+    keys.addAll(List.of("shards", "placement", "accounts", "confirmations"));
     document.forEachEntry(
         node,
         (key, value) -> {
@@ -124,6 +163,10 @@ public final class MysqlFile {
                 "unknown key '" + key + "'; expected one of " + keys);
           } else if (key.equals("shards")) {
             document.forEachItem(value, this::parseShard);
+          } else if (key.equals("accounts")) {
+            document.forEachItem(value, account -> parseAccount(account, file));
+          } else if (!textKeys.contains(key)) {
+            sections.put(key, value);
           } else if (getText(value).chars().anyMatch(Character::isISOControl)) {
             throw new IllegalArgumentException(key + " has a control character");
           } else {
@@ -133,7 +176,49 @@ public final class MysqlFile {
     if (shards.isEmpty()) {
       throw new IllegalArgumentException("shards is missing or empty");
     }
-    return new MysqlSources(getValue("database"), getValue("user"), List.copyOf(shards));
+    Node placement = sections.get("placement");
+    Node confirmations = sections.get("confirmations");
+    int minReplicaCount = shards.stream().mapToInt(List::size).min().orElseThrow() - 1;
+    if (minReplicaCount == 1 && confirmations == null) {
+      throw new IllegalArgumentException(
+          "a shard of two servers cannot both confirm queries and survive the loss of one; set confirmations to 1 or 0");
+    }
+    return new MysqlSources(
+        getValue("database"),
+        getValue("user"),
+        List.copyOf(shards),
+        placement == null
+            ? new Placement(List.of(), shards.size())
+            : PlacementSection.parse(document, placement, shards.size()),
+        List.copyOf(accountPasswords.keySet()),
+        confirmations == null
+            ? MysqlSources.DEFAULT_CONFIRMATION_COUNT
+            : YamlDocument.getInteger(confirmations, "confirmations", 0, minReplicaCount));
+  }
+
+  private void parseAccount(Node account, @Nullable Path file) {
+    List<String> keys = file == null ? List.of("name") : List.of("name", "password_file");
+    Map<String, String> fields = new HashMap<>();
+    document.forEachEntry(account, (key, value) -> fields.put(key, getText(value)));
+    if (!fields.keySet().equals(Set.copyOf(keys))) {
+      throw new IllegalArgumentException("an account has exactly the keys " + keys);
+    }
+    String name = requireNonNull(fields.get("name"));
+    if (name.isEmpty()
+        || name.length() > MAX_ACCOUNT_NAME_LENGTH
+        || name.chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(
+          "an account's name has 1 to %d characters, and no control character"
+              .formatted(MAX_ACCOUNT_NAME_LENGTH));
+    }
+    String password =
+        file == null ? "" : readPassword(file, requireNonNull(fields.get("password_file")));
+    if (file != null && password.isEmpty()) {
+      throw new IllegalArgumentException("the password_file of account '" + name + "' is empty");
+    }
+    if (accountPasswords.put(name, password) != null) {
+      throw new IllegalArgumentException("the account '" + name + "' appears twice");
+    }
   }
 
   private void parseShard(Node shard) {
@@ -147,9 +232,9 @@ public final class MysqlFile {
           }
           servers.add(address);
         });
-    if (servers.size() != MysqlSources.SERVER_COUNT) {
+    if (servers.size() < 2) {
       throw new IllegalArgumentException(
-          "shard %d lists %d server(s); expected its primary and exactly two replicas"
+          "shard %d lists %d server(s); expected its primary and at least one replica"
               .formatted(shards.size(), servers.size()));
     }
     shards.add(List.copyOf(servers));
@@ -162,16 +247,12 @@ public final class MysqlFile {
     return requireNonNull(values.get(key));
   }
 
-  private String readNamedFile(Path file, String key, Charset charset) {
-    Path named = file.resolveSibling(getValue(key));
+  private static String readNamedFile(Path file, String key, String name, Charset charset) {
+    Path named = file.resolveSibling(name);
     try {
       return Files.readString(named, charset);
     } catch (IOException e) {
       throw new IllegalArgumentException("cannot read the " + key + " " + named + ": " + e, e);
     }
-  }
-
-  private static String quote(String text) {
-    return "'" + text.replace("'", "''") + "'";
   }
 }

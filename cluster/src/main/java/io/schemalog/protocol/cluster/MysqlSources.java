@@ -1,14 +1,36 @@
 package io.schemalog.protocol.cluster;
 
+import io.schemalog.catalog.placement.Placement;
 import java.util.List;
 
 /**
  * The MySQL servers that a cluster follows.
  *
- * @param shards the three servers of each shard, any of which may be its primary
+ * @param shards the two or more servers of each shard, any of which may be its primary
+ * @param accounts the MySQL accounts that routers accept
+ * @param confirmationCount how many replicas confirm a saved change, which needs at least one, and
+ *     a write or a primary read through a router
  */
-public record MysqlSources(String database, String user, List<List<Address>> shards) {
-  public static final int SERVER_COUNT = 3;
+public record MysqlSources(
+    String database,
+    String user,
+    List<List<Address>> shards,
+    Placement placement,
+    List<String> accounts,
+    int confirmationCount) {
+
+  public static final int DEFAULT_CONFIRMATION_COUNT = 1;
+
+  /** Creates the sources of a cluster whose routers accept no MySQL account. */
+  public MysqlSources(String database, String user, List<List<Address>> shards) {
+    this(
+        database,
+        user,
+        shards,
+        new Placement(List.of(), shards.size()),
+        List.of(),
+        DEFAULT_CONFIRMATION_COUNT);
+  }
 
   /** Returns the message that refuses an {@code option} which needs a router's queries. */
   public static String describeQueryOption(String option) {

@@ -69,6 +69,22 @@ record YamlDocument(String fileName) {
     throw new IllegalArgumentException("expected a single value, found a list or a mapping");
   }
 
+  /** Returns the value of {@code key}, a decimal integer from {@code min} to {@code max}. */
+  static int getInteger(Node node, String key, int min, int max) {
+    String text = getText(node);
+    if (!text.matches("0|[1-9]\\d{0,8}")
+        || Integer.parseInt(text) < min
+        || Integer.parseInt(text) > max) {
+      throw new IllegalArgumentException(
+          "%s is '%s'; expected an integer from %d to %d".formatted(key, text, min, max));
+    }
+    return Integer.parseInt(text);
+  }
+
+  static String quote(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
+
   void forEachItem(Node node, Consumer<Node> action) {
     if (!(node instanceof SequenceNode sequence)) {
       throw createError(node.getStartMark(), "expected a list");

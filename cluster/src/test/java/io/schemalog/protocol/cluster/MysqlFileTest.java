@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.catalog.placement.PlacementRule;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -18,6 +20,17 @@ final class MysqlFileTest {
       password_file: mysql.secret
       shards:
         - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]
+        - [127.0.0.1:3320, 127.0.0.1:3321, 127.0.0.1:3322]
+      placement:
+        - {tables: [currency, "it's"], reference: true}
+        - {tables: ["django_*"], shard: 1}
+        - {tables: [parcel], column: depot_id, function: range, bounds: [100]}
+        - {tables: [post], column: id, function: bits, shift: 46, width: 16}
+        - {tables: [login], column: email, function: hash, collation: utf8mb4_bin}
+        - {tables: ["*"], column: seller_id, function: modulo}
+      accounts:
+        - {name: shop, password_file: ./mysql.secret}
+      confirmations: 2
       """;
 
   @TempDir Path directory;
@@ -27,8 +40,12 @@ final class MysqlFileTest {
     MysqlFile.Content content = read(VALID);
     assertThat(content.password()).isEqualTo(" two words ");
     assertThat(content.sources().database()).isEqualTo("shop's #1");
+    assertThat(content.accountPasswords()).containsExactly(Map.entry("shop", " two words "));
+    assertThat(content.sources().confirmationCount()).isEqualTo(2);
+    assertThat(content.sources().placement().findRule("django_session"))
+        .isEqualTo(new PlacementRule.OnShard(1));
     String text =
-        "version: 1\ncluster_id: a\nnodes: {router0: 'a:1', shard0-a: 'b:1', shard0-b: 'c:1', shard0-c: 'd:1'}\n"
+        "version: 1\ncluster_id: a\nnodes: {router0: 'a:1', shard0-a: 'b:1', shard0-b: 'c:1', shard0-c: 'd:1', shard1-a: 'e:1', shard1-b: 'f:1', shard1-c: 'g:1'}\n"
             + MysqlFile.formatSection(content.sources());
     assertThat(ClusterFile.parse("cluster.yaml", text.getBytes(UTF_8)).findMysql())
         .isEqualTo(content.sources());
@@ -36,13 +53,35 @@ final class MysqlFileTest {
 
   @Test
   void mistakeIsNamed() {
-    assertRefused(", 127.0.0.1:3312", "", "line 5: shard 0 lists 2 server(s)");
+    assertRefused(", 127.0.0.1:3311, 127.0.0.1:3312", "", "line 5: shard 0 lists 1 server(s)");
+    assertRefused(", 127.0.0.1:3312", "", "expected an integer from 0 to 1");
     assertRefused("3312", "3311", "line 5: 127.0.0.1:3311 appears twice");
     assertRefused(":3312", "", "line 5: '127.0.0.1' is not of the form HOST:PORT");
-    assertRefused("password_file", "password", "line 3: unknown key 'password'");
+    assertRefused("\npassword_file", "\npassword", "line 3: unknown key 'password'");
+    assertRefused("shards:", "ssl_mode: VERIFY_CA\nshards:", "ssl_mode VERIFY_CA needs a ca_file");
     assertRefused("user: schemalog", "", "user is missing");
     assertRefused("mysql.secret", "other.secret", "cannot read the password_file");
-    assertRefused("  - [", "  [", "line 5: expected a list");
+    assertRefused(
+        "  - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]\n  - [",
+        "  [",
+        "line 5: expected a list");
+  }
+
+  @Test
+  void invalidPlacementOrAccountIsNamed() {
+    assertRefused("reference: true", "reference: false", "line 8: a placement rule needs");
+    assertRefused("shard: 1", "shard: 2", "line 9: shard is '2'; expected an integer from 0 to 1");
+    assertRefused("shard: 1", "shard: 1, function: hash", "line 9: the key 'function' is unknown");
+    assertRefused("[100]", "[100, 200]", "line 10: bounds has 2 value(s); 2 shards need 1");
+    assertRefused("[100]", "[100, 100]", "line 10: bounds must ascend");
+    assertRefused("[100]", "[1e3]", "line 10: the bound '1e3' is not a decimal integer");
+    assertRefused("shift: 46", "shift: 49", "line 11: shift is '49'");
+    assertRefused(", function: hash", "", "line 12: the placement rule lacks 'function'");
+    assertRefused("utf8mb4_bin", "sjis_bin", "line 12: hash does not support the collation");
+    assertRefused("modulo", "mod", "line 13: unknown function 'mod'");
+    assertRefused("./mysql.secret", "absent", "line 15: cannot read the password_file");
+    assertRefused("name: shop", "user: shop", "line 15: an account has exactly the keys");
+    assertRefused("confirmations: 2", "confirmations: 3", "expected an integer from 0 to 2");
   }
 
   private void assertRefused(String original, String replacement, String expectedMessage) {

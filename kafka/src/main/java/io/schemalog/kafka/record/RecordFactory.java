@@ -7,21 +7,17 @@ import static java.util.stream.Collectors.joining;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.kafka.shard.ColumnFills;
-import io.schemalog.kafka.shard.SentTypes;
+import io.schemalog.kafka.shard.RecordWriter;
 import io.schemalog.kafka.shard.ShardOffset;
-import io.schemalog.kafka.shard.ShardPoller;
 import io.schemalog.kafka.shard.TopicState;
-import io.schemalog.protocol.stream.FormerName;
+import io.schemalog.kafka.sink.RecordLayout;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.TableOperation;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.kafka.connect.data.Schema;
 import org.apache.kafka.connect.data.SchemaBuilder;
@@ -30,12 +26,7 @@ import org.apache.kafka.connect.source.SourceRecord;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the events of a task's shards to records, and collects them. Not thread-safe. */
-public final class RecordFactory implements ShardPoller.Listener {
-  /**
-   * The field of an offset that names its task, and how many rows of the shard that has written.
-   */
-  public static final String WRITER_FIELD = "writer";
-
+public final class RecordFactory implements RecordWriter {
   static final Schema SOURCE =
       SchemaBuilder.struct()
           .name("io.schemalog.kafka.Source")
@@ -74,14 +65,11 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   private record EncodedTopics(TopicState state, Map<String, Object> fields) {}
 
-  private record SchemaKey(String table, TableDefinition definition) {}
+  private record SchemaKey(String table, RecordLayout layout) {}
 
   private final RecordOptions options;
   private final String topicPrefix;
   private final String database;
-  private final String taskId;
-  private final SinkTypes sinkTypes;
-  private final Map<Integer, Long> rowCountsByShard = new HashMap<>();
   private final Map<SchemaKey, TableSchema> schemas = new HashMap<>();
   private List<SourceRecord> records = new ArrayList<>();
 
@@ -91,14 +79,8 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   private final Map<Integer, EncodedTopics> topicsByShard = new HashMap<>();
 
-  public RecordFactory(RecordOptions options, String taskId) {
-    this(options, taskId, /* startsWithSnapshot= */ true);
-  }
-
-  public RecordFactory(RecordOptions options, String taskId, boolean startsWithSnapshot) {
-    this.taskId = taskId;
+  public RecordFactory(RecordOptions options) {
     this.options = options;
-    sinkTypes = new SinkTypes(options, startsWithSnapshot);
     topicPrefix = options.topicPrefix();
     database = options.database();
   }
@@ -120,77 +102,18 @@ public final class RecordFactory implements ShardPoller.Listener {
   }
 
   @Override
-  public void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next) {
-    switch (event) {
-      case ChangeEvent.RowChanged row -> addRow(row, previous, next);
-      case ChangeEvent.SchemaChanged change -> addSchemaChange(change, previous, next);
-      default -> throw new IllegalArgumentException("event has no record format: " + event);
-    }
+  public boolean hasSameKeys(String table, TableDefinition before, TableDefinition after) {
+    return createSchema(table, RecordLayout.of(before))
+        .hasSameKeys(createSchema(table, RecordLayout.of(after)));
   }
 
   @Override
-  public TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
-    TopicState next =
-        new DdlEffects(options, this::getSchema, sinkTypes::isColumnSent)
-            .applyChange(change, state);
-    return next.sentTypes().equals(state.sentTypes()) ? next : reconcileTypes(next);
+  public String describeKey(String table, TableDefinition definition) {
+    return createSchema(table, RecordLayout.of(definition)).describeKey();
   }
 
   @Override
-  public TopicState rememberName(FormerName name, TopicState state) {
-    return new DdlEffects(options, this::getSchema, sinkTypes::isColumnSent)
-        .rememberName(name, state);
-  }
-
-  @Override
-  public List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
-    return DdlEffects.listReplacedTables(change, state);
-  }
-
-  @Override
-  public boolean checksCopies(String table) {
-    return options.isSelected().test(table)
-        && !CutOver.isToolTable(table)
-        && !options.acceptsUnlogged().test(table);
-  }
-
-  @Override
-  public boolean acceptsPartialCopy(String table) {
-    return options.acceptsDdlChange().test(table) || options.acceptsPartialCopy().test(table);
-  }
-
-  @Override
-  public boolean isCutOver(ChangeEvent.ChangedTable table) {
-    return CutOver.isCutOver(table);
-  }
-
-  /** Returns {@code state} once other shards have added columns with {@code fills}. */
-  public TopicState reconcileFills(TopicState state, Set<ColumnFills.Fill> fills) {
-    return state.reconcileFills(fills, options.acceptsDdlChange());
-  }
-
-  /** Makes the sent {@code types} of any shards known to later checks. */
-  public void addSentTypes(Collection<SentTypes.Entry> types) {
-    sinkTypes.addEntries(types);
-  }
-
-  /** Makes known that any shard has sent a row of each of {@code tables}. */
-  public void addSentTables(Collection<String> tables) {
-    sinkTypes.addSentTables(tables);
-  }
-
-  /** See {@link SinkTypes#addSharedTypes}. */
-  public TopicState addSharedTypes(int shard, TopicState state) {
-    return sinkTypes.addSharedTypes(shard, state);
-  }
-
-  /** See {@link SinkTypes#reconcileTypes}. */
-  public TopicState reconcileTypes(TopicState state) {
-    return sinkTypes.reconcileTypes(state);
-  }
-
-  @Override
-  public void onHeartbeat(ShardOffset offset) {
+  public void writeHeartbeat(ShardOffset offset) {
     addRecord(
         offset,
         "__debezium-heartbeat." + topicPrefix,
@@ -198,24 +121,14 @@ public final class RecordFactory implements ShardPoller.Listener {
         new Struct(HEARTBEAT).put("ts_ms", System.currentTimeMillis()));
   }
 
-  private void addRow(ChangeEvent.RowChanged row, ShardOffset previous, ShardOffset next) {
-    if (row.operation() == ChangeEvent.Operation.SNAPSHOT
-        && !options.isSelected().test(row.table())) {
-      return; // A stale table's name can be a glob of others, or have left the selection.
-    }
-    int unsavedCount = sinkTypes.getUnsavedEntries().size();
-    sinkTypes.checkRow(row);
-    if (sinkTypes.getUnsavedEntries().size() > unsavedCount) {
-      // The row's own offset must have the new entries.
-      lastOffset = null;
-      topicsByShard.remove(row.position().shard());
-    }
-    TableSchema table = getSchema(row.table(), row.definition());
+  @Override
+  public void writeRow(
+      ChangeEvent.RowChanged row, RecordLayout layout, ShardOffset previous, ShardOffset next) {
+    TableSchema table = getSchema(row.table(), layout);
     Struct before = row.before() == null ? null : table.convertRow(row.before());
     Struct after = row.after() == null ? null : table.convertRow(row.after());
     Struct key =
         table.extractKey(after == null ? requireNonNull(before) : after, row.position().shard());
-    rowCountsByShard.merge(row.position().shard(), 1L, Long::sum);
     boolean hasTombstone = options.emitsTombstones() && after == null && key != null;
     addRecord(
         hasTombstone ? previous : next,
@@ -255,7 +168,8 @@ public final class RecordFactory implements ShardPoller.Listener {
                 .put("last", row.lastInTransaction()));
   }
 
-  private void addSchemaChange(
+  @Override
+  public void writeStatement(
       ChangeEvent.SchemaChanged change, ShardOffset previous, ShardOffset next) {
     List<SchemaChangeValue.Part> parts = SchemaChangeValue.splitChange(change);
     for (int index = 0; index < parts.size(); index++) {
@@ -289,25 +203,20 @@ public final class RecordFactory implements ShardPoller.Listener {
 
   private void addRecord(
       ShardOffset offset, String topic, @Nullable Struct key, @Nullable Struct value) {
-    int shard = offset.checkpoint().shards().firstKey();
+    int shard = offset.getShard();
     if (!offset.equals(lastOffset)) {
       lastOffset = offset;
       EncodedTopics topics = topicsByShard.get(shard);
       if (topics == null || !topics.state().equals(offset.topics())) {
-        topics =
-            new EncodedTopics(
-                offset.topics(),
-                offset.topics().withSentTypes(sinkTypes.getUnsavedEntries()).toMap());
+        topics = new EncodedTopics(offset.topics(), offset.topics().toMap());
         topicsByShard.put(shard, topics);
       }
       lastOffsetMap = offset.toMap(topics.fields());
     }
-    Map<String, Object> offsetMap = new HashMap<>(lastOffsetMap);
-    offsetMap.put(WRITER_FIELD, taskId + ":" + rowCountsByShard.getOrDefault(shard, 0L));
     records.add(
         new SourceRecord(
             createPartition(shard),
-            offsetMap,
+            lastOffsetMap,
             topic,
             key == null ? null : key.schema(),
             key,
@@ -315,18 +224,19 @@ public final class RecordFactory implements ShardPoller.Listener {
             value));
   }
 
-  private TableSchema getSchema(String table, TableDefinition definition) {
+  private TableSchema getSchema(String table, RecordLayout layout) {
     if (schemas.size() > MAX_CACHED_SCHEMAS) {
       schemas.clear();
     }
-    return schemas.computeIfAbsent(
-        new SchemaKey(table, definition),
-        _ ->
-            new TableSchema(
-                createTopicName(table),
-                definition,
-                options.hasShardInKey(),
-                options.replacesInvalidDates().test(table)));
+    return schemas.computeIfAbsent(new SchemaKey(table, layout), _ -> createSchema(table, layout));
+  }
+
+  private TableSchema createSchema(String table, RecordLayout layout) {
+    return new TableSchema(
+        createTopicName(table),
+        layout,
+        options.hasShardInKey(),
+        options.replacesInvalidDates().test(table));
   }
 
   /** A name that is too long ends with its digest, after a dot, which no escaped name has. */

@@ -6,6 +6,8 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
+import io.schemalog.kafka.sink.RecordLayout;
+import io.schemalog.kafka.sink.SinkColumns;
 import io.schemalog.stream.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -40,19 +42,18 @@ final class TableSchema {
 
   private final TableDefinition definition;
   private final List<ColumnSchema> columns = new ArrayList<>();
+  private final List<ColumnType> recordTypes;
   private final Schema rowSchema;
 
   TableSchema(
-      String topic,
-      TableDefinition definition,
-      boolean hasShardInKey,
-      boolean replacesInvalidDates) {
+      String topic, RecordLayout layout, boolean hasShardInKey, boolean replacesInvalidDates) {
     this.topic = topic;
-    this.definition = definition;
+    definition = layout.getDefinition();
+    recordTypes = layout.getColumns().stream().map(Column::type).toList();
     fingerprint = definition.fingerprint().toString();
     String namespace = topic.replace('-', '_');
     SchemaBuilder row = SchemaBuilder.struct().name(namespace + ".Value").optional();
-    for (Column column : definition.columns()) {
+    for (Column column : layout.getColumns()) {
       boolean isInKey = definition.primaryKeyOrdinals().contains(columns.size());
       columns.add(new ColumnSchema(column, isInKey, replacesInvalidDates));
       row.field(column.name(), columns.getLast().getSchema());
@@ -116,7 +117,11 @@ final class TableSchema {
     Struct struct = new Struct(rowSchema);
     RowCursor cursor = row.open(new RowCursor());
     for (Field field : rowSchema.fields()) {
-      Object value = cursor.next().getValue(definition.columnTypes().get(field.index()));
+      ColumnType type = definition.columnTypes().get(field.index());
+      Object value = cursor.next().getValue(type);
+      if (value != null && !type.equals(recordTypes.get(field.index()))) {
+        value = SinkColumns.widenValue(value, recordTypes.get(field.index()));
+      }
       try {
         struct.put(field, columns.get(field.index()).convertValue(value));
       } catch (DataException e) {

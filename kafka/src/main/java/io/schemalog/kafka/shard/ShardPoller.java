@@ -3,9 +3,12 @@ package io.schemalog.kafka.shard;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.LogPosition;
-import io.schemalog.protocol.cluster.ClusterConfig;
-import io.schemalog.protocol.stream.FormerName;
-import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.kafka.sink.FieldRegistry;
+import io.schemalog.kafka.sink.RecordLayout;
+import io.schemalog.kafka.table.StateStore;
+import io.schemalog.kafka.table.TableState;
+import io.schemalog.kafka.table.TableStates;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
@@ -20,8 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,351 +32,410 @@ import org.jspecify.annotations.Nullable;
  * were deleted between the attempts. Therefore the first attempt's position is committed before any
  * row is delivered, and each later attempt is preceded by the changes since the previous one.
  *
+ * <p>The tables' states are saved before the offset that follows a statement or a snapshot. So only
+ * rows lie between an offset and its generation, which a restart rereads.
+ *
  * <p>Not thread-safe.
  */
-public final class ShardPoller implements AutoCloseable {
-  /** Receives the output of {@link #poll}, in order. */
-  public interface Listener {
-    /**
-     * {@code previous} applies until all records of {@code event} are stored, then {@code next}.
-     */
-    void onEvent(ChangeEvent event, ShardOffset previous, ShardOffset next);
-
-    /** The offset has advanced without an event. */
-    void onHeartbeat(ShardOffset offset);
-
-    /** Returns the topics' state after {@code change}, or throws if a sink cannot follow it. */
-    default TopicState applyChange(ChangeEvent.SchemaChanged change, TopicState state) {
-      return state;
-    }
-
-    /** Returns the topics' state if they may have records with {@code name}. */
-    default TopicState rememberName(FormerName name, TopicState state) {
-      return state;
-    }
-
-    /** Returns the tables of which {@code change} can remove rows. */
-    default List<String> listReplacedTables(ChangeEvent.SchemaChanged change, TopicState state) {
-      return List.of();
-    }
-
-    /** Returns whether a cut-over of {@code table} may omit rows. */
-    default boolean acceptsPartialCopy(String table) {
-      return false;
-    }
-
-    /** Returns whether the rows of {@code table} and of its copies are counted. */
-    default boolean checksCopies(String table) {
-      return false;
-    }
-
-    /** Returns whether {@code table} gets the rows of a migration tool's copy of it. */
-    default boolean isCutOver(ChangeEvent.ChangedTable table) {
-      return false;
-    }
-  }
-
+final class ShardPoller implements AutoCloseable {
   private static final int MAX_REFRESH_LAG_ENTRIES = 10_000;
 
-  private final EventLoop loop;
-  private final ClusterConfig cluster;
-  private final int shard;
-  private final Supplier<ReaderOptions> options;
-  private final long heartbeatIntervalNanos;
+  private final ShardContext context;
+  private final TableStates states;
+  private final StateStore store;
+  private final HashScan hashScan;
   private final ChangeStreamReader reader;
   private final AcknowledgementTracker tracker;
   private final Queue<ChangeEvent> pendingEvents = new ArrayDeque<>();
-  private final RowCounter rowCounter;
 
   private long eventCount;
   private ShardOffset offset;
   private ShardOffset deliveredOffset;
-  private long heartbeatDueNanos = System.nanoTime();
+  private Deadline nextHeartbeat = Deadline.after(Duration.ZERO);
   private boolean awaitingCommit;
+  private long mixedRevision;
   private @Nullable Replay replay;
+  private @Nullable SnapshotHashes snapshotHashes;
   private @Nullable TableRefresh refresh;
-  private @Nullable RowRetraction retraction;
-  private @Nullable CopyCheck copyCheck;
-  private boolean hasPolled;
+  private @Nullable StatementRun statement;
 
-  /** The log index of the last statement whose retraction has started. */
-  private long retractedIndex;
+  /** Runs once the save in progress has ended, before {@link #offset} gets its generation. */
+  private Runnable onSaved = () -> {};
 
   /** No delivered event is later than this log index. */
   private long deliveredIndex;
 
+  /** The log index of the last row or statement that the states include. */
+  private long lastEventIndex;
+
   /** The changes between an incomplete snapshot and the next one, which is at {@code end}. */
-  private record Replay(ChangeStreamReader reader, LogPosition end) {}
+  private record Replay(LogReplay log, Queue<ChangeEvent> events, LogPosition end) {}
 
   /**
-   * Starts to read {@code shard} at {@code stored}, or without it at the start of {@code options},
-   * which returns a new object for each call. {@code topics} replaces the state in {@code stored}.
+   * Starts at {@code stored}, where the tables have {@code states}, or at the connector's start.
    */
-  public ShardPoller(
-      EventLoop loop,
-      ClusterConfig cluster,
-      int shard,
-      Supplier<ReaderOptions> options,
-      @Nullable ShardOffset stored,
-      TopicState topics,
-      Duration heartbeatInterval)
+  ShardPoller(
+      ShardContext context, @Nullable ShardOffset stored, TableStates states, StateStore store)
       throws StreamRefusedException {
-    this.loop = loop;
-    this.cluster = cluster;
-    this.shard = shard;
-    this.options = options;
-    heartbeatIntervalNanos = heartbeatInterval.toNanos();
-    ReaderOptions start = options.get().shards(List.of(shard));
+    this.context = context;
+    this.states = states;
+    this.store = store;
+    hashScan = new HashScan(context, states);
+    ReaderOptions start = context.createOptions();
     if (stored != null) {
-      Checkpoint checkpoint = stored.checkpoint();
       start.resume(
           stored.needsSnapshot()
-              ? createCheckpoint(checkpoint.clusterId(), StartPoint.SNAPSHOT)
-              : checkpoint);
+              ? createCheckpoint(stored.checkpoint().clusterId(), StartPoint.SNAPSHOT)
+              : stored.checkpoint());
     }
-    reader = ChangeStreamReader.open(loop, cluster, start);
+    reader = context.openReader(start);
     tracker = new AcknowledgementTracker(reader);
-    deliveredOffset =
-        stored != null ? stored : new ShardOffset(reader.getCheckpoint(), false, topics);
-    offset = deliveredOffset.withTopics(topics);
-    rowCounter = new RowCounter(offset.rowCounts());
-    deliveredIndex = getPolledIndex();
-  }
-
-  /** Passes the events that have arrived to {@code listener}, without blocking. */
-  public void poll(Listener listener) throws StreamRefusedException, InterruptedException {
-    if (!hasPolled) {
-      hasPolled = true;
-      rowCounter.retainTables(listener::checksCopies);
-    }
-    pollCopyCheck(listener);
-    if (refresh != null) {
-      pollRefresh(refresh, listener);
-      return;
-    }
-    pollThrough(Long.MAX_VALUE, listener);
-    List<String> staleGlobs = offset.topics().selection().listRefreshGlobs();
-    // A snapshot is at the end of the log, and would be held open until the reader got there.
-    if (!staleGlobs.isEmpty() && !offset.needsSnapshot() && getPolledIndex() > 0 && isNearEnd()) {
-      refresh = new TableRefresh(loop, cluster, shard, options, staleGlobs);
-    }
-  }
-
-  /** Runs beside the shard's changes, since it rereads as many rows as the table has. */
-  private void pollCopyCheck(Listener listener)
-      throws StreamRefusedException, InterruptedException {
-    CopyCheck.Copy copy = rowCounter.findUncheckedCopy();
-    if (copyCheck == null && copy != null) {
-      copyCheck = new CopyCheck(loop, cluster, options.get(), copy);
-    }
-    if (copyCheck != null && copy != null && copyCheck.pollCompletion()) {
-      rowCounter.removeCheckedCopy(
-          copyCheck.countOmittedRows(listener.acceptsPartialCopy(copy.table())));
-      copyCheck.close();
-      copyCheck = null;
-    }
-  }
-
-  private boolean isNearEnd() {
-    return reader.getProgress().remainingEntryCount() <= MAX_REFRESH_LAG_ENTRIES;
-  }
-
-  private long getPolledIndex() {
-    LogPosition position = reader.getCheckpoint().findPosition(shard);
-    return position == null ? 0 : position.index();
-  }
-
-  /** Delivers the changes through the position of the snapshot, and then its rows. */
-  private void pollRefresh(TableRefresh running, Listener listener)
-      throws StreamRefusedException, InterruptedException {
-    long snapshotIndex = running.pollSnapshotIndex(deliveredIndex);
-    if (snapshotIndex == TableRefresh.NOT_STARTED) {
-      if (running.isOverdue()) {
-        pollThrough(Long.MAX_VALUE, listener);
-      }
-      return;
-    }
-    pollThrough(snapshotIndex, listener);
-    long passedIndex =
-        pendingEvents.isEmpty() ? getPolledIndex() : pendingEvents.element().position().index() - 1;
-    if (passedIndex >= snapshotIndex) {
-      deliveredIndex = snapshotIndex;
-      if (running.pollRows(row -> listener.onEvent(row, offset, offset))) {
-        running.close();
-        refresh = null;
-        rowCounter.replaceCounts(running.getRowCounts(), listener::checksCopies);
-        advanceOffset();
-        offset =
-            offset.withSelection(
-                offset.topics().selection().withoutRefreshGlobs(running.getGlobs()));
-        sendHeartbeat(listener);
-      }
-    }
-  }
-
-  private void sendHeartbeat(Listener listener) {
-    listener.onHeartbeat(offset);
+    offset =
+        stored != null
+            ? stored
+            : new ShardOffset(
+                reader.getCheckpoint(), false, context.settings().createInitialTopics());
     deliveredOffset = offset;
-    heartbeatDueNanos = heartbeatIntervalNanos + System.nanoTime();
+    deliveredIndex = getPolledIndex();
+    states.setUnsentTest(table -> offset.topics().selection().isUnsent(table));
   }
 
-  private void pollThrough(long lastIndex, Listener listener)
-      throws StreamRefusedException, InterruptedException {
-    if (replay != null) {
-      pollReplay(replay, listener);
-    } else if (pendingEvents.isEmpty() && !awaitingCommit) {
-      List<ChangeEvent> events = reader.poll(Duration.ZERO);
-      StartPoint next = requireNonNull(reader.getCheckpoint().shards().get(shard));
-      tracker.add(new EventBatch(shard, events, next, List.of()));
-      pendingEvents.addAll(events);
-      advanceOffset();
+  /** Passes the events that have arrived to the output, without blocking. */
+  void poll() throws StreamRefusedException, InterruptedException {
+    if (!pollSave() || awaitingCommit) {
+      return;
     }
-    while (!pendingEvents.isEmpty()
-        && replay == null
-        && !awaitingCommit
-        && pendingEvents.element().position().index() <= lastIndex
-        && retractRows(pendingEvents.element(), listener)) {
-      ChangeEvent event = pendingEvents.remove();
-      ShardOffset previous = offset;
-      tracker.acknowledge(++eventCount);
-      rowCounter.countEvent(event, listener);
-      advanceOffset();
-      switch (event) {
-        case ChangeEvent.SnapshotStarted started -> startSnapshot(started.position());
-        case ChangeEvent.SnapshotCompleted _, ChangeEvent.ChangePassed _ -> {}
-        case ChangeEvent.RowChanged _, ChangeEvent.SchemaChanged _ -> {
-          applyEvent(event, listener);
-          listener.onEvent(event, previous, offset);
-          deliveredIndex = event.position().index();
-          deliveredOffset = offset;
-        }
-      }
+    markMixedFills();
+    if (refresh == null) {
+      startSnapshotIfNeeded();
     }
-    if (offset.needsSnapshot() != deliveredOffset.needsSnapshot()
-        || (System.nanoTime() - heartbeatDueNanos >= 0 && !offset.equals(deliveredOffset))) {
-      sendHeartbeat(listener);
+    if (refresh != null) {
+      pollRefresh(refresh);
+    } else if (hashScan.poll(deliveredIndex, getPassedIndex())) {
+      pollThrough(Long.MAX_VALUE);
+    }
+    LogPosition position = offset.findPosition();
+    if (isBetweenTransactions() && position != null && store.isSaveDue(states)) {
+      startSave(position, () -> {});
     }
   }
 
   /** Returns whether {@link #poll} delivers nothing until {@link #onCommitted}. */
-  public boolean isAwaitingCommit() {
+  boolean isAwaitingCommit() {
     return awaitingCommit;
   }
 
-  /** Returns whether a delivered record can be newer than those through {@code other}. */
-  boolean mayHavePassed(ShardOffset other) {
-    LogPosition position = other.checkpoint().findPosition(shard);
-    return position == null || offset.needsSnapshot() || deliveredIndex > position.index();
+  /** Returns whether {@link #poll} waits for a short request, and should soon be called again. */
+  boolean isSaving() {
+    return store.isSaving();
   }
 
   /** Reports the offset that a restart would now resume from. */
-  public void onCommitted(ShardOffset committed) {
+  void onCommitted(ShardOffset committed) {
     awaitingCommit &= !committed.equals(offset);
   }
 
   @Override
   public void close() {
     reader.close();
+    hashScan.close();
     if (refresh != null) {
       refresh.close();
     }
-    if (retraction != null) {
-      retraction.close();
-    }
-    if (copyCheck != null) {
-      copyCheck.close();
+    if (statement != null) {
+      statement.close();
     }
     if (replay != null) {
-      replay.reader().close();
+      replay.log().close();
     }
   }
 
-  void updateTopics(UnaryOperator<TopicState> update) {
-    if (!awaitingCommit) {
-      SentTypes previous = offset.topics().sentTypes();
-      offset = offset.withTopics(update.apply(offset.topics()));
-      if (!offset.topics().sentTypes().equals(previous)) {
-        heartbeatDueNanos = System.nanoTime();
-      }
+  private void startSave(LogPosition position, Runnable continuation) {
+    store.startSave(states, position);
+    onSaved = continuation;
+  }
+
+  /** Returns whether no save is in progress. */
+  private boolean pollSave() {
+    if (store.pollCompletion()) {
+      onSaved.run();
+      onSaved = () -> {};
+      offset = offset.withGeneration(store.getGeneration());
+    }
+    return !store.isSaving();
+  }
+
+  /** Returns whether the states are those at {@link #offset}. */
+  private boolean isBetweenTransactions() {
+    LogPosition position = offset.findPosition();
+    return !store.isSaving()
+        && statement == null
+        && !offset.needsSnapshot()
+        && position != null
+        && position.index() >= lastEventIndex;
+  }
+
+  /** Marks the tables as stale in which a sink may have applied another shard's default. */
+  private void markMixedFills() {
+    FieldRegistry fields = context.fields();
+    if (mixedRevision == fields.getMixedRevision()) {
+      return;
+    }
+    mixedRevision = fields.getMixedRevision();
+    List<String> stale =
+        fields.getMixedTables().stream()
+            .filter(table -> {
+              TableState state = states.findState(table);
+              return state != null
+                  && !state.isDropped
+                  && state.filledColumns.stream().anyMatch(fields.getFields(table)::hasMixedFill);
+            })
+            .filter(context.getRules().acceptsDdlChange().negate())
+            .toList();
+    offset = offset.withSelection(offset.topics().selection().withStaleTables(stale));
+  }
+
+  /** A snapshot is at the end of the log, and would be held open until the reader got there. */
+  private void startSnapshotIfNeeded() throws StreamRefusedException {
+    if (!isBetweenTransactions()
+        || getPolledIndex() == 0
+        || reader.getProgress().remainingEntryCount() > MAX_REFRESH_LAG_ENTRIES) {
+      return;
+    }
+    List<String> globs = offset.topics().selection().listRefreshGlobs();
+    if (globs.isEmpty()) {
+      hashScan.startIfNeeded();
+    } else {
+      hashScan.close();
+      refresh = new TableRefresh(context, globs, context.createAuxiliaryOptions(globs));
     }
   }
 
-  /** Delivers deletes that must precede {@code event}, and returns whether none remains. */
-  private boolean retractRows(ChangeEvent event, Listener listener)
+  private long getPolledIndex() {
+    LogPosition position = reader.getCheckpoint().findPosition(context.shard());
+    return position == null ? 0 : position.index();
+  }
+
+  /** Returns the log index through which every event has been delivered. */
+  private long getPassedIndex() {
+    return pendingEvents.isEmpty()
+        ? getPolledIndex()
+        : pendingEvents.element().position().index() - 1;
+  }
+
+  /** Delivers the changes through the position of the snapshot, and then its rows. */
+  private void pollRefresh(TableRefresh running)
       throws StreamRefusedException, InterruptedException {
-    long index = event.position().index();
-    if (index > retractedIndex && event instanceof ChangeEvent.SchemaChanged change) {
-      retractedIndex = index;
-      TopicState state = offset.topics();
-      Map<String, LogPosition> starts =
-          RowRetraction.findStarts(listener.listReplacedTables(change, state), state, change);
-      if (!starts.isEmpty()) {
-        retraction = new RowRetraction(loop, cluster, options.get(), change, starts);
+    long snapshotIndex = running.pollSnapshotIndex(deliveredIndex);
+    if (snapshotIndex == TableRefresh.NOT_STARTED) {
+      if (running.isOverdue()) {
+        pollThrough(Long.MAX_VALUE);
       }
+      return;
     }
-    if (retraction != null
-        && retraction.pollDeletes(row -> listener.onEvent(row, offset, offset))) {
-      offset = offset.withTopics(retraction.recordCompletion(offset.topics()));
-      retraction.close();
-      retraction = null;
+    pollThrough(snapshotIndex);
+    if (getPassedIndex() < snapshotIndex) {
+      return;
     }
-    return retraction == null;
+    deliveredIndex = snapshotIndex;
+    // The name of a stale table can be a glob of others, or have left the selection.
+    if (running.pollRows(
+        row -> !context.getRules().isSelected().test(row.table()) || tryWriteRow(row, () -> {}))) {
+      running.getHashes().replaceHashes(states);
+      running.close();
+      refresh = null;
+      startSave(
+          requireNonNull(offset.findPosition()),
+          () -> {
+            TableSelection sent =
+                offset.topics().selection().withoutRefreshGlobs(running.getGlobs());
+            offset = offset.withSelection(sent).withGeneration(store.getGeneration());
+            sendHeartbeat();
+          });
+    }
   }
 
-  private void applyEvent(ChangeEvent event, Listener listener) {
-    if (event instanceof ChangeEvent.SchemaChanged change) {
-      offset = offset.withTopics(listener.applyChange(change, offset.topics()));
+  private void sendHeartbeat() {
+    context.output().writeHeartbeat(offset);
+    deliveredOffset = offset;
+    nextHeartbeat = Deadline.after(context.settings().heartbeatInterval());
+  }
+
+  private void pollThrough(long lastIndex) throws StreamRefusedException, InterruptedException {
+    if (replay != null) {
+      pollReplay(replay);
+    } else if (pendingEvents.isEmpty()) {
+      List<ChangeEvent> events = reader.poll(Duration.ZERO);
+      StartPoint next = requireNonNull(reader.getCheckpoint().shards().get(context.shard()));
+      tracker.add(new EventBatch(context.shard(), events, next, List.of()));
+      pendingEvents.addAll(events);
+      advanceOffset();
     }
+    boolean canContinue = true;
+    while (canContinue
+        && replay == null
+        && !pendingEvents.isEmpty()
+        && pendingEvents.element().position().index() <= lastIndex) {
+      canContinue = tryDeliver(pendingEvents.element(), this::acknowledgeEvent);
+    }
+    if (offset.needsSnapshot() != deliveredOffset.needsSnapshot()
+        || (nextHeartbeat.hasPassed() && !offset.equals(deliveredOffset))) {
+      sendHeartbeat();
+    }
+  }
+
+  private void acknowledgeEvent() {
+    pendingEvents.remove();
+    tracker.acknowledge(++eventCount);
+    advanceOffset();
+  }
+
+  /**
+   * Returns whether the next event may follow. {@code consume} removes {@code event} from its queue
+   * and advances {@link #offset}, now or after a save. Until then, this method is called again.
+   */
+  private boolean tryDeliver(ChangeEvent event, Runnable consume)
+      throws StreamRefusedException, InterruptedException {
+    switch (event) {
+      case ChangeEvent.RowChanged row -> {
+        return tryWriteRow(
+            row,
+            () -> {
+              hashRow(row);
+              consume.run();
+            });
+      }
+      case ChangeEvent.SchemaChanged change -> pollStatement(change, consume);
+      case ChangeEvent.SnapshotStarted started -> {
+        consume.run();
+        startSnapshot(started.position());
+      }
+      case ChangeEvent.SnapshotCompleted completed -> {
+        requireNonNull(snapshotHashes).replaceVerifiedHashes(states);
+        snapshotHashes = null;
+        states.markComplete();
+        startSave(
+            completed.position(),
+            () -> {
+              consume.run();
+              offset = offset.withGeneration(store.getGeneration());
+              sendHeartbeat();
+            });
+      }
+      case ChangeEvent.ChangePassed _ -> consume.run();
+    }
+    return statement == null && !store.isSaving() && !awaitingCommit;
+  }
+
+  private void hashRow(ChangeEvent.RowChanged row) {
+    deliveredIndex = row.position().index();
+    lastEventIndex = deliveredIndex;
+    if (row.operation() == ChangeEvent.Operation.SNAPSHOT) {
+      requireNonNull(snapshotHashes).applyEvent(row);
+    } else {
+      states.applyRow(row);
+      hashScan.applyChange(row);
+      offset = offset.withUnsavedRows();
+    }
+  }
+
+  /** Returns false, and does nothing, until the fields of {@code row} are registered. */
+  private boolean tryWriteRow(ChangeEvent.RowChanged row, Runnable advance) {
+    RecordLayout layout = context.fields().pollLayout(row.table(), row.definition());
+    if (layout == null) {
+      return false;
+    }
+    layout.checkRow(row);
+    ShardOffset previous = offset;
+    advance.run();
+    context.output().writeRow(row, layout, previous, offset);
+    deliveredOffset = offset;
+    return true;
+  }
+
+  private void pollStatement(ChangeEvent.SchemaChanged change, Runnable consume)
+      throws StreamRefusedException, InterruptedException {
+    if (statement == null) {
+      statement = new StatementRun(context, change, states, offset);
+      deliveredIndex = change.position().index();
+      lastEventIndex = deliveredIndex;
+    }
+    StatementRun running = statement;
+    if (!running.poll(
+        row -> context.output().writeRow(row, RecordLayout.of(row.definition()), offset, offset))) {
+      return;
+    }
+    running.close();
+    startSave(
+        change.position(),
+        () -> {
+          ShardOffset previous = offset;
+          statement = null;
+          hashScan.applyChange(change);
+          consume.run();
+          offset =
+              offset
+                  .withSelection(running.updateSelection(offset.topics().selection()))
+                  .withGeneration(store.getGeneration());
+          context.output().writeStatement(change, previous, offset);
+          deliveredOffset = offset;
+        });
   }
 
   private void advanceOffset() {
     Checkpoint checkpoint = tracker.getCheckpoint();
-    LogPosition position = checkpoint.findPosition(shard);
-    if (position != null) {
-      // Within a transaction, the checkpoint and its counts remain those before it.
-      RowCounts counts =
-          position.index() < rowCounter.getCountedIndex()
-              ? offset.rowCounts()
-              : rowCounter.encodeCounts();
-      offset = new ShardOffset(checkpoint, false, offset.topics(), counts);
+    if (checkpoint.findPosition(context.shard()) != null) {
+      offset = offset.withCheckpoint(checkpoint, /* isSnapshotNeeded= */ false);
     }
   }
 
   private void startSnapshot(LogPosition position) throws StreamRefusedException {
+    snapshotHashes = new SnapshotHashes(context.settings().globs(), context.getRules());
     if (offset.needsSnapshot()) {
-      ReaderOptions changes = options.get().resume(offset.checkpoint()).untilNow(true);
-      replay = new Replay(ChangeStreamReader.open(loop, cluster, changes), position);
+      LogReplay log =
+          new LogReplay(
+              context,
+              context.createAuxiliaryOptions(context.settings().globs()),
+              new StartPoint.After(requireNonNull(offset.findPosition())),
+              position.index());
+      replay = new Replay(log, new ArrayDeque<>(), position);
     } else {
-      offset = createSnapshotOffset(position);
+      moveSnapshotOffset(position);
       awaitingCommit = true;
     }
   }
 
-  private void pollReplay(Replay running, Listener listener)
-      throws StreamRefusedException, InterruptedException {
-    for (ChangeEvent event : running.reader().poll(Duration.ZERO)) {
-      if (event.position().index() <= running.end().index()
-          && !(event instanceof ChangeEvent.ChangePassed)) {
-        applyEvent(event, listener);
-        listener.onEvent(event, offset, offset);
+  private void pollReplay(Replay running) throws StreamRefusedException, InterruptedException {
+    Queue<ChangeEvent> events = running.events();
+    if (events.isEmpty()) {
+      events.addAll(running.log().pollEvents());
+    }
+    Runnable consume =
+        () -> {
+          if (events.remove() instanceof ChangeEvent.SchemaChanged change) {
+            moveSnapshotOffset(change.position());
+          }
+        };
+    while (!events.isEmpty()) {
+      if (!tryDeliver(events.element(), consume)) {
+        return;
       }
     }
-    if (running.reader().isFinished()) {
-      running.reader().close();
+    if (running.log().isComplete()) {
+      running.log().close();
       replay = null;
-      offset = createSnapshotOffset(running.end());
+      moveSnapshotOffset(running.end());
       deliveredIndex = running.end().index();
     }
   }
 
-  private ShardOffset createSnapshotOffset(LogPosition position) {
-    return new ShardOffset(
-        createCheckpoint(cluster.clusterId(), new StartPoint.After(position)),
-        true,
-        offset.topics());
+  private void moveSnapshotOffset(LogPosition position) {
+    Checkpoint checkpoint =
+        createCheckpoint(context.cluster().clusterId(), new StartPoint.After(position));
+    offset = offset.withCheckpoint(checkpoint, /* isSnapshotNeeded= */ true);
   }
 
   private Checkpoint createCheckpoint(String clusterId, StartPoint start) {
-    return new Checkpoint(clusterId, new TreeMap<>(Map.of(shard, start)), Map.of());
+    return new Checkpoint(clusterId, new TreeMap<>(Map.of(context.shard(), start)), Map.of());
   }
 }

@@ -1,8 +1,6 @@
 package io.schemalog.kafka.shard;
 
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;
@@ -10,16 +8,11 @@ import io.schemalog.stream.StartPoint;
 import io.schemalog.stream.StreamRefusedException;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Predicate;
 
-/**
- * A snapshot of the tables of one shard whose rows have changed without events. Not thread-safe.
- */
+/** A snapshot of some tables of one shard, beside its changes. Not thread-safe. */
 final class TableRefresh implements AutoCloseable {
   static final long NOT_STARTED = -1;
   private static final long MAX_START_TIMEOUT_SECONDS = 32;
@@ -27,12 +20,11 @@ final class TableRefresh implements AutoCloseable {
   /** A snapshot that has lost its server may be unable to start again. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofSeconds(10);
 
-  private final EventLoop loop;
-  private final ClusterConfig cluster;
+  private final ShardContext context;
   private final ReaderOptions options;
   private final List<String> globs;
   private final Queue<ChangeEvent> events = new ArrayDeque<>();
-  private final Map<String, Long> rowCounts = new HashMap<>();
+  private SnapshotHashes hashes;
   private ChangeStreamReader reader;
   private long snapshotIndex = NOT_STARTED;
   private Duration startTimeout = Duration.ofSeconds(2);
@@ -40,26 +32,14 @@ final class TableRefresh implements AutoCloseable {
   private Duration progressTimeout = PROGRESS_TIMEOUT;
   private Deadline progressDeadline = Deadline.after(progressTimeout);
 
-  TableRefresh(
-      EventLoop loop,
-      ClusterConfig cluster,
-      int shard,
-      Supplier<ReaderOptions> options,
-      List<String> globs)
+  /** {@code options} select {@code globs}. */
+  TableRefresh(ShardContext context, List<String> globs, ReaderOptions options)
       throws StreamRefusedException {
-    this.loop = loop;
-    this.cluster = cluster;
+    this.context = context;
     this.globs = globs;
-    // Under the connector's name, it would replace the recorded position and tables of that reader.
-    this.options =
-        options
-            .get()
-            .unnamed()
-            .from(StartPoint.SNAPSHOT)
-            .shards(List.of(shard))
-            .tables(globs)
-            .snapshotDefinitions(true);
-    reader = ChangeStreamReader.open(loop, cluster, this.options);
+    this.options = options.from(StartPoint.SNAPSHOT).snapshotDefinitions(true);
+    hashes = new SnapshotHashes(globs, context.getRules());
+    reader = context.openReader(this.options);
   }
 
   /** Returns whether the shard's changes should stop waiting for the snapshot to start. */
@@ -67,9 +47,16 @@ final class TableRefresh implements AutoCloseable {
     return startDeadline.hasPassed();
   }
 
-  /** Returns the number of rows that the latest attempt has passed on, by table. */
-  Map<String, Long> getRowCounts() {
-    return rowCounts;
+  /** Returns the hashes of the rows that the latest attempt has passed on. */
+  SnapshotHashes getHashes() {
+    return hashes;
+  }
+
+  /** Adds a change of the shard to {@link #getHashes}, if the snapshot lacks it. */
+  void applyChange(ChangeEvent event) {
+    if (snapshotIndex != NOT_STARTED && event.position().index() > snapshotIndex) {
+      hashes.applyEvent(event);
+    }
   }
 
   List<String> getGlobs() {
@@ -92,7 +79,7 @@ final class TableRefresh implements AutoCloseable {
     }
     if (events.peek() instanceof ChangeEvent.SnapshotStarted) {
       snapshotIndex = events.remove().position().index();
-      rowCounts.clear();
+      hashes = new SnapshotHashes(globs, context.getRules());
       if (snapshotIndex < minimumIndex) {
         // Later changes have been delivered, so they wait longer for the next attempt.
         startTimeout =
@@ -108,21 +95,26 @@ final class TableRefresh implements AutoCloseable {
     snapshotIndex = NOT_STARTED;
     events.clear();
     reader.close();
-    reader = ChangeStreamReader.open(loop, cluster, options);
+    reader = context.openReader(options);
   }
 
   /**
-   * Passes on the rows that have arrived before any restart, and returns whether they are the last.
+   * Passes on the rows that have arrived before any restart, until {@code listener} declines one,
+   * and returns whether they are the last.
    */
-  boolean pollRows(Consumer<ChangeEvent.RowChanged> listener) {
-    while (!events.isEmpty() && !(events.peek() instanceof ChangeEvent.SnapshotStarted)) {
-      ChangeEvent event = events.remove();
+  boolean pollRows(Predicate<ChangeEvent.RowChanged> listener) {
+    for (; !events.isEmpty(); events.remove()) {
+      ChangeEvent event = events.element();
       if (event instanceof ChangeEvent.SnapshotCompleted) {
         return true;
-      }
-      if (event instanceof ChangeEvent.RowChanged row) {
-        rowCounts.merge(row.table(), 1L, Long::sum);
-        listener.accept(row);
+      } else if (event instanceof ChangeEvent.SnapshotStarted) {
+        return false;
+      } else if (event instanceof ChangeEvent.RowChanged row) {
+        if (!listener.test(row)) {
+          return false;
+        }
+        hashes.applyEvent(row);
+        context.activity().recordProgress();
       }
     }
     return false;

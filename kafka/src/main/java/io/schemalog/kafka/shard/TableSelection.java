@@ -1,5 +1,6 @@
 package io.schemalog.kafka.shard;
 
+import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -62,6 +63,10 @@ public record TableSelection(
   /** Returns the globs of the tables whose rows must be sent. */
   public List<String> listRefreshGlobs() {
     return concatDistinct(unsentGlobs, staleTables);
+  }
+
+  boolean isUnsent(String table) {
+    return unsentGlobs.stream().anyMatch(glob -> WildcardSyntax.GLOB.matches(glob, table));
   }
 
   public TableSelection withUnsentGlobs(List<String> added) {

@@ -3,8 +3,8 @@ package io.schemalog.kafka.record;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.IndexDefinition;
@@ -13,18 +13,17 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.TopicState;
+import io.schemalog.kafka.sink.RecordLayout;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.Row;
 import io.schemalog.stream.StartPoint;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.SourceRecord;
 import org.junit.jupiter.api.Test;
 
@@ -37,20 +36,7 @@ final class RecordFactoryTest {
   private static final ShardOffset NEXT = createOffset(POSITION);
 
   private final RecordFactory factory =
-      new RecordFactory(
-          new RecordOptions(
-              "market",
-              "orders",
-              true,
-              false,
-              _ -> true,
-              "accepted"::equals,
-              _ -> false,
-              _ -> false,
-              _ -> false,
-              _ -> false,
-              _ -> false),
-          "task");
+      new RecordFactory(new RecordOptions("market", "orders", true, false, _ -> false));
 
   @Test
   void onlyTheTombstoneOfADeleteAdvancesTheOffset() {
@@ -71,16 +57,14 @@ final class RecordFactoryTest {
         .satisfies(record -> {
           assertThat(record.topic()).isEqualTo("market.orders.a_u002e_u6f22_u0024");
           assertThat(record.key()).isNull();
-          Map<String, Object> expectedOffset = new HashMap<>(NEXT.toMap());
-          expectedOffset.put("writer", "task:1");
-          assertThat(record.sourceOffset()).isEqualTo(expectedOffset);
+          assertThat(record.sourceOffset()).isEqualTo(NEXT.toMap());
         });
   }
 
   @Test
   void statementGoesToTheSchemaChangeTopic() {
     var table = new ChangeEvent.ChangedTable("invoice", null, KEYED, null);
-    factory.onEvent(
+    factory.writeStatement(
         new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "CREATE ...", "r1", List.of(table)),
         PREVIOUS,
         NEXT);
@@ -101,7 +85,7 @@ final class RecordFactoryTest {
             .mapToObj(index -> new ChangeEvent.ChangedTable("t" + index, null, KEYED, null))
             .toList();
     String ddl = "a😀".repeat(500_000);
-    factory.onEvent(
+    factory.writeStatement(
         new ChangeEvent.SchemaChanged(POSITION, 5, "c1", ddl, null, tables), PREVIOUS, NEXT);
 
     List<SourceRecord> records = factory.drainRecords();
@@ -131,7 +115,7 @@ final class RecordFactoryTest {
   }
 
   @Test
-  void changeOfTheRecordKeyFailsUnlessAccepted() {
+  void changeOfTheRecordKeyIsDetected() {
     Column id = COLUMNS.getFirst();
     TableDefinition binary =
         KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 4, 0))));
@@ -144,19 +128,24 @@ final class RecordFactoryTest {
                 binary,
                 KEYED.withColumns(List.of(id.withType(ColumnType.of(TypeKind.BINARY, 8, 0))))));
 
-    for (List<TableDefinition> change : changes) {
-      assertThatThrownBy(() -> alterTable("invoice", change.getFirst(), change.getLast()))
-          .isInstanceOf(ConnectException.class)
-          .hasMessageContaining("position 3:1:9 changes the record keys of table invoice");
-      alterTable("accepted", change.getFirst(), change.getLast());
-    }
-    alterTable(
-        "invoice", KEYED, KEYED.withColumns(List.of(Column.of(2, "n", ColumnType.INT, true), id)));
-    alterTable(
-        "invoice",
-        KEYED.withColumns(List.of(id.withType(ColumnType.varchar(4)))),
-        KEYED.withColumns(List.of(id.withType(ColumnType.varchar(8)))));
-    assertThat(factory.drainRecords()).hasSize(changes.size() + 2);
+    assertThat(changes)
+        .noneMatch(change -> factory.hasSameKeys("t", change.getFirst(), change.getLast()));
+    TableDefinition extended =
+        KEYED.withColumns(List.of(Column.of(2, "n", ColumnType.INT, true), id));
+    assertThat(factory.hasSameKeys("t", KEYED, extended)).isTrue();
+    assertThat(
+            factory.hasSameKeys(
+                "t", createTextKey(ColumnType.varchar(4)), createTextKey(ColumnType.varchar(8))))
+        .isTrue();
+  }
+
+  @Test
+  void keyWithAnotherCollationHasAnotherDescription() {
+    ColumnType text = ColumnType.varchar(9);
+
+    assertThat(factory.describeKey("t", createTextKey(text.withCollation(Collation.DEFAULT))))
+        .isNotEqualTo(
+            factory.describeKey("t", createTextKey(text.withCollation(Collation.SERVER_DEFAULT))));
   }
 
   @Test
@@ -169,19 +158,16 @@ final class RecordFactoryTest {
         .withMessage("the offset of shard 2 has a checkpoint of shards [3]");
   }
 
-  private void alterTable(String name, TableDefinition before, TableDefinition after) {
-    var table = new ChangeEvent.ChangedTable(name, before, after, name);
-    var change =
-        new ChangeEvent.SchemaChanged(POSITION, 5, "c1", "ALTER ...", null, List.of(table));
-    factory.onEvent(
-        change, PREVIOUS, NEXT.withTopics(factory.applyChange(change, TopicState.EMPTY)));
+  private static TableDefinition createTextKey(ColumnType type) {
+    return KEYED.withColumns(List.of(COLUMNS.getFirst().withType(type)));
   }
 
   private List<SourceRecord> convertDelete(String table, TableDefinition definition) {
     Row row = Row.of(definition, Map.of("id", 7L));
-    factory.onEvent(
+    factory.writeRow(
         new ChangeEvent.RowChanged(
             POSITION, 0, true, 5, table, ChangeEvent.Operation.DELETE, row, null),
+        RecordLayout.of(definition),
         PREVIOUS,
         NEXT);
     return factory.drainRecords();
@@ -189,6 +175,7 @@ final class RecordFactoryTest {
 
   private static ShardOffset createOffset(LogPosition position) {
     Map<Integer, StartPoint> shards = Map.of(3, new StartPoint.After(position));
-    return new ShardOffset(new Checkpoint("cluster", new TreeMap<>(shards), Map.of()), false);
+    return new ShardOffset(
+        new Checkpoint("cluster", new TreeMap<>(shards), Map.of()), false, TopicState.EMPTY);
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -64,6 +65,13 @@ public enum CharacterSet {
       }
     }
     return true;
+  }
+
+  /** Decodes with U+FFFD in place of the bytes that are invalid in this character set. */
+  public String decodeLeniently(byte[] bytes, int offset, int length) {
+    return this == LATIN1
+        ? decode(bytes, offset, length)
+        : new String(bytes, offset, length, this == ASCII ? US_ASCII : UTF_8);
   }
 
   String decode(byte[] bytes, int offset, int length) {

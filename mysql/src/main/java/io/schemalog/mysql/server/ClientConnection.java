@@ -1,5 +1,8 @@
 package io.schemalog.mysql.server;
 
+import static java.util.Objects.requireNonNull;
+
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.ChannelProgressiveFuture;
@@ -68,6 +71,8 @@ public final class ClientConnection {
   private boolean statementTranscoded;
   private boolean isPreparing;
   private @Nullable Runnable errorListener;
+  private byte @Nullable [] encodedArguments;
+  private @Nullable PreparedDescription description;
 
   /** Whether the client decodes every result of a statement with the types of the first. */
   private boolean cachesColumnTypes;
@@ -223,7 +228,7 @@ public final class ClientConnection {
 
   /** Sends the error of a commit, so that no driver replays the transaction that it has ended. */
   public void sendCommitError(SqlException error) {
-    sendError(error, handshake.isMariadbConnectorJ());
+    sendError(error, getDriver() == Driver.MARIADB_CONNECTOR_J);
   }
 
   /** Outside a transaction, this result makes MariaDB Connector/J clear its replay buffer. */
@@ -242,7 +247,7 @@ public final class ClientConnection {
     boolean isReplayWrong =
         hasRolledBackSinceSuccess
             || (wasLastSuccessOk && (getStatusFlags() & StatusFlag.AUTOCOMMIT) != 0);
-    if (!handshake.isMariadbConnectorJ() || !isReplayWrong) {
+    if (getDriver() != Driver.MARIADB_CONNECTOR_J || !isReplayWrong) {
       sendError(error);
     } else if (command == Command.QUERY || command == Command.STMT_EXECUTE) {
       PacketWriter writer = beginReply();
@@ -262,7 +267,7 @@ public final class ClientConnection {
   public void sendRows(ResultLayout layout, ResultTable table, int rowCount, byte[] rows) {
     SqlException mismatch =
         binaryRows && cachesColumnNames()
-            ? commands.getStatements().checkColumnNames(layout)
+            ? commands.getStatements().checkColumnNames(layout.getNamesDigest(), layout::getNames)
             : null;
     if (mismatch == null && binaryRows && cachesColumnTypes) {
       mismatch = commands.getStatements().checkColumnTypes(layout, rows);
@@ -376,6 +381,94 @@ public final class ClientConnection {
     sendError(budget.createOverloadError("a result of " + resultBytes + " bytes"));
   }
 
+  /** Returns what follows the iteration count of the current execution, with the types. */
+  public byte @Nullable [] getEncodedArguments() {
+    return encodedArguments;
+  }
+
+  void setEncodedArguments(byte @Nullable [] encoded) {
+    encodedArguments = encoded;
+  }
+
+  /** Makes the reply to the current prepare declare the parameters and columns that MySQL has. */
+  public void setDescription(PreparedDescription fromMysql) {
+    description = fromMysql;
+  }
+
+  @Nullable PreparedDescription findDescription() {
+    return description;
+  }
+
+  void sendDescription(int statementId, boolean declaresColumns) {
+    PacketWriter writer = beginReply();
+    requireNonNull(description)
+        .writeReply(writer, statementId, declaresColumns, deprecateEof, getStatusFlags());
+    description = null;
+    finishReply(writer);
+  }
+
+  /** Returns the means to answer the current command with a reply of MySQL. */
+  public ForwardedReply beginForwarding() {
+    encodedArguments = null;
+    return new ForwardedReply(this, firstSequence);
+  }
+
+  boolean deprecatesEof() {
+    return deprecateEof;
+  }
+
+  void setReplySequence(int sequence) {
+    firstSequence = sequence;
+  }
+
+  /** Returns an error if the client would mislabel or truncate the values of {@code columns}. */
+  @Nullable SqlException checkColumns(ColumnPackets columns) {
+    PreparedStatements statements = commands.getStatements();
+    SqlException mismatch =
+        binaryRows && cachesColumnNames()
+            ? statements.checkColumnNames(columns.digestNames(), columns::listNames)
+            : null;
+    return mismatch == null && binaryRows && cachesColumnTypes
+        ? statements.checkColumnTypes(columns)
+        : mismatch;
+  }
+
+  /** Charges a chunk until {@link #writeChunk} has written it, or returns error 9004. */
+  @Nullable SqlException tryReserveChunk(int length) {
+    return budget.tryReserve(length) ? null : budget.createOverloadError("a result");
+  }
+
+  void releaseChunk(int length) {
+    budget.release(length);
+  }
+
+  /** Writes the content of {@code writer}, and then {@code chunk} from {@code offset} on. */
+  void writeChunk(PacketWriter writer, byte[] chunk, int offset, Runnable onWritten) {
+    ByteBuf buffer = writer.drain(channel.alloc()).writeBytes(chunk, offset, chunk.length - offset);
+    channel.writeAndFlush(
+        buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
+  }
+
+  /** Ends a forwarded reply, whose last packet begins with {@code marker}. */
+  void finishForwarding(PacketWriter writer, int marker, long affectedRows) {
+    lastAffectedRows = marker == Marker.OK ? affectedRows : -1;
+    if (marker == Marker.ERROR) {
+      commands.getSession().onStatementFailed();
+    } else {
+      wasLastSuccessOk = marker == Marker.OK;
+      hasRolledBackSinceSuccess = false;
+    }
+    int length = writer.size();
+    boolean isCharged = length > ConnectionBudget.EXEMPT_LENGTH && budget.tryReserve(length);
+    finishReply(writer, isCharged ? createReplyPromise(length) : channel.voidPromise());
+  }
+
+  /** Closes the connection, since the protocol has no way to end the reply. */
+  void abortReply() {
+    commands.closeChannel();
+    skipReply();
+  }
+
   void reserveLongData(int length) {
     commands.reserveLongData(length);
   }
@@ -385,44 +478,35 @@ public final class ClientConnection {
    * connects, and its connection attributes name only its C library.
    */
   public void onServerCharacterSetAssigned() {
-    cachesColumnTypes = handshake.usesCLibrary();
+    cachesColumnTypes = getDriver().hasTrait(Driver.Trait.C_LIBRARY);
   }
 
   boolean cachesColumnNames() {
     return handshake.cachesColumnNames();
   }
 
-  /** Returns whether the driver may send statements that were issued before the previous reply. */
-  public boolean queuesStatements() {
-    return handshake.queuesStatements();
-  }
-
   /**
    * Returns whether the client may label the current text result with the names of an earlier one.
    */
   public boolean cachesTextColumnNames() {
-    return !binaryRows && handshake.cachesTextColumnNames();
+    return !binaryRows && getDriver().hasTrait(Driver.Trait.CACHES_TEXT_COLUMN_NAMES);
   }
 
   /** Sends {@code error} as the connection's last reply. */
   public void closeWithError(SqlException error) {
-    sendError(error, /* clearsReplayBuffer= */ handshake.isMariadbConnectorJ());
+    sendError(error, /* clearsReplayBuffer= */ getDriver() == Driver.MARIADB_CONNECTOR_J);
     commands.closeChannel();
   }
 
-  public boolean isMariadbConnectorJ() {
-    return handshake.isMariadbConnectorJ();
-  }
-
-  public boolean isConnectorJ() {
-    return handshake.isConnectorJ();
+  public Driver getDriver() {
+    return handshake.driver();
   }
 
   void sendPrepared(
       int statementId, SessionHandler.Statement statement, @Nullable ResultLayout columns) {
     int parameterCount = statement.getParameterCount();
     BitSet integerParameters = new BitSet();
-    if (handshake.needsIntegerParameters()) {
+    if (getDriver().hasTrait(Driver.Trait.NEEDS_INTEGER_PARAMETERS)) {
       integerParameters.set(0, parameterCount);
       integerParameters.andNot(statement.findFractionalParameters());
     }
@@ -446,6 +530,8 @@ public final class ClientConnection {
     binaryRows = binary;
     replyPending = true;
     errorListener = null;
+    encodedArguments = null;
+    description = null;
     statementTranscoded = false;
     isPreparing = false;
   }
@@ -456,7 +542,7 @@ public final class ClientConnection {
 
   /** The JDBC drivers discard the error of a prepare, and prepare the statement on the client. */
   public boolean mayDiscardError() {
-    return isPreparing && (isConnectorJ() || isMariadbConnectorJ());
+    return isPreparing && getDriver().hasTrait(Driver.Trait.DISCARDS_PREPARE_ERRORS);
   }
 
   /** Ends a command to which the protocol defines no reply. */
@@ -478,11 +564,11 @@ public final class ClientConnection {
     resultCharacterSet = statementCharacterSet;
   }
 
-  private int getStatusFlags() {
+  int getStatusFlags() {
     return commands.getSession().getStatusFlags();
   }
 
-  private PacketWriter beginReply() {
+  PacketWriter beginReply() {
     if (!replyPending) {
       throw new IllegalStateException("connection " + id + " has no command awaiting a reply");
     }

@@ -71,7 +71,8 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       Function<ClientConnection, SessionHandler> sessionFactory) {
     this.channel = channel;
     this.maxPacketLength = server.getLimits().maxPacketLength();
-    this.discardsEarlyInput = handshake.isConnectorJ() && server.getTlsHandlers() == null;
+    this.discardsEarlyInput =
+        handshake.driver() == Driver.CONNECTOR_J && server.getTlsHandlers() == null;
     this.budget = server.getBufferBudget();
     this.connection = new ClientConnection(channel, connectionId, handshake, server, this);
     this.commandTimeout = new TransferTimeout(channel, budget, this::holdsPartialCommand);
@@ -94,7 +95,8 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   boolean trySendShutdownError(boolean hasTimedOut, int command) {
     boolean inTransaction = (session.getStatusFlags() & StatusFlag.IN_TRANSACTION) != 0;
     // A socket read can end inside a batch, which the driver would report as failed from its start.
-    boolean isInsideBatch = connection.isMariadbConnectorJ() && assembler.hasIncompletePacket();
+    boolean isInsideBatch =
+        connection.getDriver() == Driver.MARIADB_CONNECTOR_J && assembler.hasIncompletePacket();
     if (connection.isReplyPending()
         || !input.isEmpty()
         || isInsideBatch
@@ -338,7 +340,8 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private PacketReader convertToUtf8(PacketReader text) {
     CharacterSet characterSet = connection.getStatementCharacterSet();
     int offset = text.skip(0);
-    if (characterSet.isSameInUtf8(text.array(), offset, text.remaining())) {
+    if (session.forwardsStatements()
+        || characterSet.isSameInUtf8(text.array(), offset, text.remaining())) {
       return text;
     }
     connection.markStatementTranscoded();

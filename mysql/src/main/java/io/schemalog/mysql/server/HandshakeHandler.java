@@ -235,7 +235,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     }
     writer.beginPacket().writeInt1(Marker.AUTH_MORE_DATA);
     writer.writeInt1(CachingSha2Password.FAST_AUTH_SUCCESS).endPacket();
-    StatusPackets.writeOk(writer, 0, 0, StatusFlag.AUTOCOMMIT);
+    StatusPackets.writeOk(writer, 0, 0, commands.getSession().getStatusFlags());
     context.writeAndFlush(writer.drain(context.alloc()));
     context.pipeline().replace(this, null, commands);
   }

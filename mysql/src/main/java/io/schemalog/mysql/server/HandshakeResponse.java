@@ -5,13 +5,11 @@ import io.schemalog.mysql.wire.ConnectionAttribute;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 
 /**
  * A client's answer to the greeting.
  *
  * @param database empty if the client names none
- * @param clientName the connection attribute {@code _client_name}, or empty
  * @param cachesColumnNames false only if the client is known to read the column names of every
  *     execution; see {@link CachedColumnNames}
  */
@@ -22,7 +20,7 @@ record HandshakeResponse(
     byte[] scramble,
     String database,
     String pluginName,
-    String clientName,
+    Driver driver,
     boolean cachesColumnNames,
     Map<String, String> attributes) {
   /** The length of the fixed part, which a client sends alone to request TLS. */
@@ -34,16 +32,6 @@ record HandshakeResponse(
   // A connection retains its attributes, mostly to describe its client.
   private static final int MAX_ATTRIBUTE_COUNT = 32;
   private static final int MAX_ATTRIBUTE_LENGTH = 80;
-
-  private static final String CONNECTOR_J = "MySQL Connector/J";
-  private static final String MYSQL2 = "Node-MySQL-2";
-  private static final String MARIADB_CONNECTOR_J = "MariaDB Connector/J";
-  private static final Set<String> NAME_READING_CLIENTS =
-      Set.of(CONNECTOR_J, MARIADB_CONNECTOR_J, MYSQL2);
-
-  /** These send a statement only after the application or batch has seen the previous reply. */
-  private static final Set<String> SYNCHRONOUS_CLIENTS =
-      Set.of(CONNECTOR_J, "libmysql", "libmariadb", "mysqlnd", "pymysql", "Go-MySQL-Driver");
 
   static HandshakeResponse decode(PacketReader packet) {
     int capabilities = packet.readInt4();
@@ -58,7 +46,7 @@ record HandshakeResponse(
     String database = readOptionalString(packet, capabilities & Capability.CONNECT_WITH_DB);
     String pluginName = readOptionalString(packet, capabilities & Capability.PLUGIN_AUTH);
     Map<String, String> attributes = readAttributes(packet, capabilities);
-    String clientName = attributes.getOrDefault(CLIENT_NAME, "");
+    Driver driver = Driver.forClientName(attributes.getOrDefault(CLIENT_NAME, ""));
     return new HandshakeResponse(
         capabilities,
         collationId,
@@ -66,39 +54,10 @@ record HandshakeResponse(
         scramble,
         database,
         pluginName,
-        clientName,
-        !NAME_READING_CLIENTS.contains(clientName)
+        driver,
+        !driver.hasTrait(Driver.Trait.READS_COLUMN_NAMES)
             && !"1".equals(attributes.get(ConnectionAttribute.READS_RESULT_METADATA)),
         attributes);
-  }
-
-  /** Returns whether the client is Connector/J. */
-  boolean isConnectorJ() {
-    return clientName.equals(CONNECTOR_J);
-  }
-
-  /** Returns whether the client sends an integer as a DOUBLE unless its parameter is an integer. */
-  boolean needsIntegerParameters() {
-    return clientName.equals(MYSQL2);
-  }
-
-  boolean queuesStatements() {
-    return !clientName.isEmpty() && !SYNCHRONOUS_CLIENTS.contains(clientName);
-  }
-
-  /**
-   * Returns whether the client may be PHP's PDO, whose emulated statements keep their first names.
-   */
-  boolean cachesTextColumnNames() {
-    return clientName.equals("mysqlnd");
-  }
-
-  boolean usesCLibrary() {
-    return clientName.equals("libmariadb") || clientName.equals("libmysql");
-  }
-
-  boolean isMariadbConnectorJ() {
-    return clientName.equals(MARIADB_CONNECTOR_J);
   }
 
   boolean hasCapability(int capability) {

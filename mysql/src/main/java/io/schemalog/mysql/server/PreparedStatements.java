@@ -2,6 +2,7 @@ package io.schemalog.mysql.server;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.codec.ByteWriter;
@@ -10,7 +11,9 @@ import io.schemalog.mysql.server.SharedStatement.State;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's prepared statements and their commands. Owned by the channel's event loop. */
@@ -48,6 +51,7 @@ final class PreparedStatements {
   private final HandleTable<State> states = new HandleTable<>();
   private final Map<Integer, LongData> longData = new HashMap<>(0);
   private final Map<Integer, CachedColumnTypes> cachedTypes = new HashMap<>(0);
+  private final Map<Integer, Fingerprint> typeDigests = new HashMap<>(0);
   private long totalLongDataLength;
   private int executingId;
   private int maxParameterCount;
@@ -70,7 +74,7 @@ final class PreparedStatements {
           SqlError.TOO_MANY_PLACEHOLDERS,
           "Prepared statement contains more than " + MAX_PARAMETER_COUNT + " placeholders");
     }
-    if (connection.isConnectorJ()) {
+    if (connection.getDriver() == Driver.CONNECTOR_J) {
       DeclaredSigns.checkPrepare(statement);
     }
     SharedStatement shared = server.getSharedStatements().get(statement);
@@ -91,13 +95,17 @@ final class PreparedStatements {
       server.getSharedStatements().put(statement, shared);
     }
     maxParameterCount = Math.max(maxParameterCount, shared.parameterCount);
-    int id =
-        states.add(
-            shared.getState(
-                connection.isStatementTranscoded(),
-                null,
-                columns == null ? null : columns.getNamesDigest()));
-    connection.sendPrepared(id, statement, columns);
+    PreparedDescription description = connection.findDescription();
+    Fingerprint namesDigest = columns == null ? null : columns.getNamesDigest();
+    if (description != null && description.columnCount() > 0 && connection.cachesColumnNames()) {
+      namesDigest = description.columns().digestNames();
+    }
+    int id = states.add(shared.getState(connection.isStatementTranscoded(), null, namesDigest));
+    if (description == null) {
+      connection.sendPrepared(id, statement, columns);
+    } else {
+      connection.sendDescription(id, /* declaresColumns= */ namesDigest != null);
+    }
   }
 
   void execute(PacketReader packet, SessionHandler session) {
@@ -111,6 +119,11 @@ final class PreparedStatements {
     }
     State state = getState(id);
     SharedStatement shared = state.getShared();
+    executingId = id;
+    if (session.forwardsStatements()) {
+      session.execute(shared.statement, copyArguments(state, packet, nullBitmapOffset, sent));
+      return;
+    }
     if (state.transcoded) {
       connection.markStatementTranscoded();
     }
@@ -121,39 +134,59 @@ final class PreparedStatements {
         arguments[index] =
             ParameterDecoder.decodeString(
                 state.getParameterType(index), data.array(), 0, data.size(), connection);
-      } else if ((packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) == 0) {
+      } else if (!isNull(packet, nullBitmapOffset, index)) {
         arguments[index] =
             ParameterDecoder.readValue(state.getParameterType(index), packet, connection);
       }
     }
-    if (connection.isConnectorJ() && state.parameterTypes != null) {
+    if (connection.getDriver() == Driver.CONNECTOR_J && state.parameterTypes != null) {
       DeclaredSigns.checkArguments(shared.statement, state.parameterTypes, arguments);
     }
-    executingId = id;
     session.execute(shared.statement, arguments);
+  }
+
+  private @Nullable Object[] copyArguments(
+      State state, PacketReader packet, int nullBitmapOffset, @Nullable LongData sent) {
+    int count = state.getShared().parameterCount;
+    ForwardedArguments arguments =
+        new ForwardedArguments(count, state.parameterTypes, packet.remaining());
+    for (int index = 0; index < count; index++) {
+      ByteWriter data = sent == null ? null : sent.values.get(index);
+      if (data != null) {
+        arguments.addLongData(
+            index, state.getParameterType(index), data, connection.getStatementCharacterSet());
+      } else if (isNull(packet, nullBitmapOffset, index)) {
+        arguments.addNull(index);
+      } else {
+        arguments.addValue(index, state.getParameterType(index), packet, connection);
+      }
+    }
+    connection.setEncodedArguments(arguments.getEncoding());
+    return arguments.getValues();
+  }
+
+  private static boolean isNull(PacketReader packet, int nullBitmapOffset, int index) {
+    return (packet.array()[nullBitmapOffset + index / 8] & (1 << (index % 8))) != 0;
   }
 
   /**
    * Returns a retryable error unless the client would label the current execution's result
    * correctly.
    */
-  @Nullable SqlException checkColumnNames(ResultLayout result) {
+  @Nullable SqlException checkColumnNames(Fingerprint namesDigest, Supplier<List<String>> names) {
     State state = states.get(executingId);
-    if (state == null || result.getNamesDigest().equals(state.namesDigest)) {
+    if (state == null || namesDigest.equals(state.namesDigest)) {
       return null;
     }
     if (state.namesDigest == null) {
       states.set(
           executingId,
-          state
-              .getShared()
-              .getState(state.transcoded, state.parameterTypes, result.getNamesDigest()));
+          state.getShared().getState(state.transcoded, state.parameterTypes, namesDigest));
       return null;
     }
     return new SqlException(
         SqlError.SCHEMA_MISMATCH,
-        "The result's columns changed to %s; prepare the statement again"
-            .formatted(result.getNames()));
+        "The result's columns changed to %s; prepare the statement again".formatted(names.get()));
   }
 
   /** See {@link CachedColumnTypes}. */
@@ -161,6 +194,16 @@ final class PreparedStatements {
     return cachedTypes
         .computeIfAbsent(executingId, _ -> new CachedColumnTypes(result.getTypes()))
         .checkRows(result, rows);
+  }
+
+  /** Refuses other types than those of the first execution, since the rows are not decoded. */
+  @Nullable SqlException checkColumnTypes(ColumnPackets columns) {
+    Fingerprint digest = columns.digestTypes();
+    return digest.equals(typeDigests.computeIfAbsent(executingId, _ -> digest))
+        ? null
+        : new SqlException(
+            SqlError.SCHEMA_MISMATCH,
+            "The types of the result's columns changed; prepare the statement again");
   }
 
   void appendLongData(PacketReader packet) {
@@ -237,6 +280,7 @@ final class PreparedStatements {
     if (state != null) {
       discardLongData(id);
       cachedTypes.remove(id);
+      typeDigests.remove(id);
       SharedStatement shared = state.getShared();
       server.getPreparedBudget().release(estimateHandleBytes(shared));
       if (--shared.handleCount == 0) {

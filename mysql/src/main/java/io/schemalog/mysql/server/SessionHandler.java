@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Executes the commands of one connection, one at a time, on the connection's event loop. Any
  * method may throw {@link io.schemalog.catalog.SqlException}, which becomes the reply. Statement
- * text is UTF-8.
+ * text is UTF-8, unless the session {@link #forwardsStatements}.
  */
 public interface SessionHandler {
   /** A prepared statement. Connections share equal ones, so those must belong to one event loop. */
@@ -44,11 +44,16 @@ public interface SessionHandler {
   /** Starts a text statement, which must end in one reply through {@link ClientConnection}. */
   void execute(byte[] sql, int offset, int length);
 
-  Statement prepare(byte[] sql, int offset, int length);
+  /** Passes the statement to {@code listener}, or sends an error, now or in a later event. */
+  void startPrepare(byte[] sql, int offset, int length, Consumer<Statement> listener);
 
-  /** Like {@link #prepare}, but may call {@code listener}, or send an error, in a later event. */
-  default void startPrepare(byte[] sql, int offset, int length, Consumer<Statement> listener) {
-    listener.accept(prepare(sql, offset, length));
+  /**
+   * Returns whether MySQL interprets the statements. Their text then stays in the connection's
+   * character set, and an execution has {@link ClientConnection#getEncodedArguments}, beside which
+   * only numbers and short strings are decoded.
+   */
+  default boolean forwardsStatements() {
+    return false;
   }
 
   void useDatabase(String name);

@@ -81,7 +81,7 @@ class ConnectionMemoryTest {
             .toByteArray();
     HandshakeResponse response = HandshakeResponse.decode(new PacketReader(packet, packet.length));
 
-    assertThat(response.isConnectorJ()).isTrue();
+    assertThat(response.driver()).isEqualTo(Driver.CONNECTOR_J);
     assertThat(response.attributes().toString().length()).isLessThan(4096);
   }
 

@@ -53,6 +53,8 @@ final class ScriptedClient implements SessionHandler {
   final List<Object> executed = new ArrayList<>();
   ClientConnection connection;
   boolean sessionClosed;
+  boolean forwardsStatements;
+  byte[] encodedArguments;
   int rollbackCount;
   private final PacketAssembler assembler = new PacketAssembler();
   private final ByteBuf received = Unpooled.buffer();
@@ -187,13 +189,19 @@ final class ScriptedClient implements SessionHandler {
   }
 
   @Override
-  public Statement prepare(byte[] sql, int offset, int length) {
-    return new ScriptedStatement(length);
+  public boolean forwardsStatements() {
+    return forwardsStatements;
+  }
+
+  @Override
+  public void startPrepare(byte[] sql, int offset, int length, Consumer<Statement> listener) {
+    listener.accept(new ScriptedStatement(length));
   }
 
   @Override
   public void execute(Statement statement, Object[] arguments) {
     executed.addAll(Arrays.asList(arguments));
+    encodedArguments = connection.getEncodedArguments();
     connection.sendOk(0, 0);
   }
 

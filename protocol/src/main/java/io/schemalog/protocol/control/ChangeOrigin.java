@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 public record ChangeOrigin(@Nullable String rolloutId, @Nullable String gtid) {
   private static final ChangeOrigin NONE = new ChangeOrigin(null, null);
 
-  /** Without a GTID, this is the encoding of a nullable string, which release 0.3.0 reads. */
+  /** Without a GTID, this is the encoding of a nullable string, which release 0.3.0 stored. */
   public void encode(ByteWriter writer) {
     if (gtid == null) {
       writer.writeNullableString(rolloutId);

@@ -10,6 +10,7 @@ import io.schemalog.protocol.query.RequestId;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.Service;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,9 +75,44 @@ public sealed interface ControlRequest {
               GetDefinitionAtTime::encode,
               GetDefinitionAtTime::decode)
           .add(75, InspectTables.class, InspectTables::encode, InspectTables::decode)
+          .add(
+              80,
+              GetSettings.class,
+              (request, writer) -> writer.writeStrings(request.localTimes()),
+              reader -> new GetSettings(reader.readStrings()))
+          .add(
+              81,
+              ListDependents.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new ListDependents(reader.readStrings()))
+          .add(
+              82,
+              GetLineages.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new GetLineages(reader.readStrings()))
+          .add(83, AlignLineages.class, AlignLineages::encode, AlignLineages::decode)
+          .add(
+              85,
+              ReadTableTexts.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new ReadTableTexts(reader.readStrings()))
+          .add(
+              86,
+              HashTableTexts.class,
+              (request, writer) -> writer.writeString(request.afterName()),
+              reader -> new HashTableTexts(reader.readString()))
+          .add(87, TryStatements.class, TryStatements::encode, TryStatements::decode)
           .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
+          .add(
+              64,
+              InvalidateTable.class,
+              (request, writer) -> {
+                writer.writeString(request.changeId());
+                writer.writeString(request.table());
+              },
+              reader -> new InvalidateTable(reader.readString(), reader.readString()))
           .add(
               61,
               Resynchronize.class,
@@ -103,7 +139,7 @@ public sealed interface ControlRequest {
    */
   record DescribeAliasedTables() implements ControlRequest {}
 
-  /** Primary, from revision 1. Gets {@link ControlResponse.Versions}. */
+  /** Primary. Gets {@link ControlResponse.Versions}. */
   record DescribeVersions(List<String> tables) implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Tables} with all tables that it has applied. */
@@ -112,7 +148,7 @@ public sealed interface ControlRequest {
   /**
    * Primary. Gets {@link ControlResponse.ChangeOutcomes} once every change is saved or refused. The
    * changes continue if the connection closes. They run in order, up to the first that is refused;
-   * if they are only validated, or before revision 2, they are independent of each other.
+   * if they are only validated, they are independent of each other.
    *
    * @param epoch compared with the fence of each change's rollout; ignored outside a rollout
    * @param validateOnly logs nothing: a change that would be saved gets {@link
@@ -121,16 +157,17 @@ public sealed interface ControlRequest {
    *     MySQL, that is checked for a revert; for any other statement the sender has checked it, and
    *     other DDL is excluded.
    * @param encodedChanges encoded, so that the server can decode a large batch in slices
-   * @param deadlineNanos from revision 2, the reading of {@link GetClock} from which a change that
-   *     is not yet logged gets {@link ChangeOutcome.Absent}. A repetition of the request extends
-   *     it.
+   * @param deadlineNanos the reading of {@link GetClock} from which a change that is not yet logged
+   *     gets {@link ChangeOutcome.Absent}. A repetition of the request extends it.
+   * @param sessionVariables on MySQL, the values under which the statements run
    */
   record ApplySchemaChanges(
       long epoch,
       boolean validateOnly,
       boolean requiresExactValues,
       List<byte[]> encodedChanges,
-      long deadlineNanos)
+      long deadlineNanos,
+      Map<String, String> sessionVariables)
       implements ControlRequest {
     /** Creates a request without a deadline. */
     public ApplySchemaChanges(
@@ -138,7 +175,13 @@ public sealed interface ControlRequest {
         boolean validateOnly,
         boolean requiresExactValues,
         List<byte[]> encodedChanges) {
-      this(epoch, validateOnly, requiresExactValues, encodedChanges, RequestId.NO_DEADLINE);
+      this(
+          epoch,
+          validateOnly,
+          requiresExactValues,
+          encodedChanges,
+          RequestId.NO_DEADLINE,
+          Map.of());
     }
 
     /** Creates a request whose conversions may round stored values, as in MySQL. */
@@ -153,7 +196,12 @@ public sealed interface ControlRequest {
 
     public ApplySchemaChanges withDeadline(long nanos) {
       return new ApplySchemaChanges(
-          epoch, validateOnly, requiresExactValues, encodedChanges, nanos);
+          epoch, validateOnly, requiresExactValues, encodedChanges, nanos, sessionVariables);
+    }
+
+    public ApplySchemaChanges withSessionVariables(Map<String, String> variables) {
+      return new ApplySchemaChanges(
+          epoch, validateOnly, requiresExactValues, encodedChanges, deadlineNanos, variables);
     }
 
     public static byte[] encodeChange(SchemaChange change) {
@@ -167,9 +215,8 @@ public sealed interface ControlRequest {
       writer.writeBoolean(validateOnly);
       writer.writeBoolean(requiresExactValues);
       writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
-      if (deadlineNanos != RequestId.NO_DEADLINE) {
-        writer.writeLong(deadlineNanos);
-      }
+      writer.writeLong(deadlineNanos);
+      writer.writeMap(sessionVariables, (value, _) -> writer.writeString(value));
     }
 
     private static ApplySchemaChanges decode(ByteReader reader) {
@@ -178,7 +225,8 @@ public sealed interface ControlRequest {
           reader.readBoolean(),
           reader.readBoolean(),
           reader.readList(ByteReader::readBytes),
-          reader.remaining() == 0 ? RequestId.NO_DEADLINE : reader.readLong());
+          reader.readLong(),
+          reader.readMap(ByteReader::readString));
     }
   }
 
@@ -257,10 +305,10 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Any server, from revision 2. Gets {@link ControlResponse.Clock}. */
+  /** Any server. Gets {@link ControlResponse.Clock}. */
   record GetClock() implements ControlRequest {}
 
-  /** From revision 2. Gets {@link ControlResponse.Stall}. */
+  /** Gets {@link ControlResponse.Stall}. */
   record GetStall() implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Status}. */
@@ -315,35 +363,128 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary, from revision 2. Gets the {@link ControlResponse.Inspection} of {@code tables} on the
-   * MySQL primary.
+   * Primary. Gets the {@link ControlResponse.Inspection} of {@code tables} on the MySQL primary.
    *
    * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
-   * @param rolloutId if not null, the result instead has the tables that this rollout changed, with
-   *     those of their former omitted clauses that are still known
    */
   record InspectTables(
       List<String> tables,
       boolean waitsForHistory,
       List<String> conditions,
-      List<String> tracedTables,
-      @Nullable String rolloutId)
+      List<String> tracedTables)
       implements ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeStrings(tables);
       writer.writeBoolean(waitsForHistory);
       writer.writeStrings(conditions);
       writer.writeStrings(tracedTables);
-      writer.writeNullableString(rolloutId);
     }
 
     private static InspectTables decode(ByteReader reader) {
       return new InspectTables(
+          reader.readStrings(), reader.readBoolean(), reader.readStrings(), reader.readStrings());
+    }
+  }
+
+  /** Primary. Gets the {@link ControlResponse.Lineages} of {@code tables}. */
+  record GetLineages(List<String> tables) implements ControlRequest {}
+
+  /**
+   * Primary. Records that {@code tables} are the same on all shards. Gets {@link
+   * ControlResponse.Done}.
+   */
+  record AlignLineages(String rolloutId, List<Table> tables) implements ControlRequest {
+    /**
+     * One table, which is skipped unless its version has {@code expectedIndex}.
+     *
+     * @param nameKeys the first name key of its origin on each shard, which routers may have cached
+     */
+    public record Table(String name, long expectedIndex, List<Long> nameKeys) {}
+
+    public void encode(ByteWriter writer) {
+      writer.writeString(rolloutId);
+      writer.writeList(
+          tables,
+          (table, _) -> {
+            writer.writeString(table.name);
+            writer.writeVarLong(table.expectedIndex);
+            writer.writeList(table.nameKeys, (key, _) -> writer.writeLong(key));
+          });
+    }
+
+    public static AlignLineages decode(ByteReader reader) {
+      return new AlignLineages(
+          reader.readString(),
+          reader.readList(_ ->
+              new Table(
+                  reader.readString(),
+                  reader.readVarLong(),
+                  reader.readList(ByteReader::readLong))));
+    }
+  }
+
+  /** Primary. Is answered by the MySQL primary. */
+  sealed interface ServerQuery extends ControlRequest {}
+
+  /** Gets {@link ControlResponse.Settings}, with the offsets at {@code localTimes}. */
+  record GetSettings(List<String> localTimes) implements ServerQuery {}
+
+  /** Gets the {@link ControlResponse.Dependents} of {@code tables}. */
+  record ListDependents(List<String> tables) implements ServerQuery {}
+
+  /** Primary. Gets {@link ControlResponse.TableTexts} from the MySQL primary. */
+  sealed interface TextRequest extends ControlRequest {}
+
+  /** Asks for MySQL's {@code SHOW CREATE TABLE} of those {@code tables} that exist. */
+  record ReadTableTexts(List<String> tables) implements TextRequest {}
+
+  /** Asks for a hash of that text, for some of the first tables that follow {@code afterName}. */
+  record HashTableTexts(String afterName) implements TextRequest {}
+
+  /**
+   * Runs {@code statements} in a scratch database, and asks for the resulting {@code tables}.
+   *
+   * @param copiesTables whether they start from empty copies of the tables that they involve. If
+   *     not, they start from nothing, with {@code foreign_key_checks=0}.
+   * @param collation that of a new table that declares none
+   * @param variables empty, or the session variables of each statement
+   */
+  record TryStatements(
+      List<String> statements,
+      List<String> tables,
+      boolean copiesTables,
+      boolean allowsZeroDates,
+      @Nullable String collation,
+      List<Map<String, String>> variables)
+      implements TextRequest {
+    public TryStatements(
+        List<String> statements,
+        List<String> tables,
+        boolean copiesTables,
+        boolean allowsZeroDates,
+        @Nullable String collation) {
+      this(statements, tables, copiesTables, allowsZeroDates, collation, List.of());
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeStrings(statements);
+      writer.writeStrings(tables);
+      writer.writeBoolean(copiesTables);
+      writer.writeBoolean(allowsZeroDates);
+      writer.writeNullableString(collation);
+      writer.writeList(
+          variables,
+          (values, _) -> writer.writeMap(values, (value, _) -> writer.writeString(value)));
+    }
+
+    private static TryStatements decode(ByteReader reader) {
+      return new TryStatements(
+          reader.readStrings(),
           reader.readStrings(),
           reader.readBoolean(),
-          reader.readStrings(),
-          reader.readStrings(),
-          reader.readNullableString());
+          reader.readBoolean(),
+          reader.readNullableString(),
+          reader.readList(_ -> reader.readMap(ByteReader::readString)));
     }
   }
 
@@ -354,6 +495,12 @@ public sealed interface ControlRequest {
 
   /** Starts to read all definitions again, unless the shard has since {@code attachedIndex}. */
   record Resynchronize(long attachedIndex) implements SourceRequest {}
+
+  /**
+   * Starts to log that the rows of {@code table} have changed without events. Gets {@link
+   * ControlResponse.Done} instead once that change is saved.
+   */
+  record InvalidateTable(String changeId, String table) implements SourceRequest {}
 
   /** Any server. Gets {@link ControlResponse.Readers}. */
   record ListReaders() implements ControlRequest {}

@@ -4,12 +4,15 @@ import io.schemalog.catalog.DefinitionDictionary;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.StoredObject;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.RolloutArchive;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SavedChangeFormat;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.catalog.identity.TableIdentity;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
@@ -19,6 +22,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The response to a {@link ControlRequest}, whose variants say which responses they get. */
@@ -32,7 +36,16 @@ public sealed interface ControlResponse {
               Failed.class,
               (failed, writer) -> failed.error().encode(writer),
               reader -> new Failed(SqlException.decode(reader)))
+          .add(
+              85,
+              TableTexts.class,
+              (response, writer) ->
+                  writer.writeMap(response.texts(), (text, _) -> writer.writeString(text)),
+              reader -> new TableTexts(reader.readMap(ByteReader::readString)))
           .add(75, Inspection.class, Inspection::encode, Inspection::decode)
+          .add(80, Settings.class, Settings::encode, Settings::decode)
+          .add(81, Dependents.class, Dependents::encode, Dependents::decode)
+          .add(82, Lineages.class, Lineages::encode, Lineages::decode)
           .add(4, Tables.class, Tables::encode, Tables::decode)
           .add(
               5,
@@ -255,6 +268,82 @@ public sealed interface ControlResponse {
           reader.readMap(ByteReader::readString));
     }
   }
+
+  /**
+   * What a new session of the MySQL primary has.
+   *
+   * @param databaseCollation empty if the database does not exist
+   * @param offsetSeconds the time zone's offset from UTC at each requested local time
+   */
+  record Settings(
+      String databaseCollation, Map<String, String> variables, Map<String, Integer> offsetSeconds)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeString(databaseCollation);
+      writer.writeMap(variables, (value, _) -> writer.writeString(value));
+      writer.writeMap(offsetSeconds, (offset, _) -> writer.writeInt(offset));
+    }
+
+    private static Settings decode(ByteReader reader) {
+      return new Settings(
+          reader.readString(),
+          reader.readMap(ByteReader::readString),
+          reader.readMap(ByteReader::readInt));
+    }
+  }
+
+  /** {@code missingGrants} are the statements without which {@code objects} may be incomplete. */
+  record Dependents(List<StoredObject> objects, List<String> missingGrants)
+      implements ControlResponse {
+    private void encode(ByteWriter writer) {
+      writer.writeList(objects, StoredObject::encode);
+      writer.writeStrings(missingGrants);
+    }
+
+    private static Dependents decode(ByteReader reader) {
+      return new Dependents(reader.readList(StoredObject::decode), reader.readStrings());
+    }
+  }
+
+  /** The lineages of those requested tables that exist. */
+  record Lineages(Map<String, Table> tables) implements ControlResponse {
+    /** {@code formerNames} has the first name, and then the latest others. */
+    public record Table(long versionIndex, TableIdentity identity, List<String> formerNames) {}
+
+    /** Answers a {@link ControlRequest.GetLineages} for {@code names}. */
+    public static Lineages of(SchemaHistory history, TableLineages lineages, List<String> names) {
+      Map<String, Table> tables = new TreeMap<>();
+      for (String name : names) {
+        TableVersion version = history.findCurrent(name);
+        if (version != null) {
+          tables.put(
+              name,
+              new Table(
+                  version.index(), lineages.getIdentity(name), lineages.listFormerNames(name)));
+        }
+      }
+      return new Lineages(tables);
+    }
+
+    private void encode(ByteWriter writer) {
+      writer.writeMap(
+          tables,
+          (table, _) -> {
+            writer.writeVarLong(table.versionIndex);
+            table.identity.encode(writer);
+            writer.writeStrings(table.formerNames);
+          });
+    }
+
+    private static Lineages decode(ByteReader reader) {
+      return new Lineages(
+          reader.readMap(_ ->
+              new Table(reader.readVarLong(), TableIdentity.decode(reader), reader.readStrings())));
+    }
+  }
+
+  /** The answer to a {@link ControlRequest.TextRequest}, by table name. */
+  record TableTexts(Map<String, String> texts) implements ControlResponse {}
 
   record RolloutIds(List<String> ids) implements ControlResponse {}
 

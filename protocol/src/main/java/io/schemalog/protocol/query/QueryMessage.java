@@ -40,6 +40,11 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(8, CheckPrimary.class, (_, _) -> {}, _ -> new CheckPrimary())
           .add(9, Cancel.class, Cancel::encode, Cancel::decode)
           .add(10, GetClock.class, GetClock::encode, GetClock::decode)
+          .add(
+              11,
+              QueryRequest.Credit.class,
+              QueryRequest.Credit::encode,
+              QueryRequest.Credit::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)
@@ -51,6 +56,26 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
           .add(40, RequestTooOld.class, RequestTooOld::encode, RequestTooOld::decode)
           .add(41, Term.class, Term::encode, Term::decode)
           .add(42, Clock.class, Clock::encode, Clock::decode)
+          .add(
+              43,
+              QueryResponse.Chunk.class,
+              QueryResponse.Chunk::encode,
+              QueryResponse.Chunk::decode)
+          .add(
+              44,
+              QueryResponse.LastChunk.class,
+              QueryResponse.LastChunk::encode,
+              QueryResponse.LastChunk::decode)
+          .add(
+              45,
+              QueryResponse.DefinitionDiffers.class,
+              QueryResponse.DefinitionDiffers::encode,
+              QueryResponse.DefinitionDiffers::decode)
+          .add(
+              46,
+              QueryResponse.Unavailable.class,
+              QueryResponse.Unavailable::encode,
+              QueryResponse.Unavailable::decode)
           .add(
               70,
               QueryRequest.GetTableState.class,

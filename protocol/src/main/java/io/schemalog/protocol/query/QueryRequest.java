@@ -5,6 +5,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.NodeName;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A request on a query connection. Responses carry its correlation id and arrive in any order. */
@@ -16,23 +17,22 @@ public sealed interface QueryRequest extends QueryMessage {
   Duration TRANSACTION_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /**
-   * Runs one planned statement.
+   * Runs one statement, if each of its tables has the planned version.
    *
-   * @param fingerprint the definition that the plan is valid for
+   * @param tables every table that the statement names; exactly one for a stand-in
    * @param viewSchemaIndex the schema index of the view that the plan was built from
-   * @param minimumSchemaIndex the schema index that the server must have applied
-   * @param requestId required for an autocommit write, otherwise null
+   * @param requestId for a stand-in's autocommit write, otherwise null
    * @param transactionId {@link #AUTOCOMMIT}, or a number that is unique on this connection
    * @param beginsTransaction true for the first statement only, so that a lost transaction is never
    *     restarted unnoticed; if the guard refuses that statement, the transaction has not begun
+   * @param plan the part of the executor's payload that executions can share; opaque
+   * @param parameters the rest of the payload; opaque
    * @param reservedKeys each {@link QueryResponse.TableState#reservedKey} that the write relies on
    */
   record Execute(
       long correlationId,
-      String table,
-      Fingerprint fingerprint,
+      List<PlannedTable> tables,
       long viewSchemaIndex,
-      long minimumSchemaIndex,
       ReadMode readMode,
       @Nullable RequestId requestId,
       long transactionId,
@@ -41,84 +41,82 @@ public sealed interface QueryRequest extends QueryMessage {
       byte[] parameters,
       ShardKeyLimits reservedKeys)
       implements QueryRequest {
+    /** Returns the name of the first table. */
+    public String table() {
+      return tables.getFirst().name();
+    }
+
+    /** Returns the fingerprint of the first table. */
+    public Fingerprint fingerprint() {
+      return tables.getFirst().fingerprint();
+    }
+
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
-      writer.writeString(table);
-      fingerprint.encode(writer);
+      writer.writeVarInt(tables.size());
+      for (int index = 0; index < tables.size(); index++) {
+        tables.get(index).encode(writer);
+      }
       writer.writeVarLong(viewSchemaIndex);
-      writer.writeVarLong(minimumSchemaIndex);
       readMode.encode(writer);
       writer.writeNullable(requestId, RequestId::encode);
       writer.writeVarLong(transactionId);
       writer.writeBoolean(beginsTransaction);
       writer.writeBytes(plan);
       writer.writeBytes(parameters);
-      if (requestId != null) {
-        requestId.encodeDeadline(writer);
-      }
-      if (mayWrite(requestId, transactionId) && !reservedKeys.valuesByShard().isEmpty()) {
-        if (requestId != null && requestId.deadlineNanos() == RequestId.NO_DEADLINE) {
-          writer.writeLong(RequestId.NO_DEADLINE);
-        }
-        reservedKeys.encode(writer);
-      }
-    }
-
-    /** Only such a request has optional fields: in a datagram, the next message follows a read. */
-    private static boolean mayWrite(@Nullable RequestId requestId, long transactionId) {
-      return requestId != null || transactionId != AUTOCOMMIT;
+      writer.writeNullable(
+          reservedKeys.valuesByShard().isEmpty() ? null : reservedKeys, ShardKeyLimits::encode);
     }
 
     static Execute decode(ByteReader reader) {
-      long correlationId = reader.readVarLong();
-      String table = reader.readString();
-      Fingerprint fingerprint = Fingerprint.decode(reader);
-      long viewSchemaIndex = reader.readVarLong();
-      long minimumSchemaIndex = reader.readVarLong();
-      ReadMode readMode = ReadMode.decode(reader);
-      RequestId requestId = reader.readNullable(RequestId::decode);
-      long transactionId = reader.readVarLong();
-      boolean beginsTransaction = reader.readBoolean();
-      byte[] plan = reader.readBytes();
-      byte[] parameters = reader.readBytes();
-
       return new Execute(
-          correlationId,
-          table,
-          fingerprint,
-          viewSchemaIndex,
-          minimumSchemaIndex,
-          readMode,
-          requestId == null ? null : requestId.decodeDeadline(reader),
-          transactionId,
-          beginsTransaction,
-          plan,
-          parameters,
-          mayWrite(requestId, transactionId) && reader.remaining() > 0
-              ? ShardKeyLimits.decode(reader)
-              : ShardKeyLimits.NONE);
+          reader.readVarLong(),
+          reader.readList(PlannedTable::decode),
+          reader.readVarLong(),
+          ReadMode.decode(reader),
+          reader.readNullable(RequestId::decode),
+          reader.readVarLong(),
+          reader.readBoolean(),
+          reader.readBytes(),
+          reader.readBytes(),
+          reader.readBoolean() ? ShardKeyLimits.decode(reader) : ShardKeyLimits.NONE);
     }
   }
 
   /**
-   * Commits a transaction. It may be sent again on any connection, also to a new primary, which
-   * answers {@link QueryResponse.Written} if it was committed and {@link QueryResponse.RolledBack}
-   * if it never will be.
+   * Lets the server send {@code byteCount} more bytes of {@link QueryResponse.Chunk}s for a
+   * request. It has no response.
    */
-  record Commit(long correlationId, long transactionId, RequestId requestId)
+  record Credit(long correlationId, int byteCount) implements QueryRequest {
+    /** The credit with which each request starts. */
+    public static final int INITIAL_BYTES = 128 << 10;
+
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarInt(byteCount);
+    }
+
+    static Credit decode(ByteReader reader) {
+      return new Credit(reader.readVarLong(), reader.readVarInt());
+    }
+  }
+
+  /**
+   * Commits a transaction. With a {@code requestId}, it may be sent again on any connection, also
+   * to a new primary, which answers {@link QueryResponse.Written} if it was committed and {@link
+   * QueryResponse.RolledBack} if it never will be.
+   */
+  record Commit(long correlationId, long transactionId, @Nullable RequestId requestId)
       implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(transactionId);
-      requestId.encode(writer);
-      requestId.encodeDeadline(writer);
+      writer.writeNullable(requestId, RequestId::encode);
     }
 
     static Commit decode(ByteReader reader) {
       return new Commit(
-          reader.readVarLong(),
-          reader.readVarLong(),
-          RequestId.decode(reader).decodeDeadline(reader));
+          reader.readVarLong(), reader.readVarLong(), reader.readNullable(RequestId::decode));
     }
   }
 
@@ -138,7 +136,7 @@ public sealed interface QueryRequest extends QueryMessage {
 
   /**
    * The client got an error instead of a locking read's rows, so it still has their older values.
-   * It has no response. Since revision 2.
+   * It has no response.
    */
   record ResultLost(long transactionId) implements QueryRequest {
     void encode(ByteWriter writer) {
@@ -150,7 +148,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks a server for its term: a ping, or the witness of a {@link ReadMode#TERM_WITNESS} read. */
+  /** Asks a server for its term, as a ping. */
   record GetTerm(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -161,7 +159,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks a server for a {@link QueryResponse.Clock}. Since revision 2. */
+  /** Asks a server for a {@link QueryResponse.Clock}. */
   record GetClock(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -172,7 +170,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks the primary for a {@link QueryResponse.TableState}. Since revision 2. */
+  /** Asks the primary for a {@link QueryResponse.TableState}. */
   record GetTableState(long correlationId, String table) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -184,10 +182,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /**
-   * Ends an unfinished autocommit SELECT, and from revision 2 any statement that scans or waits for
-   * a lock. It has no response of its own. Since revision 1.
-   */
+  /** Asks to end an unfinished statement, which still gets its response. It has none of its own. */
   record Cancel(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -199,8 +194,8 @@ public sealed interface QueryRequest extends QueryMessage {
   }
 
   /**
-   * Sent at {@link #INTERVAL} while the connection may have transactions. After the first, a server
-   * rolls those back if the router falls silent. It has no response. Since revision 2.
+   * Sent at {@link #INTERVAL} while the connection may have transactions. A server rolls those back
+   * if the router falls silent. It has no response.
    */
   record KeepAlive() implements QueryRequest {
     public static final Duration INTERVAL = Duration.ofSeconds(2);

@@ -2,14 +2,17 @@ package io.schemalog.protocol.query;
 
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.codec.ByteChunks;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The outcome of a {@link QueryRequest}. Only {@link Written} reports an effect. An open
- * transaction survives every outcome except {@link RolledBack} and {@link NotPrimary}.
+ * The outcome of a {@link QueryRequest}. Only {@link Written} and {@link LastChunk} report an
+ * effect. An open transaction survives every outcome except {@link RolledBack} and {@link
+ * NotPrimary}.
  */
 public sealed interface QueryResponse extends QueryMessage {
   long correlationId();
@@ -25,7 +28,7 @@ public sealed interface QueryResponse extends QueryMessage {
    *
    * @param term the server's term when it read the rows
    * @param content {@code rowCount} length-prefixed rows in the row codec
-   * @param table from revision 2, the table that was read, if its creation is known
+   * @param table the table that was read, if its creation is known
    */
   record Rows(
       long correlationId,
@@ -34,8 +37,6 @@ public sealed interface QueryResponse extends QueryMessage {
       ByteChunks content,
       @Nullable TableIdentity table)
       implements QueryResponse {
-    /** In place of the row count, announces a {@link TableIdentity} before it. */
-    private static final int IDENTITY_MARKER = Integer.MAX_VALUE;
 
     public Rows(long correlationId, long term, int rowCount, byte[] rows) {
       this(correlationId, term, rowCount, ByteChunks.wrap(rows), null);
@@ -49,10 +50,7 @@ public sealed interface QueryResponse extends QueryMessage {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(term);
-      if (table != null) {
-        writer.writeVarInt(IDENTITY_MARKER);
-        table.encode(writer);
-      }
+      writer.writeNullable(table, TableIdentity::encode);
       writer.writeVarInt(rowCount);
       writer.writeTrailer(content);
     }
@@ -60,12 +58,8 @@ public sealed interface QueryResponse extends QueryMessage {
     static Rows decode(ByteReader reader) {
       long correlationId = reader.readVarLong();
       long term = reader.readVarLong();
+      TableIdentity table = reader.readNullable(TableIdentity::decode);
       int rowCount = reader.readVarInt();
-      TableIdentity table = null;
-      if (rowCount == IDENTITY_MARKER) {
-        table = TableIdentity.decode(reader);
-        rowCount = reader.readVarInt();
-      }
       return new Rows(correlationId, term, rowCount, ByteChunks.wrap(reader.readBytes()), table);
     }
   }
@@ -73,9 +67,9 @@ public sealed interface QueryResponse extends QueryMessage {
   /**
    * The result of a write or a commit. Outside a transaction, the write survives a failover.
    *
-   * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change, or 0
-   *     before revision 2. The log keeps this field, so the count survives a failover.
-   * @param isMatchOnly from revision 2: {@code affectedRows} is positive, but no row has changed
+   * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change. The
+   *     log keeps this field, so the count survives a failover.
+   * @param isMatchOnly {@code affectedRows} is positive, but no row has changed
    */
   record Written(long correlationId, long affectedRows, long lastInsertId, boolean isMatchOnly)
       implements QueryResponse {
@@ -87,17 +81,85 @@ public sealed interface QueryResponse extends QueryMessage {
       writer.writeVarLong(correlationId);
       writer.writeVarLong(affectedRows);
       writer.writeVarLong(lastInsertId);
-      if (isMatchOnly) {
-        writer.writeBoolean(true);
-      }
+      writer.writeBoolean(isMatchOnly);
     }
 
     static Written decode(ByteReader reader) {
       return new Written(
-          reader.readVarLong(),
-          reader.readVarLong(),
-          reader.readVarLong(),
-          reader.remaining() > 0 && reader.readBoolean());
+          reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), reader.readBoolean());
+    }
+  }
+
+  /**
+   * A part of a reply in the executor's own format, and the only response that others follow.
+   *
+   * <p>MySQL's format is the packets, with their headers, that answer the client's statement under
+   * {@code CLIENT_DEPRECATE_EOF} and without session tracking: an OK packet, an error, or one
+   * result set. A chunk may end at any byte. The router rewrites sequence ids and status flags.
+   */
+  record Chunk(long correlationId, byte[] content) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeBytes(content);
+    }
+
+    static Chunk decode(ByteReader reader) {
+      return new Chunk(reader.readVarLong(), reader.readBytes());
+    }
+  }
+
+  /**
+   * Ends a reply, which may be the database's own error, and is all of a short one. It needs no
+   * credit, and contains the whole last packet.
+   *
+   * @param isTransactionOpen whether the request's transaction exists after the statement
+   */
+  record LastChunk(long correlationId, byte[] content, boolean isTransactionOpen)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeBytes(content);
+      writer.writeBoolean(isTransactionOpen);
+    }
+
+    static LastChunk decode(ByteReader reader) {
+      return new LastChunk(reader.readVarLong(), reader.readBytes(), reader.readBoolean());
+    }
+  }
+
+  /**
+   * The database has another version of {@code table} than the planned one. The statement had no
+   * effect, and a transaction that it was to begin has not begun.
+   *
+   * @param definition what the executor found, or null if the table does not exist
+   */
+  record DefinitionDiffers(long correlationId, String table, @Nullable TableDefinition definition)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(table);
+      writer.writeNullable(definition, TableDefinition::encode);
+    }
+
+    static DefinitionDiffers decode(ByteReader reader) {
+      return new DefinitionDiffers(
+          reader.readVarLong(), reader.readString(), reader.readNullable(TableDefinition::decode));
+    }
+  }
+
+  /**
+   * The executor has no database server that may run the statement now. The statement had no
+   * effect, and a transaction that it was to begin has not begun. The router tries the shard's
+   * other executors, and repeats that until {@code query_timeout}.
+   */
+  record Unavailable(long correlationId, String reason) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(reason);
+    }
+
+    static Unavailable decode(ByteReader reader) {
+      return new Unavailable(reader.readVarLong(), reader.readString());
     }
   }
 
@@ -187,8 +249,7 @@ public sealed interface QueryResponse extends QueryMessage {
 
   /**
    * The write had no effect, because it stores AUTO_INCREMENT values that other shards might
-   * generate. The router repeats it with {@link QueryRequest.Execute#reservedKeys}. Since revision
-   * 2.
+   * generate. The router repeats it with {@link QueryRequest.Execute#reservedKeys}.
    */
   record UnconfirmedKeys(long correlationId, ShardKeyLimits highestKeys) implements QueryResponse {
     void encode(ByteWriter writer) {

@@ -13,12 +13,7 @@ public enum ReadMode {
   REPLICA(0),
   /** The primary answers after a majority has confirmed that it still leads. */
   READ_INDEX(1),
-  /**
-   * The primary returns rows at once, with its term. They are linearizable only if another server,
-   * asked after the statement arrived at the router, reports the same term. The primary confirms
-   * every outcome other than rows itself. Only routers of 0.3.0 send it.
-   */
-  TERM_WITNESS(2),
+
   /** As {@link #READ_INDEX}, in a transaction in which each plain SELECT has its own snapshot. */
   READ_COMMITTED(3),
   /**
@@ -44,7 +39,7 @@ public enum ReadMode {
     return switch (tag) {
       case 0 -> REPLICA;
       case 1 -> READ_INDEX;
-      case 2 -> TERM_WITNESS;
+
       case 3 -> READ_COMMITTED;
       case 4 -> QUORUM;
       default -> throw new MalformedDataException("unknown read mode " + tag);

@@ -16,7 +16,7 @@ import io.schemalog.codec.ByteWriter;
  * @param term the term in which the sender believes the receiver to be the primary
  * @param firstTerm the term of the earliest attempt with an unknown outcome, or 0 if there is none
  * @param deadlineNanos the reading of the receiver's {@link QueryResponse.Clock} from which it must
- *     not log the write. Since revision 2, at the end of the request.
+ *     not log the write.
  */
 public record RequestId(
     long sessionId,
@@ -35,22 +35,13 @@ public record RequestId(
     return new RequestId(sessionId, sequence, lowWatermark, term, firstTerm, nanos);
   }
 
-  void encodeDeadline(ByteWriter writer) {
-    if (deadlineNanos != NO_DEADLINE) {
-      writer.writeLong(deadlineNanos);
-    }
-  }
-
-  RequestId decodeDeadline(ByteReader reader) {
-    return reader.remaining() == 0 ? this : withDeadline(reader.readLong());
-  }
-
   void encode(ByteWriter writer) {
     writer.writeLong(sessionId);
     writer.writeVarLong(sequence);
     writer.writeVarLong(sequence - lowWatermark);
     writer.writeVarLong(term);
     writer.writeVarLong(firstTerm);
+    writer.writeLong(deadlineNanos);
   }
 
   static RequestId decode(ByteReader reader) {
@@ -61,6 +52,7 @@ public record RequestId(
         sequence,
         sequence - reader.readVarLong(),
         reader.readVarLong(),
-        reader.readVarLong());
+        reader.readVarLong(),
+        reader.readLong());
   }
 }

@@ -12,10 +12,7 @@ public final class BatchCompression {
   /** Smaller batches have too little repetition. */
   static final int MIN_RECORD_BYTES = 1 << 10;
 
-  /**
-   * Bounds the event loop's time for one batch to about half a millisecond. It is also the most
-   * that a reader of protocol revision 0 accepts.
-   */
+  /** Bounds the event loop's time for one batch to about half a millisecond. */
   public static final int MAX_LIVE_RECORD_BYTES = 32 << 10;
 
   static final int MAX_RECORD_BYTES = 256 << 10;

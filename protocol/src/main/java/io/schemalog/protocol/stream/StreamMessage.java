@@ -11,9 +11,7 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +38,24 @@ public sealed interface StreamMessage {
           .add(14, CompressedBatch.class, CompressedBatch::encode, CompressedBatch::decode)
           .add(15, ReadClock.class, (_, _) -> {}, _ -> new ReadClock())
           .add(16, Clock.class, Clock::encode, Clock::decode)
+          .add(60, AwaitEnd.class, (_, _) -> {}, _ -> new AwaitEnd())
+          .add(
+              61,
+              EndRefused.class,
+              (message, writer) -> writer.writeString(message.reason()),
+              reader -> new EndRefused(reader.readString()))
+          .add(
+              30,
+              Claim.class,
+              (message, writer) -> message.claim().encode(writer),
+              reader -> new Claim(ReaderClaim.decode(reader)))
+          .add(
+              31,
+              Claimed.class,
+              (message, writer) -> writer.writeVarLong(message.index()),
+              reader -> new Claimed(reader.readVarLong()))
+          .add(32, HoldClaim.class, HoldClaim::encode, HoldClaim::decode)
+          .add(33, Fenced.class, (_, _) -> {}, _ -> new Fenced())
           .add(17, LogEnd.class, LogEnd::encode, LogEnd::decode)
           .add(
               20,
@@ -56,10 +72,21 @@ public sealed interface StreamMessage {
               LocateCommit.class,
               (message, writer) -> writer.writeLong(message.timeMillis()),
               reader -> new LocateCommit(reader.readLong()))
-          .add(90, DescribeReader.class, DescribeReader::encode, DescribeReader::decode)
-          .add(91, ReaderDescription.class, ReaderDescription::encode, ReaderDescription::decode)
-          .add(107, ListTables.class, ListTables::encode, ListTables::decode)
-          .add(108, TableList.class, TableList::encode, TableList::decode)
+          .add(
+              52,
+              AmbiguousTime.class,
+              (message, writer) -> writer.writeString(message.reason()),
+              reader -> new AmbiguousTime(reader.readString()))
+          .add(
+              90,
+              ConnectorCall.class,
+              (message, writer) -> ConnectorRequest.CODEC.encode(message.request(), writer),
+              reader -> new ConnectorCall(ConnectorRequest.CODEC.decode(reader)))
+          .add(
+              91,
+              ConnectorReply.class,
+              (message, writer) -> ConnectorResponse.CODEC.encode(message.response(), writer),
+              reader -> new ConnectorReply(ConnectorResponse.CODEC.decode(reader)))
           .build();
 
   Protocol<StreamMessage> PROTOCOL = new Protocol<>(Service.STREAM, CODEC);
@@ -73,6 +100,36 @@ public sealed interface StreamMessage {
   /** Asks the primary for the time by which it stamps entries. Answered by {@link Clock}. */
   record ReadClock() implements Request {}
 
+  /**
+   * Like {@link ReadClock}, but answered only once the log has what an external database has
+   * replicated by now. {@link Heartbeat}s may precede the answer.
+   */
+  record AwaitEnd() implements Request {}
+
+  /** Ends an {@link AwaitEnd} that cannot succeed until an operator acts. */
+  record EndRefused(String reason) implements Response {}
+
+  /** Asks the leader to log that this run has the reader's name, and ends the connection. */
+  record Claim(ReaderClaim claim) implements Request {}
+
+  /** The claim is the committed entry at {@code index}. */
+  record Claimed(long index) implements Response {}
+
+  /** Precedes a {@link Subscribe}, which then ends with {@link Fenced} at a later claim. */
+  record HoldClaim(ReaderClaim claim, long index) implements Request {
+    private void encode(ByteWriter writer) {
+      claim.encode(writer);
+      writer.writeVarLong(index);
+    }
+
+    private static HoldClaim decode(ByteReader reader) {
+      return new HoldClaim(ReaderClaim.decode(reader), reader.readVarLong());
+    }
+  }
+
+  /** Another run has claimed the reader's name. No event after that claim has been sent. */
+  record Fenced() implements Response {}
+
   /** Answers {@link ReadClock}. */
   record Clock(long epochMicros) implements Response {
     private void encode(ByteWriter writer) {
@@ -84,7 +141,10 @@ public sealed interface StreamMessage {
     }
   }
 
-  /** Asks the primary for the end of the log, and for the last position before a time if given. */
+  /**
+   * Asks the primary for the end of the log, and for its commit index at {@code timeMillis} if
+   * given. That is a moment which the reader has derived from a {@link Clock} on this connection.
+   */
   record Locate(@Nullable Long timeMillis) implements Request {
     private void encode(ByteWriter writer) {
       writer.writeNullable(timeMillis, (time, output) -> output.writeLong(time));
@@ -95,101 +155,14 @@ public sealed interface StreamMessage {
     }
   }
 
-  /**
-   * Like {@link Locate}, but by MySQL's commit times on a shard that follows it. From revision 2 of
-   * the protocol.
-   */
+  /** Like {@link Locate}, for a time that a user named. On MySQL it means commit times. */
   record LocateCommit(long timeMillis) implements Request {}
 
-  /**
-   * Asks the primary what a change of options means for the reader {@code name}, which has consumed
-   * the log through {@code index}. From revision 2 of the protocol.
-   *
-   * @param startMillis the time from which it has read the log, or null if it began with a snapshot
-   */
-  record DescribeReader(String name, long index, TableFilter newFilter, @Nullable Long startMillis)
-      implements Request {
-    private void encode(ByteWriter writer) {
-      writer.writeString(name);
-      writer.writeVarLong(index);
-      newFilter.encode(writer);
-      writer.writeNullable(startMillis, (millis, output) -> output.writeLong(millis));
-    }
+  /** Asks the leader for a {@link ConnectorReply}. Another call may follow that. */
+  record ConnectorCall(ConnectorRequest request) implements Request {}
 
-    private static DescribeReader decode(ByteReader reader) {
-      return new DescribeReader(
-          reader.readString(),
-          reader.readVarLong(),
-          TableFilter.decode(reader),
-          reader.readNullable(ByteReader::readLong));
-    }
-  }
-
-  /**
-   * Answers {@link DescribeReader}.
-   *
-   * @param filter that of the reader's stored record, or null without one
-   * @param aliasedTables the tables in which a column has two names at the index
-   * @param aliasedKeyTables those in which it is a column of the primary key
-   * @param formerNames the latest that the new filter's tables have lost between the reader's start
-   *     and the index, oldest first
-   */
-  record ReaderDescription(
-      @Nullable TableFilter filter,
-      List<String> aliasedTables,
-      List<String> aliasedKeyTables,
-      List<FormerName> formerNames)
-      implements Response {
-    private void encode(ByteWriter writer) {
-      writer.writeNullable(filter, TableFilter::encode);
-      writer.writeStrings(aliasedTables);
-      writer.writeStrings(aliasedKeyTables);
-      writer.writeList(formerNames, FormerName::encode);
-    }
-
-    private static ReaderDescription decode(ByteReader reader) {
-      return new ReaderDescription(
-          reader.readNullable(TableFilter::decode),
-          reader.readStrings(),
-          reader.readStrings(),
-          reader.readList(FormerName::decode));
-    }
-  }
-
-  /**
-   * Asks the primary for the tables of {@code filter} at the retained index nearest to {@code
-   * index}. From revision 2 of the protocol.
-   */
-  record ListTables(TableFilter filter, long index) implements Request {
-    private void encode(ByteWriter writer) {
-      filter.encode(writer);
-      writer.writeVarLong(index);
-    }
-
-    private static ListTables decode(ByteReader reader) {
-      return new ListTables(TableFilter.decode(reader), reader.readVarLong());
-    }
-  }
-
-  /** Answers {@link ListTables}. */
-  record TableList(Map<String, Fingerprint> fingerprints) implements Response {
-    private void encode(ByteWriter writer) {
-      writer.writeList(
-          fingerprints.entrySet(),
-          (entry, output) -> {
-            output.writeString(entry.getKey());
-            entry.getValue().encode(output);
-          });
-    }
-
-    private static TableList decode(ByteReader reader) {
-      Map<String, Fingerprint> fingerprints = new HashMap<>();
-      for (int remaining = reader.readLength(); remaining > 0; remaining--) {
-        fingerprints.put(reader.readString(), Fingerprint.decode(reader));
-      }
-      return new TableList(fingerprints);
-    }
-  }
+  /** Answers {@link ConnectorCall}. */
+  record ConnectorReply(ConnectorResponse response) implements Response {}
 
   /** Where a subscription starts. */
   enum Origin {
@@ -389,8 +362,8 @@ public sealed interface StreamMessage {
   }
 
   /**
-   * Accompanies the batches of a reader that is behind, from revision 1 of the protocol. Before
-   * {@link Subscribed}, it says that the shard is stopped and no event follows.
+   * Accompanies the batches of a reader that is behind. Before {@link Subscribed}, it says that the
+   * shard is stopped and no event follows.
    */
   record LogEnd(long index) implements Response {
     private void encode(ByteWriter writer) {
@@ -405,7 +378,7 @@ public sealed interface StreamMessage {
   /** Precedes {@link Subscribed} if selected tables of MySQL have cascading foreign keys there. */
   record CascadingTables(List<String> names) implements Response {}
 
-  /** Ends a subscription whose snapshot no server can give, from revision 2 of the protocol. */
+  /** Ends a subscription whose snapshot no server can give. */
   record SnapshotRefused(String reason) implements Response {}
 
   /** The snapshot is complete. Further batches come from the log. */
@@ -435,6 +408,9 @@ public sealed interface StreamMessage {
       return new Pruned(LogPosition.decode(reader));
     }
   }
+
+  /** The shard's clock has skipped or repeated the time that the reader asked to locate. */
+  record AmbiguousTime(String reason) implements Response {}
 
   /** The position is provably not in this shard's log. */
   record Foreign(String reason) implements Response {

@@ -79,17 +79,6 @@ public sealed interface StreamRecord {
     return writer.finish();
   }
 
-  /** Returns the concatenated records in {@code bytes} for a reader without {@link Committed}. */
-  static byte[] unwrapAll(byte[] bytes) {
-    // Plain rows are of a stand-in server or a snapshot.
-    if (bytes.length == 0 || bytes[0] == ROWS_TAG) {
-      return bytes;
-    }
-    ByteWriter writer = new ByteWriter(bytes.length);
-    decodeAll(bytes).forEach(record -> CODEC.encode(unwrapRecord(record), writer));
-    return writer.finish();
-  }
-
   /** Visits the fingerprints of the concatenated records in order, without decoding their rows. */
   static void forEachFingerprint(
       byte[] bytes, Consumer<Fingerprint> visitor, Consumer<Ddl> ddlVisitor) {
@@ -201,7 +190,7 @@ public sealed interface StreamRecord {
     }
   }
 
-  /** A record of MySQL with its commit time. Needs protocol revision 2. */
+  /** A record of MySQL with its commit time. */
   record Committed(StreamRecord content, long commitMillis) implements StreamRecord {
     @Override
     public LogPosition position() {

@@ -98,6 +98,15 @@ public final class TableFilter {
     return globs.contains(table);
   }
 
+  /** Returns true only if this filter selects every name that {@code glob} matches. */
+  public boolean includesGlob(String glob) {
+    // A wildcard of glob is matched as a character, which ? must not do for a sequence.
+    return globs.contains(glob)
+        || wildcardGlobs.stream()
+            .filter(own -> !own.contains("?") || !glob.contains("*"))
+            .anyMatch(own -> WildcardSyntax.GLOB.matches(own, glob));
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeStrings(globs);
   }

@@ -60,6 +60,8 @@ class StreamMessageTest {
             new Batch(2, MARK, records.toByteArray()),
             new StreamMessage.CompressedBatch(2, MARK, 7, new byte[3]),
             new StreamMessage.ReadClock(),
+            new StreamMessage.AwaitEnd(),
+            new StreamMessage.EndRefused("reason"),
             new StreamMessage.Clock(10),
             new Credit(8, 9, 10),
             new FetchDefinitions(List.of(FINGERPRINT)),

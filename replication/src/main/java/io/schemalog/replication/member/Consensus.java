@@ -1,35 +1,23 @@
 package io.schemalog.replication.member;
 
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
-import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.message.PeerMessage;
-import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
-import io.schemalog.replication.message.PeerMessage.NotRestored;
-import io.schemalog.replication.message.PeerMessage.RaftMessage;
-import io.schemalog.replication.message.PeerMessage.Uptime;
-import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftHost;
 import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.MemberFile;
-import io.schemalog.replication.storage.RestoreMarker;
 import io.schemalog.replication.storage.SegmentLog;
-import java.time.Instant;
-import java.util.BitSet;
 import java.util.stream.IntStream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Connects a {@link RaftNode} to the member's files and peers, and fences. Event loop only. */
 final class Consensus implements RaftHost, Peers {
-  private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
   private static final long UNKNOWN = Long.MAX_VALUE;
 
   private final MemberConfig config;
@@ -38,17 +26,6 @@ final class Consensus implements RaftHost, Peers {
   private final SegmentLog log;
   private final Checkpointer checkpointer;
 
-  /** The peers whose logs have entries from after the restore of this one. */
-  private final BitSet laterPeers = new BitSet();
-
-  /** The peers that have sent {@link NotRestored}. */
-  private final BitSet restoredPeers = new BitSet();
-
-  /** The peers that have sent {@link CopyNotice}. */
-  private final BitSet copiedPeers = new BitSet();
-
-  private final UnrestoredPeers unrestoredPeers = new UnrestoredPeers();
-  private final long startMillis;
   private RaftNode raft;
   private boolean replayLimited;
   private ReplicatedLog.Rebuild rebuild = new ReplicatedLog.Rebuild(() -> false, () -> {});
@@ -67,12 +44,6 @@ final class Consensus implements RaftHost, Peers {
     this.memberFile = memberFile;
     this.log = log;
     this.checkpointer = checkpointer;
-    startMillis = environment.monotonicMillis();
-    RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker != null && marker.isBehind(log.lastIndex(), log.lastTerm())) {
-      // Release 0.4.0 has continued the restored log, and does not know the marker.
-      memberFile.deleteRestoreMarker();
-    }
     raft = createRaftNode();
   }
 
@@ -98,12 +69,6 @@ final class Consensus implements RaftHost, Peers {
     }
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
       memberFile.deleteCreationFlag();
-    }
-    if (!raft.isRecovering()) {
-      memberFile.clearCopyFlag();
-    }
-    if (raft.leaderMember() != NO_MEMBER) {
-      memberFile.deleteRestoreMarker();
     }
   }
 
@@ -199,12 +164,7 @@ final class Consensus implements RaftHost, Peers {
 
   @Override
   public void saveTerm(long term) {
-    if (areAllDisksCopies()) {
-      // The copies may be current, as after a move to other disks, so routers must not exit.
-      memberFile.saveContinuedTerm(term);
-    } else {
-      memberFile.saveTerm(term);
-    }
+    memberFile.saveTerm(term);
   }
 
   /**
@@ -218,36 +178,6 @@ final class Consensus implements RaftHost, Peers {
             .anyMatch(member -> memberFile.generations().get(member) == 0);
   }
 
-  /**
-   * All members recover after a restore, so no election is won without this one. A single peer with
-   * later entries is refused whatever the clock of the restore was.
-   */
-  @Override
-  public boolean admitCandidate(int candidate, long incarnation, VoteRequest request) {
-    RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker == null || !marker.isBehind(request.lastIndex(), request.lastTerm())) {
-      return true;
-    }
-    laterPeers.set(candidate, request.lastTerm() >= marker.startTerm());
-    if (laterPeers.cardinality() == MEMBER_COUNT - 1) {
-      return true; // Both peers have continued after the restore, so this disk is an old copy.
-    }
-    LOG.warn("Member {} has entries after the restored backup, and gets no vote", candidate);
-    if (request.lastTerm() < marker.startTerm()) {
-      send(candidate, new NotRestored(incarnation, /* isCertain= */ false));
-    }
-    return false;
-  }
-
-  @Override
-  public boolean mayDiscardTerm(long term, long peerTerm) {
-    RestoreMarker marker = memberFile.findRestoreMarker();
-    return marker != null
-        && unrestoredPeers.hasPeerRecoveredSinceRestore()
-        && term == marker.startTerm()
-        && peerTerm >= marker.lastTerm() + RestoreMarker.TERM_GAP;
-  }
-
   void setRebuild(ReplicatedLog.Rebuild newRebuild) {
     rebuild = newRebuild;
   }
@@ -255,82 +185,6 @@ final class Consensus implements RaftHost, Peers {
   @Override
   public ReplicatedLog.Rebuild getRebuild() {
     return rebuild;
-  }
-
-  @Override
-  public void prepareVote() {
-    memberFile.deleteRestoreMarker();
-  }
-
-  void receive(int sender, long incarnation, RaftMessage message) {
-    RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker != null
-        && unrestoredPeers.checkSender(marker, sender, incarnation, message, !raft.isProbing())) {
-      LOG.warn("Member {} ran through the restore of this member, and is told to exit", sender);
-      // Any other reply would let this peer, which ran through the restore, win a later term.
-      send(sender, new NotRestored(incarnation, /* isCertain= */ true));
-    } else {
-      if (message instanceof PeerMessage.Probe
-          && !raft.isRecovering()
-          && memberFile.generations().get(config.member()) > 0) {
-        // Every restore fences generation 0.
-        send(sender, new Uptime(monotonicMillis() - startMillis));
-      }
-      if (message instanceof PeerMessage.Probe && memberFile.isCopy()) {
-        send(sender, new CopyNotice());
-      }
-      raft.receive(sender, incarnation, message);
-    }
-  }
-
-  void onUptime(int sender, long incarnation, Uptime uptime) {
-    RestoreMarker marker = memberFile.findRestoreMarker();
-    if (marker != null) {
-      unrestoredPeers.addUptime(
-          sender,
-          incarnation,
-          uptime.millis(),
-          monotonicMillis() - startMillis,
-          marker.time(),
-          environment.readMachineTime());
-    }
-  }
-
-  void onCopyNotice(int sender) {
-    copiedPeers.set(sender);
-  }
-
-  @Override
-  public long computeTermAfterCopy(long term) {
-    return areAllDisksCopies()
-        ? RestoreMarker.computeStartTerm(
-            term, Instant.ofEpochMilli(wallClockMillis()), environment.random())
-        : ReplicatedLog.NO_TERM;
-  }
-
-  private boolean areAllDisksCopies() {
-    return memberFile.isCopy() && copiedPeers.cardinality() == MEMBER_COUNT - 1;
-  }
-
-  long getLastJumpTerm() {
-    return memberFile.getLastJumpTerm();
-  }
-
-  /** One uncertain notice may come from an old or late disk, which must not stop the other two. */
-  void onNotRestored(int sender, NotRestored notice) {
-    if (notice.recipientIncarnation() == raft.incarnation()) {
-      if (notice.isCertain()) {
-        throw new IllegalStateException(
-            "a restore has discarded this log on member "
-                + sender
-                + "; restore the same backup here, or move the data directory aside");
-      }
-      restoredPeers.set(sender);
-    }
-    if (restoredPeers.cardinality() == MEMBER_COUNT - 1) {
-      throw new IllegalStateException(
-          "both peers were restored from a backup that ends before this log; restore the same backup here, or move the data directory aside");
-    }
   }
 
   @Override

@@ -7,7 +7,6 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
-import io.schemalog.replication.TimeLookup;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.BackfillReply;
@@ -15,13 +14,10 @@ import io.schemalog.replication.message.PeerMessage.BackfillRequest;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import io.schemalog.replication.message.PeerMessage.ClockMessage;
-import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
-import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
-import io.schemalog.replication.message.PeerMessage.Uptime;
 import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
@@ -55,8 +51,6 @@ public final class Member implements ReplicatedLog {
   private final Scrubber scrubber;
   private final PrimaryRequests requests;
   private final LogTailReader tailReader;
-  private final CommitTimes commitTimes;
-  private final long startIndex;
   private final ProgressTimer syncProgress = new ProgressTimer();
   private final ProgressTimer commitProgress = new ProgressTimer();
   private final ProgressTimer applyProgressInCheckpoint = new ProgressTimer();
@@ -93,8 +87,6 @@ public final class Member implements ReplicatedLog {
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
     requests = new PrimaryRequests(runtime);
     tailReader = new LogTailReader(log);
-    startIndex = log.lastIndex();
-    commitTimes = new CommitTimes(environment::wallClockMillis, environment::monotonicMillis);
   }
 
   public void start(StateMachine newStateMachine) {
@@ -310,24 +302,8 @@ public final class Member implements ReplicatedLog {
   }
 
   @Override
-  public long getClockCorrectionMillis() {
-    return runtime.environment.getClockCorrectionMillis();
-  }
-
-  @Override
-  public TimeLookup createTimeLookup(long timeMillis) {
-    return new TimeLookup(
-        reader(),
-        timeMillis,
-        commitTimes.findIndexBefore(timeMillis),
-        commitTimes.isUnambiguous(timeMillis),
-        commitTimes.hasSkipped(timeMillis),
-        startIndex);
-  }
-
-  @Override
-  public long getLastJumpTerm() {
-    return consensus.getLastJumpTerm();
+  public long readClockMillis() {
+    return runtime.environment.wallClockMillis();
   }
 
   @Override
@@ -366,16 +342,13 @@ public final class Member implements ReplicatedLog {
   private void dispatch(Envelope envelope) {
     int sender = envelope.sender();
     switch (envelope.message()) {
-      case RaftMessage message -> consensus.receive(sender, envelope.incarnation(), message);
+      case RaftMessage message -> consensus.raft().receive(sender, envelope.incarnation(), message);
       case CheckpointRequest request -> transfer.onRequest(sender, request);
       case CheckpointChunk chunk -> transfer.onChunk(sender, chunk);
       case RepairRequest request -> repair.onRequest(sender, request);
       case RepairReply reply -> repair.onReply(sender, reply);
       case BackfillRequest request -> backfill.onRequest(sender, request);
       case BackfillReply reply -> backfill.onReply(sender, reply);
-      case NotRestored notice -> consensus.onNotRestored(sender, notice);
-      case Uptime uptime -> consensus.onUptime(sender, envelope.incarnation(), uptime);
-      case CopyNotice _ -> consensus.onCopyNotice(sender);
       case Hello _, ClockMessage _ -> {}
     }
     // Other handlers of this event loop iteration must not see a role that has just ended.
@@ -391,7 +364,6 @@ public final class Member implements ReplicatedLog {
     RaftNode raft = consensus.raft();
     consensus.advance();
     startSync(raft.asLeader());
-    commitTimes.addSample(raft.commitIndex(), log.lastTimestampMillis());
     updateRole(stateMachine);
     long deadlineMillis = MemberRuntime.NO_DEADLINE;
     if (!checkpointer.isRestorePending()) {

@@ -1,7 +1,6 @@
 package io.schemalog.replication.member;
 
 import io.schemalog.replication.message.Envelope;
-import io.schemalog.replication.storage.MachineTime;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -11,22 +10,12 @@ public interface MemberEnvironment {
 
   long wallClockMillis();
 
-  /** Returns what {@link #wallClockMillis} adds to the machine's clock. */
-  default long getClockCorrectionMillis() {
-    return 0;
-  }
-
   /**
    * Returns whether {@link #wallClockMillis} is in doubt for a moment, so that proposals should
    * wait.
    */
   default boolean isClockUncertain() {
     return false;
-  }
-
-  /** Reads the machine's own clocks, without {@link #getClockCorrectionMillis}. */
-  default MachineTime readMachineTime() {
-    return MachineTime.readClocks();
   }
 
   /** Returns a generator whose sequence differs after every start. Used on the event loop. */

@@ -21,10 +21,8 @@ import io.schemalog.replication.message.PeerMessage.ClockRequest;
 import io.schemalog.replication.message.PeerMessage.ClockStepNotice;
 import io.schemalog.replication.message.PeerMessage.ContactProbe;
 import io.schemalog.replication.message.PeerMessage.ContactReply;
-import io.schemalog.replication.message.PeerMessage.CopyNotice;
 import io.schemalog.replication.message.PeerMessage.DelayNotice;
 import io.schemalog.replication.message.PeerMessage.Hello;
-import io.schemalog.replication.message.PeerMessage.NotRestored;
 import io.schemalog.replication.message.PeerMessage.Ping;
 import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
@@ -32,7 +30,6 @@ import io.schemalog.replication.message.PeerMessage.RebuildNotice;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
-import io.schemalog.replication.message.PeerMessage.Uptime;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
 import java.util.ArrayList;
@@ -124,8 +121,11 @@ final class EnvelopeCodec implements Codec<Envelope> {
           .add(
               9,
               TimeoutNow.class,
-              (request, writer) -> writer.writeVarLong(request.term()),
-              reader -> new TimeoutNow(readNumber(reader)))
+              (request, writer) -> {
+                writer.writeVarLong(request.term());
+                writer.writeBoolean(request.keepsRole());
+              },
+              reader -> new TimeoutNow(readNumber(reader), reader.readBoolean()))
           .add(
               10,
               CheckpointRequest.class,
@@ -174,19 +174,6 @@ final class EnvelopeCodec implements Codec<Envelope> {
           .add(14, Ping.class, (_, _) -> {}, _ -> new Ping())
           .add(15, DelayNotice.class, (_, _) -> {}, _ -> new DelayNotice())
           .add(
-              16,
-              NotRestored.class,
-              (notice, writer) -> {
-                writer.writeLong(notice.recipientIncarnation());
-                writer.writeBoolean(notice.isCertain());
-              },
-              reader -> new NotRestored(reader.readLong(), reader.readBoolean()))
-          .add(
-              110,
-              Uptime.class,
-              (uptime, writer) -> writer.writeVarLong(uptime.millis()),
-              reader -> new Uptime(readNumber(reader)))
-          .add(
               17,
               BackfillRequest.class,
               (request, writer) -> {
@@ -228,7 +215,6 @@ final class EnvelopeCodec implements Codec<Envelope> {
                       readNumber(reader),
                       readNumber(reader),
                       reader.readBoolean()))
-          .add(111, CopyNotice.class, (_, _) -> {}, _ -> new CopyNotice())
           .add(112, ClockStepNotice.class, (_, _) -> {}, _ -> new ClockStepNotice())
           .add(72, RebuildNotice.class, (_, _) -> {}, _ -> new RebuildNotice())
           .add(

@@ -18,14 +18,6 @@ public record Generations(int first, int second, int third) {
     };
   }
 
-  /** Returns generations that fence the current one of {@code member}. */
-  public Generations incrementMember(int member) {
-    return new Generations(
-        first + (member == 0 ? 1 : 0),
-        second + (member == 1 ? 1 : 0),
-        third + (member == 2 ? 1 : 0));
-  }
-
   /** Returns the higher generation of each member. */
   public Generations merge(Generations other) {
     return new Generations(

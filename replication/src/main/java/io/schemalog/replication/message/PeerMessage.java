@@ -15,22 +15,6 @@ public sealed interface PeerMessage {
         || this instanceof RepairRequest;
   }
 
-  /** Returns the protocol revision that a recipient needs to decode this message. */
-  default int getRequiredRevision() {
-    return this instanceof NotRestored
-            || this instanceof Uptime
-            || this instanceof CopyNotice
-            || this instanceof BackfillRequest
-            || this instanceof BackfillReply
-            || this instanceof ApplyLagNotice
-            || this instanceof ClockMessage
-            || this instanceof RebuildNotice
-            || this instanceof ContactProbe
-            || this instanceof ContactReply
-        ? 2
-        : 0;
-  }
-
   /** Has no effect beyond the fields of its {@link Envelope}. */
   record Hello() implements PeerMessage {}
 
@@ -135,8 +119,13 @@ public sealed interface PeerMessage {
   record AppendRejected(long term, long previousIndex, long hintIndex, long hintTerm)
       implements RaftMessage {}
 
-  /** Tells the target of a leadership transfer to start an election without a pre-vote. */
-  record TimeoutNow(long term) implements RaftMessage {}
+  /**
+   * Tells the target of a leadership transfer to start an election without a pre-vote.
+   *
+   * @param keepsRole false if the target has a backlog and was not requested by name, so that it
+   *     passes the role on if the other follower catches up first
+   */
+  record TimeoutNow(long term, boolean keepsRole) implements RaftMessage {}
 
   /**
    * Asks for a chunk of a checkpoint whose index is at least {@code minimumIndex}. The reply starts
@@ -153,17 +142,6 @@ public sealed interface PeerMessage {
 
   /** Answers a {@link RepairRequest}; {@code entries} is empty if the sender lacks that entry. */
   record RepairReply(long index, long term, List<LogEntry> entries) implements PeerMessage {}
-
-  /** Stops a candidate whose log has entries that the sender's restore has discarded. */
-  record NotRestored(long recipientIncarnation, boolean isCertain) implements PeerMessage {}
-
-  /** Precedes the {@link ProbeReply} of a recovered member whose generation is above 0. */
-  record Uptime(long millis) implements PeerMessage {}
-
-  /**
-   * Precedes the {@link ProbeReply} of a member that has not recovered since its files were copied.
-   */
-  record CopyNotice() implements PeerMessage {}
 
   /**
    * Asks for the entries from {@code firstIndex} through {@code lastIndex}, which are of {@code

@@ -19,8 +19,8 @@ final class Election {
   enum Outcome {
     UNDECIDED,
     PRE_VOTE_WON,
-    /** All three members have restarted, perhaps from old copies of their disks. */
-    PRE_VOTE_WON_AFTER_RESTART,
+    /** The election depends on members that have restarted, perhaps from old disks. */
+    PRE_VOTE_WON_UNANIMOUSLY,
     VOTE_WON
   }
 
@@ -45,7 +45,6 @@ final class Election {
   private Phase phase = Phase.IDLE;
   private int votedFor = NO_MEMBER;
   private int firstGranter = NO_MEMBER;
-  private boolean isFirstGranterRecovering;
   private long deadlineMillis;
   private int remainingFastAttempts;
   private boolean liveLeader;
@@ -123,7 +122,6 @@ final class Election {
 
   /** Campaigns in the current term, which the caller has just entered. */
   void startVote() {
-    context.host.prepareVote();
     votedFor = context.self;
     restartTimer();
     requestVotes(Phase.VOTE);
@@ -131,10 +129,7 @@ final class Election {
 
   void answerVoteRequest(int candidate, long incarnation, VoteRequest request) {
     int comparison = compareWithOwnLog(request);
-    boolean eligible =
-        comparison >= 0
-            && (request.lastIndex() > 0 || context.host.mayCreateLog())
-            && context.host.admitCandidate(candidate, incarnation, request);
+    boolean eligible = comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
     boolean granted =
         request.preVote()
             ? decidePreVote(candidate, request, eligible, comparison)
@@ -161,16 +156,13 @@ final class Election {
     boolean unanimous = firstGranter != NO_MEMBER && firstGranter != voter;
     if (!majority && !unanimous) {
       firstGranter = voter;
-      isFirstGranterRecovering = reply.recovering();
       return Outcome.UNDECIDED;
     }
     phase = Phase.IDLE;
     if (!reply.preVote()) {
       return Outcome.VOTE_WON;
     }
-    return context.recovering && reply.recovering() && isFirstGranterRecovering
-        ? Outcome.PRE_VOTE_WON_AFTER_RESTART
-        : Outcome.PRE_VOTE_WON;
+    return majority ? Outcome.PRE_VOTE_WON : Outcome.PRE_VOTE_WON_UNANIMOUSLY;
   }
 
   private boolean decidePreVote(
@@ -200,7 +192,6 @@ final class Election {
       return false;
     }
     if (eligible && (votedFor == NO_MEMBER || votedFor == candidate)) {
-      context.host.prepareVote();
       votedFor = candidate;
       phase = Phase.IDLE;
       restartTimer(context.getVoterTimeoutMillis());

@@ -141,8 +141,8 @@ final class Follower {
   }
 
   /**
-   * Pruned entries cannot be compared, but terms never decrease along a log. A restore continues in
-   * a higher term than the entries that it discards, which an old disk may still have.
+   * Pruned entries cannot be compared, but terms never decrease along a log. This disk may have
+   * entries that a rollback of all disks has discarded.
    */
   private void requireSameHistory(long index, long term) {
     long baseIndex = log.baseIndex();
@@ -159,7 +159,7 @@ final class Follower {
               + context.term
               + " contradicts committed entry "
               + index
-              + "; if this data directory is from before a restore, move it aside");
+              + "; if this data directory is from before a rollback of all disks, move it aside");
     }
   }
 }

@@ -41,7 +41,7 @@ public final class Leader {
   private final FollowerProgress[] followers = new FollowerProgress[MEMBER_COUNT];
   private final long firstIndex;
   private final HedgeTimer hedgeTimer;
-  private final boolean electedByTransfer;
+  private final boolean keepsRoleWithBacklog;
 
   /** Times how long committed entries take to reach this member's own disk. */
   private final ApplyLag syncLag;
@@ -64,8 +64,8 @@ public final class Leader {
 
   private long backlogDeadlineMillis = NO_DEADLINE;
 
-  Leader(RaftContext context, boolean electedByTransfer) {
-    this.electedByTransfer = electedByTransfer;
+  Leader(RaftContext context, boolean keepsRoleWithBacklog) {
+    this.keepsRoleWithBacklog = keepsRoleWithBacklog;
     this.context = context;
     this.log = context.log;
     syncLag = new ApplyLag(3 * context.settings.electionTimeoutMillis());
@@ -353,7 +353,7 @@ public final class Leader {
    * time to report theirs. A leader that its predecessor chose keeps its role.
    */
   private boolean hasBacklogTimedOut() {
-    if (electedByTransfer
+    if (keepsRoleWithBacklog
         || context.appliedIndex >= firstIndex
         || context.commitIndex < firstIndex
         || !context.applyLag.isLagging()) {
@@ -397,7 +397,8 @@ public final class Leader {
     for (int peer : context.peers) {
       if (isAcceptableSuccessor(peer) && followers[peer].acknowledgedIndex == log.lastIndex()) {
         nextTimeoutNowMillis = context.nowMillis() + context.getTermStartTimeoutMillis();
-        context.host.send(peer, new TimeoutNow(context.term));
+        boolean keepsRole = (transferring && transferTarget == peer) || canServeAtOnce(peer);
+        context.host.send(peer, new TimeoutNow(context.term, keepsRole));
         return;
       }
     }

@@ -39,8 +39,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RaftNode {
 
-  /** Far below the gap by which routers recognize a restore. */
-  private static final int MAX_SKIPPED_TERMS = 1000;
+  /**
+   * Two continuations of one log share a term with a probability of 1 in this. Terms stay below
+   * 2^53, and so exact as doubles, for about 260,000 unanimous elections.
+   */
+  public static final long TERM_STEP_RANGE = 1L << 36;
 
   private final RaftContext context;
   private final Election election;
@@ -48,7 +51,6 @@ public final class RaftNode {
   private final TermProbe probe;
   private final ContactTracker contacts;
   private boolean probing = true;
-  private boolean hasSkippedTerms;
 
   /** Exists once a leader of the current term has been heard. */
   private @Nullable Follower follower;
@@ -58,7 +60,7 @@ public final class RaftNode {
   private long followerRebuildEndMillis = Long.MIN_VALUE;
   private long rebuildWaitEndMillis = Long.MIN_VALUE;
 
-  /** The last term in which a leader asked this node to campaign. */
+  /** The last term in which a leader asked this node to campaign, and to keep the role. */
   private long transferTerm = NO_TERM;
 
   /**
@@ -95,10 +97,6 @@ public final class RaftNode {
 
   public long commitIndex() {
     return context.commitIndex;
-  }
-
-  public boolean isProbing() {
-    return probing;
   }
 
   public boolean isRecovering() {
@@ -215,7 +213,7 @@ public final class RaftNode {
       }
       case TimeoutNow request -> {
         if (adoptTerm(request.term()) && follower != null) {
-          transferTerm = context.term + 1;
+          transferTerm = request.keepsRole() ? context.term + 1 : NO_TERM;
           onElectionOutcome(Election.Outcome.PRE_VOTE_WON);
         }
       }
@@ -341,11 +339,7 @@ public final class RaftNode {
       return;
     }
     adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
-    if (probe.recordReply(sender, reply.term())) {
-      if (probe.getHigherTerm() < context.term
-          && context.host.mayDiscardTerm(context.term, probe.getLowerTerm())) {
-        context.enterTerm(probe.getHigherTerm());
-      }
+    if (probe.recordReply(sender)) {
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
@@ -384,19 +378,17 @@ public final class RaftNode {
         adoptTerm(context.term + 1);
         election.startVote();
       }
-      case PRE_VOTE_WON_AFTER_RESTART -> {
-        // A lost continuation of this log may have used the next terms. The incarnation is random.
-        boolean skipsTerms = context.log.lastIndex() > 0 && !hasSkippedTerms;
-        hasSkippedTerms = true;
-        long nextTerm =
-            context.term + 1 + (skipsTerms ? context.incarnation % MAX_SKIPPED_TERMS : 0);
-        adoptTerm(Math.max(nextTerm, context.host.computeTermAfterCopy(context.term)));
+      case PRE_VOTE_WON_UNANIMOUSLY -> {
+        // The first election on new, restored or rolled back disks is unanimous. A lost
+        // continuation of the log may have used the next terms, and its positions must stay unique.
+        // The incarnation is random.
+        adoptTerm(context.term + 1 + context.incarnation % TERM_STEP_RANGE);
         election.startVote();
       }
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
         context.recovering = false;
-        leader = new Leader(context, /* electedByTransfer= */ transferTerm == context.term);
+        leader = new Leader(context, /* keepsRoleWithBacklog= */ transferTerm == context.term);
       }
     }
   }

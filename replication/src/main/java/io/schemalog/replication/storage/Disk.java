@@ -24,11 +24,6 @@ public interface Disk extends AutoCloseable {
 
   void syncDirectory();
 
-  /** Returns a number that a rename of the file keeps and a copy changes, or 0 if there is none. */
-  default long readFileIdentity(String name) {
-    return 0;
-  }
-
   @Override
   default void close() {}
 

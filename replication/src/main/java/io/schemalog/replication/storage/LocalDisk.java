@@ -11,9 +11,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,27 +97,6 @@ public final class LocalDisk implements Disk {
   @Override
   public void syncDirectory() {
     perform("sync", directory, () -> DurableDirectories.syncDirectory(directory));
-  }
-
-  /** Uses the birth time, since inode numbers are reused, and chown alters the change time. */
-  @Override
-  public long readFileIdentity(String name) {
-    Path path = directory.resolve(name);
-    try {
-      return hasBirthTimes()
-          ? Files.readAttributes(path, BasicFileAttributes.class)
-              .creationTime()
-              .to(TimeUnit.NANOSECONDS)
-          : 0;
-    } catch (IOException e) {
-      throw wrapFailure("stat", path, e);
-    }
-  }
-
-  /** Java substitutes the modification time on a file system that stores no birth time. */
-  private boolean hasBirthTimes() throws IOException {
-    BasicFileAttributes attributes = Files.readAttributes(directory, BasicFileAttributes.class);
-    return !attributes.creationTime().equals(attributes.lastModifiedTime());
   }
 
   @Override

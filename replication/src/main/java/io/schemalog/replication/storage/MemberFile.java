@@ -3,7 +3,7 @@ package io.schemalog.replication.storage;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.message.Generations;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,23 +21,13 @@ public final class MemberFile {
   private static final String TEMPORARY_NAME = "member.tmp";
   private static final int FORMAT_VERSION = 1;
   private static final int TERM_OFFSET = 2 + Long.BYTES;
-  private static final long UNKNOWN_IDENTITY = 0;
-
-  /** Matches no file, so that a copy is still recognized after a restart. */
-  private static final long COPY_IDENTITY = -1;
-
-  /** More than an election adds to the term. */
-  private static final long MIN_TERM_JUMP = RestoreMarker.TERM_GAP / 10;
 
   private final Disk disk;
   private final long logId;
   private final int member;
   private long term;
-  private long lastJumpTerm;
-  private boolean isCopy;
   private Generations generations;
   private boolean creationFlag;
-  private @Nullable RestoreMarker restoreMarker;
 
   /**
    * Reads or creates the file.
@@ -50,7 +40,6 @@ public final class MemberFile {
     this.member = member;
     generations = configuredGenerations;
     creationFlag = disk.listFiles().contains(CREATION_FLAG_NAME);
-    restoreMarker = RestoreMarker.find(disk);
     byte[] content = disk.readFile(FILE_NAME);
     ByteReader reader = Checksums.unseal(content);
     if (reader != null) {
@@ -62,15 +51,14 @@ public final class MemberFile {
     save();
   }
 
-  /** Returns the term in which the data of {@code disk} was last used, or 0 if that is unknown. */
-  public static long readUsedTerm(Disk disk) {
-    RestoreMarker marker = RestoreMarker.find(disk);
+  /** Returns the term that {@code disk} has saved, unless the file is missing or damaged. */
+  public static OptionalLong readTerm(Disk disk) {
     ByteReader reader = Checksums.unseal(disk.readFile(FILE_NAME));
-    if (marker != null || reader == null) {
-      return marker == null ? 0 : marker.discardedTerm();
+    if (reader == null) {
+      return OptionalLong.empty();
     }
     var _ = reader.skip(TERM_OFFSET);
-    return reader.readLong();
+    return OptionalLong.of(reader.readLong());
   }
 
   public long term() {
@@ -85,32 +73,7 @@ public final class MemberFile {
     return creationFlag;
   }
 
-  /** Returns the term since which only elections have changed this member's term. */
-  public long getLastJumpTerm() {
-    return lastJumpTerm;
-  }
-
-  /** Returns whether the file is a copy of one that a member wrote, so that the log may be old. */
-  public boolean isCopy() {
-    return isCopy;
-  }
-
-  public void clearCopyFlag() {
-    if (isCopy) {
-      isCopy = false;
-      save();
-    }
-  }
-
   public void saveTerm(long newTerm) {
-    if (newTerm < term || newTerm - term >= MIN_TERM_JUMP) {
-      lastJumpTerm = newTerm;
-    }
-    saveContinuedTerm(newTerm);
-  }
-
-  /** Saves a term that is known not to be a restore's, however high it is. */
-  public void saveContinuedTerm(long newTerm) {
     term = newTerm;
     save();
   }
@@ -126,18 +89,6 @@ public final class MemberFile {
     creationFlag = false;
   }
 
-  public @Nullable RestoreMarker findRestoreMarker() {
-    return restoreMarker;
-  }
-
-  public void deleteRestoreMarker() {
-    if (restoreMarker != null) {
-      disk.delete(restoreMarker.getFileName());
-      disk.syncDirectory();
-      restoreMarker = null;
-    }
-  }
-
   private void decode(ByteReader reader) {
     Checksums.requireVersion(reader.readByte(), FORMAT_VERSION, FILE_NAME);
     long storedLogId = reader.readLong();
@@ -151,20 +102,11 @@ public final class MemberFile {
     Generations stored = Generations.decode(reader);
     if (stored.get(member) < generations.get(member)) {
       throw new IllegalStateException(
-          "the data directory belongs to generation %d, which generation %d has replaced; repeat an interrupted restore, or move the directory aside"
+          "the data directory belongs to generation %d, which generation %d has replaced; move the directory aside"
               .formatted(stored.get(member), generations.get(member)));
     }
     generations = generations.merge(stored);
-    lastJumpTerm = term;
-    // Releases before 0.4.1 neither write nor read these fields.
-    if (reader.remaining() > 0) {
-      lastJumpTerm = reader.readLong();
-      long identity = reader.readLong();
-      isCopy =
-          restoreMarker == null
-              && identity != UNKNOWN_IDENTITY
-              && identity != disk.readFileIdentity(FILE_NAME);
-    }
+    // Release 0.4.1 wrote two more fields, which have no use.
   }
 
   private void save() {
@@ -174,10 +116,8 @@ public final class MemberFile {
     writer.writeByte(member);
     writer.writeLong(term);
     generations.encode(writer);
-    writer.writeLong(lastJumpTerm);
+    Checksums.seal(writer);
     try (DiskFile file = disk.createFile(TEMPORARY_NAME)) {
-      writer.writeLong(isCopy ? COPY_IDENTITY : disk.readFileIdentity(TEMPORARY_NAME));
-      Checksums.seal(writer);
       file.write(0, writer.array(), 0, writer.size());
       file.sync();
     }

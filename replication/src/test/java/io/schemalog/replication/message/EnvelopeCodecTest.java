@@ -39,16 +39,13 @@ final class EnvelopeCodecTest {
           new PeerMessage.ClockRequest(-1),
           new PeerMessage.ClockReply(-1, 2),
           new AppendRejected(1, 2, 3, 4),
-          new TimeoutNow(1),
+          new TimeoutNow(1, true),
           new CheckpointRequest(1, 2, 3),
           new CheckpointChunk(1, 2, 3, new byte[] {4}),
           new RepairRequest(1, 2),
           new RepairReply(4, 2, ENTRIES),
-          new PeerMessage.NotRestored(1, true),
-          new PeerMessage.Uptime(1),
           new PeerMessage.BackfillRequest(1, 2, 3),
           new PeerMessage.BackfillReply(1, ENTRIES),
-          new PeerMessage.CopyNotice(),
           new PeerMessage.ClockStepNotice());
 
   @Test

@@ -7,9 +7,6 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogTail;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.message.PeerMessage;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** When a shard gets a new primary, in simulated time on a reliable network. */
@@ -28,23 +25,6 @@ final class ElectionTest extends ScriptedScenario {
               () -> replica.member().onPeerDisconnected(primary.memberIndex())));
       assertThat(measureMillisUntilCommit()).isLessThan(TIMEOUT / 2);
     });
-  }
-
-  /** Each seed restarts the same history, as if from plain copies of the disks. */
-  @Test
-  void restartsOfAllMembersChooseDifferentTerms() {
-    Set<Long> terms = new HashSet<>();
-    runScenario(
-        20,
-        () -> {
-          List<SimulatedProcess> stopped = List.copyOf(simulation.processes());
-          long term = primary.member().term();
-          stopped.forEach(simulation::removeProcess);
-          List<SimulatedProcess> started = stopped.stream().map(this::startAgain).toList();
-          simulation.runUntil("a new term", () -> started.getFirst().member().term() > term);
-          terms.add(started.getFirst().member().term());
-        });
-    assertThat(terms).hasSizeGreaterThan(15);
   }
 
   /** The first to campaign may be refused because the other has yet to see its own close. */

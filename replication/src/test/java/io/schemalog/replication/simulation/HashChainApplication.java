@@ -39,6 +39,11 @@ final class HashChainApplication implements Application, Invariant {
     blockedProcesses.add(process);
   }
 
+  void unblockApply(SimulatedProcess process) {
+    blockedProcesses.remove(process);
+    process.execute(process.member()::resumeApply);
+  }
+
   void stopPruning() {
     prunePercent = 0;
   }

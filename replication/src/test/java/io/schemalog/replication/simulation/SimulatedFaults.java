@@ -91,6 +91,12 @@ final class SimulatedFaults {
         new Generations(index == 0 ? next : 0, index == 1 ? next : 0, index == 2 ? next : 0));
   }
 
+  /** Also ends the replaced processes, so that only the disks remain. */
+  void cutAllPower() {
+    machines.forEach(machine -> crash(machine, true));
+    simulation.processes().forEach(simulation::removeProcess);
+  }
+
   Machine getMachine(int memberIndex) {
     return machines.get(memberIndex);
   }

@@ -6,7 +6,6 @@ import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.storage.Disk;
-import io.schemalog.replication.storage.MachineTime;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -121,14 +120,14 @@ public final class SimulatedProcess implements MemberEnvironment {
     return WALL_CLOCK_ORIGIN_MILLIS + monotonicMillis() + clockSkewMillis;
   }
 
-  @Override
-  public MachineTime readMachineTime() {
-    return new MachineTime(wallClockMillis(), 1, simulation.scheduler().nowMillis());
+  /** Returns the term of an entry that this process has applied, also if it is pruned. */
+  public long getCommittedTerm(long index) {
+    return simulation.getCommittedTerm(index);
   }
 
   @Override
   public RandomGenerator random() {
-    return simulation.random();
+    return simulation.getMemberRandom();
   }
 
   @Override

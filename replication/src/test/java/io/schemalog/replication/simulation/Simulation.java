@@ -44,6 +44,7 @@ public final class Simulation {
   private final ReplicationSettings settings;
   private final SimulatedFaults faults;
   private List<SimulatedProcess> processes = List.of();
+  private RandomGenerator memberRandom;
   private Conditions conditions;
   private Application application;
   private boolean proposing = true;
@@ -51,6 +52,7 @@ public final class Simulation {
   public Simulation(long seed) {
     this.seed = seed;
     random = new SplittableRandom(seed);
+    memberRandom = random;
     conditions = Conditions.draw(random);
     // Sizes are tiny, so that a short run seals, prunes, evicts and transfers many times.
     settings =
@@ -165,6 +167,19 @@ public final class Simulation {
     faults.stop();
     scheduleClient(10);
     runUntil("the first commits", () -> committedIndex() > 5 && hasConverged());
+  }
+
+  long getCommittedTerm(long index) {
+    return history.getEntry(index).term();
+  }
+
+  RandomGenerator getMemberRandom() {
+    return memberRandom;
+  }
+
+  /** Replaces the generator of the members from now on. */
+  void setMemberRandom(RandomGenerator generator) {
+    memberRandom = generator;
   }
 
   ReplicationSettings settings() {

@@ -111,6 +111,26 @@ final class SlowMemberTest extends ScriptedScenario {
   }
 
   @Test
+  void roleFollowsTheFirstReplicaToCatchUpIfBothHadABacklogAtTheHandover() {
+    runScenario(() -> {
+      Member member = delayOneReplica();
+      SimulatedProcess lagging =
+          replicas.stream()
+              .filter(replica -> replica.member().equals(member))
+              .findFirst()
+              .orElseThrow();
+      application.blockApply(lagging);
+      runFor(3 * TIMEOUT);
+      primary.member().transferLeadership(NO_MEMBER, _ -> {});
+      runFor(TIMEOUT / 2);
+      simulation.removeProcess(primary);
+      application.unblockApply(lagging);
+      runFor(10 * TIMEOUT);
+      assertThat(member.role()).isEqualTo(Role.PRIMARY);
+    });
+  }
+
+  @Test
   void electedReplicaWithABacklogHandsItsRoleOver() {
     runScenario(() -> {
       Member current = delayOneReplica();

@@ -32,16 +32,4 @@ final class MemberFileTest {
     assertThatThrownBy(() -> new MemberFile(disk, 7, 0, new Generations(1, 0, 0)))
         .hasMessageContaining("generation 1 has replaced");
   }
-
-  @Test
-  void lastJumpSurvivesElectionsAndRestarts() {
-    SimulatedDisk restarted = new SimulatedDisk();
-    Generations generations = new Generations(0, 0, 0);
-    for (long skip = 0; skip < 300_000; skip += 1000) {
-      new MemberFile(restarted, 7, 0, generations).saveTerm(RestoreMarker.TERM_GAP + skip);
-    }
-
-    assertThat(new MemberFile(restarted, 7, 0, generations).getLastJumpTerm())
-        .isEqualTo(RestoreMarker.TERM_GAP);
-  }
 }

@@ -21,7 +21,7 @@ final class Admission {
   static final Duration MAX_WAIT = Duration.ofMillis(750);
 
   private final EventLoop loop;
-  private final Queue<RoutedStatement> waiting = new ArrayDeque<>();
+  private final Queue<AdmittedStatement> waiting = new ArrayDeque<>();
   private final Runnable endIterationTask = this::endIteration;
   private final Runnable startWaitingTask = this::startWaitingStatements;
   private int callCount;
@@ -32,7 +32,7 @@ final class Admission {
   }
 
   /** Starts {@code statement}, now or after those that arrived before it, or refuses it. */
-  void admit(RoutedStatement statement) {
+  void admit(AdmittedStatement statement) {
     if (waiting.isEmpty() && callCount < MAX_CALLS_PER_ITERATION) {
       statement.start();
     } else {
@@ -68,9 +68,9 @@ final class Admission {
     long oldestNanos = loop.nanoTime() - MAX_WAIT.toNanos();
     try {
       while (hasBacklog() && callCount < MAX_CALLS_PER_ITERATION) {
-        RoutedStatement statement = waiting.remove();
+        AdmittedStatement statement = waiting.remove();
         if (statement.getStartNanos() - oldestNanos < 0) {
-          statement.accept(new Outcome.Failed(RoutingErrors.createShed()));
+          statement.shed();
         } else {
           statement.runGuarded(statement::start);
         }

@@ -1,8 +1,8 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.QueryPlan;
 import org.jspecify.annotations.Nullable;

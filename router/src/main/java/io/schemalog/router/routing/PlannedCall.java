@@ -9,6 +9,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanCost;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
@@ -214,10 +215,8 @@ abstract class PlannedCall extends ShardCall {
       boolean beginsTransaction) {
     return new QueryRequest.Execute(
         correlationId,
-        part.query().getTableName(),
-        fingerprint,
+        List.of(new PlannedTable(part.query().getTableName(), fingerprint, minimumSchemaIndex)),
         viewSchemaIndex,
-        minimumSchemaIndex,
         mode,
         requestId,
         transactionId,
@@ -251,11 +250,7 @@ abstract class PlannedCall extends ShardCall {
 
   private void catchUp(long schemaIndex) {
     if (++replanCount > MAX_REPLAN_COUNT) {
-      fail(
-          new SqlException(
-              SqlError.SCHEMA_MISMATCH,
-              "Table '%s' changed %d times on shard %d during the statement"
-                  .formatted(part.query().getTableName(), MAX_REPLAN_COUNT, shard.getNumber())));
+      fail(RoutingErrors.createTooManyChanges(part.query().getTableName(), shard.getNumber()));
       return;
     }
     suspendUntil(

@@ -5,6 +5,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
@@ -105,10 +106,33 @@ public final class QueryRouter {
     return statement::interrupt;
   }
 
+  /**
+   * Runs {@code query} on the MySQL shard that {@code placement} gives.
+   *
+   * @return an action that ends the statement with error 1317, unless it is too late for that
+   */
+  public Runnable forward(
+      PlacementRouter placement,
+      ForwardedQuery query,
+      QueryOptions options,
+      ForwardedQuery.Receiver receiver) {
+    ForwardedStatement statement =
+        new ForwardedStatement(this, placement, query, options, receiver);
+    admit(statement, options.transaction());
+    return statement::interrupt;
+  }
+
+  /** Begins a transaction on MySQL, whose isolation level is part of its statements' settings. */
+  public Transaction beginForwardedTransaction() {
+    return new Transaction(() -> ++lastTransactionId, ReadMode.READ_INDEX, /* isForwarded= */ true);
+  }
+
   /** Begins a transaction, which is REPEATABLE READ unless {@code isReadCommitted}. */
   public Transaction beginTransaction(boolean isReadCommitted) {
     return new Transaction(
-        () -> ++lastTransactionId, isReadCommitted ? ReadMode.READ_COMMITTED : ReadMode.READ_INDEX);
+        () -> ++lastTransactionId,
+        isReadCommitted ? ReadMode.READ_COMMITTED : ReadMode.READ_INDEX,
+        /* isForwarded= */ false);
   }
 
   public void commit(Transaction transaction, Consumer<Outcome> listener) {
@@ -135,6 +159,10 @@ public final class QueryRouter {
     } else {
       scheduleTick();
       long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
+      if (transaction.isForwarded()) {
+        new ForwardedCommit(written.getFirst(), deadlineNanos, countingListener).start();
+        return;
+      }
       WriteGatherer gatherer =
           new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, countingListener);
       for (int index = 0; index < written.size(); index++) {
@@ -275,7 +303,7 @@ public final class QueryRouter {
   }
 
   /** A transaction that has reached a shard never waits, since finishing it releases its locks. */
-  private void admit(RoutedStatement statement, @Nullable Transaction transaction) {
+  private void admit(AdmittedStatement statement, @Nullable Transaction transaction) {
     if (transaction == null || transaction.getShards().isEmpty()) {
       admission.admit(statement);
     } else {

@@ -274,9 +274,7 @@ final class ReadCall extends PlannedCall {
 
   /** Starts a {@link ReadMode#QUORUM} read, and returns whether both replicas could take it. */
   private boolean askBothReplicas(boolean bestEffort) {
-    if (shard.mayHaveOverdueWrite()) {
-      return false;
-    }
+
     ServerLink first = shard.getReplicas().chooseWitness(0);
     ServerLink second =
         first == null ? null : shard.getReplicas().chooseWitness(first.getMemberBit());

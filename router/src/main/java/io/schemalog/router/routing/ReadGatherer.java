@@ -1,6 +1,6 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.protocol.query.TableIdentity;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
@@ -110,7 +110,7 @@ final class ReadGatherer {
    */
   private void requireNoSwap() {
     for (TableIdentity table : tables) {
-      if (!table.exchangedOrigins().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
+      if (!table.partners().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
         throw RoutingErrors.createTableSwapped(query.getTableName());
       }
     }

@@ -10,7 +10,6 @@ import io.schemalog.plan.Refusals;
 import io.schemalog.sql.query.KeyWidening;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.Route;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -20,17 +19,13 @@ import org.jspecify.annotations.Nullable;
  * One query from routing to its outcome. Whatever the router concludes from views alone, it
  * concludes again after refreshing them before it tells the client.
  */
-final class RoutedStatement implements Consumer<CallOutcome> {
-  /** Error 9004 is sent no sooner after the statement arrived, so that retries cannot spin. */
-  static final Duration MIN_REFUSAL_DELAY = Duration.ofMillis(50);
+final class RoutedStatement extends AdmittedStatement implements Consumer<CallOutcome> {
 
-  private final QueryRouter router;
-  private final RoutingContext context;
   private final Query originalQuery;
   private final List<ShardCall> calls = new ArrayList<>(1);
   private final QueryOptions options;
   private final Consumer<Outcome> listener;
-  private final long startNanos;
+
   private final ResultReservation reservation;
   private Query query;
   private int confirmedNarrowShard = -1;
@@ -42,18 +37,12 @@ final class RoutedStatement implements Consumer<CallOutcome> {
 
   RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
-    this.router = router;
-    this.context = router.getContext();
+    super(router);
     this.query = query;
     this.originalQuery = query;
     this.options = options;
     this.listener = listener;
     this.reservation = new ResultReservation(context.resultBudget());
-    this.startNanos = context.loop().nanoTime();
-  }
-
-  long getStartNanos() {
-    return startNanos;
   }
 
   void interrupt() {
@@ -61,6 +50,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     List.copyOf(calls).forEach(ShardCall::interrupt);
   }
 
+  @Override
   void start() {
     if (interrupted) {
       finish(new Outcome.Failed(Refusals.createInterrupted()));
@@ -116,13 +106,14 @@ final class RoutedStatement implements Consumer<CallOutcome> {
     }
   }
 
-  /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */
-  void runGuarded(Runnable step) {
-    try {
-      step.run();
-    } catch (RuntimeException e) {
-      finish(new Outcome.Failed(RoutingErrors.toSqlException(e)));
-    }
+  @Override
+  void shed() {
+    accept(new Outcome.Failed(RoutingErrors.createShed()));
+  }
+
+  @Override
+  void fail(SqlException error) {
+    finish(new Outcome.Failed(error));
   }
 
   /** Receives the outcome of the only part, or the combined outcome of all. */
@@ -140,7 +131,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   void paceReply(Runnable sender) {
     if (needsPacing()) {
       paced = true;
-      router.getReplyPacer().submitReply(context.loop().nanoTime() - startNanos, sender);
+      router.getReplyPacer().submitReply(context.loop().nanoTime() - getStartNanos(), sender);
     } else {
       sender.run();
     }
@@ -150,7 +141,7 @@ final class RoutedStatement implements Consumer<CallOutcome> {
   private boolean needsPacing() {
     return !paced
         && options.transaction() == null
-        && context.loop().nanoTime() - startNanos >= ReplyPacer.MIN_LATENCY.toNanos();
+        && context.loop().nanoTime() - getStartNanos() >= ReplyPacer.MIN_LATENCY.toNanos();
   }
 
   /**
@@ -372,10 +363,6 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         router.getTableStates());
   }
 
-  private long getDeadlineNanos() {
-    return startNanos + context.settings().queryTimeout().toNanos();
-  }
-
   private ShardCall createCall(
       int shardNumber, QueryPart part, Consumer<CallOutcome> callListener) {
     Transaction transaction = options.transaction();
@@ -442,22 +429,12 @@ final class RoutedStatement implements Consumer<CallOutcome> {
         && !(query.getKind() == PlanKind.INSERT && outcome instanceof Outcome.Written)) {
       requireNonNull(options.transaction()).discardBranches();
     }
-    long elapsedNanos = context.loop().nanoTime() - startNanos;
-    context.metrics().countQuery(query.getKind(), elapsedNanos);
     if (outcome instanceof Outcome.Failed(SqlException failure)) {
-      SqlError error = failure.error();
-      context.metrics().countError(error);
-      Transaction transaction = options.transaction();
-      if (transaction != null && error.isRetryable()) {
-        transaction.rollBack();
-      }
-      if (error == SqlError.OVERLOADED && elapsedNanos < MIN_REFUSAL_DELAY.toNanos()) {
-        context
-            .loop()
-            .schedule(MIN_REFUSAL_DELAY.minusNanos(elapsedNanos), () -> listener.accept(outcome));
-        return;
-      }
+      reportFailure(
+          query.getKind(), failure.error(), options.transaction(), () -> listener.accept(outcome));
+    } else {
+      recordSuccess(query.getKind());
+      listener.accept(outcome);
     }
-    listener.accept(outcome);
   }
 }

@@ -27,7 +27,6 @@ public record RoutingContext(
     PlanCache plans,
     RoutingSettings settings,
     RoutingMetrics metrics,
-    UnknownWrites unknownWrites,
     ConnectionBudget resultBudget,
     Executor mergeExecutor) {
   ClusterView view() {

@@ -80,6 +80,26 @@ public final class RoutingErrors {
         "The transaction was rolled back because the primary of shard " + shard + " was lost");
   }
 
+  static SqlException createExecutorLost(int shard, String consequence) {
+    return new SqlException(
+        SqlError.NO_PRIMARY,
+        consequence + " because the connection to shard " + shard + " was lost");
+  }
+
+  static SqlException createUnsavedChange(String table, int shard) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "Table '%s' has a change on shard %d that its history lacks; retry when a replica has executed it"
+            .formatted(table, shard));
+  }
+
+  static SqlException createTooManyChanges(String table, int shard) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "Table '%s' changed %d times on shard %d during the statement"
+            .formatted(table, PlannedCall.MAX_REPLAN_COUNT, shard));
+  }
+
   static SqlException createCrossShard(String subject) {
     return new SqlException(
         SqlError.CROSS_SHARD_WRITE,

@@ -33,11 +33,19 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
    */
   private static final long PING_INTERVAL_TICKS = Duration.ofMillis(500).toNanos() / TICK_NANOS;
 
+  /** Outlasts the drain of a server that stops. */
+  private static final long AVOIDANCE_NANOS = Duration.ofSeconds(5).toNanos();
+
   /** Awaits one response. */
   interface Receiver {
     /** Reserves memory for a response of {@code byteCount} bytes, or returns why it cannot. */
     default @Nullable SqlException reserveResponse(int byteCount) {
       return null;
+    }
+
+    /** Receives a part that precedes the response. {@code onConsumed} returns its credit. */
+    default void onChunk(byte[] content, Runnable onConsumed) {
+      onConsumed.run();
     }
 
     void onResponse(ServerLink link, QueryResponse response);
@@ -67,6 +75,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private int connectionCount;
   private boolean datagramsPrepared;
   private int silentTicks;
+  private long avoidanceEndNanos;
   private long keepAliveEndNanos;
   private boolean isKeepAliveScheduled;
 
@@ -79,6 +88,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     this.node = node;
     this.shard = shard;
     this.pingDelay = pingDelay;
+    this.avoidanceEndNanos = shard.getContext().loop().nanoTime();
   }
 
   /**
@@ -111,8 +121,18 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     return state == State.OPEN && !isPingExpired();
   }
 
-  int getPeerRevision() {
-    return requireNonNull(connection).getPeerRevision();
+  /** Returns for how long requests have awaited any response. */
+  long getSilentNanos() {
+    return silentTicks * TICK_NANOS;
+  }
+
+  /** Makes this executor the last choice for a while, since it may be stopping. */
+  void avoid() {
+    avoidanceEndNanos = shard.getContext().loop().nanoTime() + AVOIDANCE_NANOS;
+  }
+
+  boolean isAvoided() {
+    return shard.getContext().loop().nanoTime() - avoidanceEndNanos < 0;
   }
 
   boolean isWritable() {
@@ -145,7 +165,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Tells the server that no receiver awaits the read with {@code correlationId} any more. */
   void cancelRead(long correlationId) {
-    if (state == State.OPEN && getPeerRevision() >= 1) {
+    if (state == State.OPEN) {
       send(new QueryRequest.Cancel(correlationId));
     }
   }
@@ -162,7 +182,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   }
 
   private void sendKeepAlive() {
-    if (state == State.OPEN && getPeerRevision() >= 2 && isWritable()) {
+    if (state == State.OPEN && isWritable()) {
       send(new QueryRequest.KeepAlive());
     }
     isKeepAliveScheduled = shard.getContext().loop().nanoTime() - keepAliveEndNanos < 0;
@@ -173,16 +193,14 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Returns {@code routerNanos} as a {@link RequestId#deadlineNanos} for this server. */
   long convertDeadline(long routerNanos) {
-    if (clock == null) {
-      return RequestId.NO_DEADLINE;
-    }
+
     long nowNanos = shard.getContext().loop().nanoTime();
     requestClockIfDue(nowNanos);
-    return clock.convertTime(routerNanos, nowNanos);
+    return requireNonNull(clock).convertTime(routerNanos, nowNanos);
   }
 
   private void requestClockIfDue(long nowNanos) {
-    if (clock != null && clock.tryStartRequest(nowNanos)) {
+    if (requireNonNull(clock).tryStartRequest(nowNanos)) {
       send(new QueryRequest.GetClock(receivers.createId()));
     }
   }
@@ -256,9 +274,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
     long nowNanos = shard.getContext().loop().nanoTime();
-    clock = opened.getPeerRevision() >= 2 ? new ServerClock(nowNanos) : null;
+    clock = new ServerClock(nowNanos);
     requestClockIfDue(nowNanos);
-    if (isKeepAliveScheduled && opened.getPeerRevision() >= 2) {
+    if (isKeepAliveScheduled) {
       opened.send(new QueryRequest.KeepAlive());
     }
     shard.onLinkRecovered(this);
@@ -273,7 +291,27 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (refusal != null) {
       onMessage(requireNonNull(connection), new QueryResponse.Failed(correlationId, refusal));
     }
+    if (receiver == null) {
+      // It may be a chunk of an abandoned reply, which must not stall.
+      returnCredit(correlationId, length);
+    }
     return receiver != null && refusal == null;
+  }
+
+  private void returnCredit(long correlationId, int byteCount) {
+    if (state == State.OPEN) {
+      send(new QueryRequest.Credit(correlationId, byteCount));
+    }
+  }
+
+  private void deliverChunk(QueryResponse.Chunk chunk, @Nullable Receiver receiver) {
+    long correlationId = chunk.correlationId();
+    int length = chunk.content().length;
+    if (receiver == null) {
+      returnCredit(correlationId, length);
+    } else {
+      receiver.onChunk(chunk.content(), () -> returnCredit(correlationId, length));
+    }
   }
 
   @Override
@@ -281,10 +319,13 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (!(message instanceof QueryResponse response)) {
       throw new MalformedDataException(node + " sent a request to a router");
     }
-    if (response instanceof QueryResponse.Clock reading && clock != null) {
-      clock.recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
+    if (response instanceof QueryResponse.Clock reading) {
+      requireNonNull(clock).recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
     }
-    Receiver receiver = removeReceiver(response.correlationId());
+    Receiver receiver =
+        response instanceof QueryResponse.Chunk
+            ? receivers.find(this, response.correlationId())
+            : removeReceiver(response.correlationId());
     if (pingTick == 0) {
       pingDelay.recordTimelyResponse();
     } else if (receiver != null) {
@@ -294,7 +335,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     boolean recovered = isPingExpired();
     silentTicks = 0;
     pingTick = 0;
-    if (receiver != null) {
+    if (response instanceof QueryResponse.Chunk chunk) {
+      deliverChunk(chunk, receiver);
+    } else if (receiver != null) {
       receiver.onResponse(this, response);
     }
     if (recovered) {

@@ -2,7 +2,6 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.QueryResponse;
@@ -64,8 +63,21 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   /** Called once, before the listener. */
   void onFinished() {}
 
+  /**
+   * Returns whether the shard's leader runs the request. If not, an attempt in flight outlasts the
+   * deadline for as long as its server answers pings.
+   */
+  boolean needsLeader() {
+    return true;
+  }
+
+  /** Returns the error of a call without effect that no server has answered by its deadline. */
+  SqlException createTimeoutError() {
+    return RoutingErrors.createNoPrimary(shard.getNumber());
+  }
+
   /** Returns whether an earlier attempt may have had an effect, so that 40001 would be wrong. */
-  final boolean isOutcomeUnknown() {
+  boolean isOutcomeUnknown() {
     return pendingWrite != null && pendingWrite.isOutcomeUnknown();
   }
 
@@ -147,7 +159,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   final void onTick(long nowNanos) {
     tickCount++;
-    if (state == State.FINISHED || nowNanos - deadlineNanos < 0) {
+    if (state == State.FINISHED || nowNanos - deadlineNanos < 0 || outlastsDeadline()) {
       resume();
       return;
     }
@@ -160,8 +172,15 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     } else if (serverAnswers) {
       failAsOverloaded("the statement did not finish within query_timeout");
     } else {
-      fail(RoutingErrors.createNoPrimary(shard.getNumber()));
+      fail(createTimeoutError());
     }
+  }
+
+  private boolean outlastsDeadline() {
+    return state == State.IN_FLIGHT
+        && !needsLeader()
+        && (requireNonNull(link).isResponsive()
+            || link.getSilentNanos() < shard.getContext().settings().queryTimeout().toNanos());
   }
 
   @Override
@@ -210,10 +229,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   }
 
   final void fail(SqlException error) {
-    if (error.error() == SqlError.OUTCOME_UNKNOWN) {
-      RoutingContext context = shard.getContext();
-      context.unknownWrites().recordWrite(shard.getNumber(), context.loop().nanoTime());
-    }
+
     finish(new Outcome.Failed(error));
   }
 
@@ -242,6 +258,11 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   /** Returns the server that is to answer the attempt in flight, if there is one. */
   final @Nullable ServerLink findLinkInFlight() {
     return state == State.IN_FLIGHT ? link : null;
+  }
+
+  /** Returns the server of the latest attempt. */
+  final ServerLink getLatestLink() {
+    return requireNonNull(link);
   }
 
   /** Returns the correlation id of the latest attempt. */
@@ -311,7 +332,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   }
 
   /** An attempt will get no response, although the server may have executed it. */
-  private void onAttemptLost() {
+  void onAttemptLost() {
     if (pendingWrite != null) {
       pendingWrite.onAttemptLost();
     }

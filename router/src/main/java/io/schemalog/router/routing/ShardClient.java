@@ -1,11 +1,12 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class ShardClient {
   private final HedgeScheduler hedges;
   private final long sessionId;
   private final CallList calls = new CallList();
+  private final Map<String, TablePlanner.FoundDefinition> foundDefinitions = new HashMap<>();
 
   /** Never lowered: {@link RequestId} relies on it. */
   private long term;
@@ -113,6 +115,29 @@ final class ShardClient {
         && context.resultBudget().exceedsShare(waitingBytes, shardCount);
   }
 
+  Map<String, TablePlanner.FoundDefinition> getFoundDefinitions() {
+    return foundDefinitions;
+  }
+
+  /**
+   * Returns an answering server outside {@code excludedMembers}, whatever its role. All routers
+   * prefer the same one, so that one pool of MySQL connections serves the shard.
+   */
+  @Nullable ServerLink chooseExecutor(int excludedMembers) {
+    ServerLink avoided = null;
+    for (int distance = 0; distance < links.size(); distance++) {
+      ServerLink link = links.get((number + distance) % links.size());
+      link.connectIfIdle();
+      if (link.isResponsive() && (excludedMembers & link.getMemberBit()) == 0) {
+        if (!link.isAvoided()) {
+          return link;
+        }
+        avoided = avoided == null ? link : avoided;
+      }
+    }
+    return avoided;
+  }
+
   /** Returns the link to the primary if it is open and answering. */
   @Nullable ServerLink findPrimary() {
     if (primary == null) {
@@ -126,24 +151,6 @@ final class ShardClient {
   boolean isPrimaryAnnounced() {
     ServerStatus announced = context.view().getShardStatus(number).primary();
     return announced != null && announced.term() == term;
-  }
-
-  /**
-   * Returns whether the primary alone may hold a write whose client has got error 9005. A
-   * two-replica read would then report that write as absent, although it can still commit.
-   */
-  boolean mayHaveOverdueWrite() {
-    Duration timeout = context.settings().queryTimeout();
-    if (primary != null) {
-      ServerStatus status =
-          context.view().getShardStatus(number).servers().get(primary.getMember());
-      if (status.role() == ServerRole.PRIMARY && status.lagMillis() > timeout.toMillis() / 10) {
-        return true;
-      }
-    }
-    return context
-        .unknownWrites()
-        .hasWriteSince(number, context.loop().nanoTime() - timeout.toNanos());
   }
 
   /**
@@ -230,7 +237,9 @@ final class ShardClient {
       call.onTick(nowNanos);
       if (call.getTickCount() >= CHECK_DELAY_TICKS && !call.isFinished()) {
         hasLateCall = true;
-        requestPrimaryCheck(nowNanos);
+        if (call.needsLeader()) {
+          requestPrimaryCheck(nowNanos);
+        }
       }
     }
   }

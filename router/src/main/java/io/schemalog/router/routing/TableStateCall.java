@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Asks a shard's primary for the state of a table. */
 final class TableStateCall extends ShardCall {
-  /** A server before release 0.4.1 cannot tell, so nothing is refused on its account. */
-  private static final QueryResponse UNKNOWN_STATE = new QueryResponse.TableState(0, null, -1L);
 
   private final String table;
   private final CompletableFuture<QueryResponse> result;
@@ -62,9 +60,7 @@ final class TableStateCall extends ShardCall {
   @Override
   void attempt() {
     ServerLink primary = findWritablePrimary();
-    if (primary != null && primary.getPeerRevision() < 2) {
-      handleResponse(primary, UNKNOWN_STATE);
-    } else if (primary != null) {
+    if (primary != null) {
       primary.send(new QueryRequest.GetTableState(beginAttempt(primary), table));
     }
   }

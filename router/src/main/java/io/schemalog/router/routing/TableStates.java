@@ -5,9 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.Values;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ShardKeyLimits;
-import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.tracker.ShardView;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -46,6 +46,15 @@ final class TableStates {
   @Nullable TableIdentity findIdentity(int shard, String table) {
     LoadedIdentity loaded = identities.get(createKey(shard, table));
     return loaded == null ? null : loaded.identity;
+  }
+
+  /**
+   * Makes the next statement ask again, since an alignment can end a conflict and change no view.
+   */
+  void expireIdentity(int shard, String table) {
+    identities.computeIfPresent(
+        createKey(shard, table),
+        (_, loaded) -> new LoadedIdentity(loaded.identity, Long.MIN_VALUE, loaded.deadlineNanos));
   }
 
   /** Completes on the loop, with the error of a shard that did not answer. */

@@ -1,12 +1,14 @@
 package io.schemalog.router.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
-import io.schemalog.protocol.query.TableIdentity;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.sql.query.ColumnReferences;
 import io.schemalog.sql.query.Query;
 import java.util.BitSet;
@@ -38,6 +40,10 @@ final class TableUses {
     String table = query.getTableName();
     TableIdentity identity = states.findIdentity(shard, table);
     if (identity != null && !tryRecordIdentity(shard, table, identity)) {
+      states.expireIdentity(shard, table);
+      requireNonNull(shardsByIdentity.get(table))
+          .values()
+          .forEach(shards -> shards.stream().forEach(other -> states.expireIdentity(other, table)));
       return RoutingErrors.createTableSwapped(table);
     }
     for (Map.Entry<TableUse, Integer> use : shardByUse.entrySet()) {

@@ -10,17 +10,21 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's transaction: one branch on each shard that it has used. There is more than one only in
- * transaction mode {@code multi}.
+ * A client's transaction: one branch on each shard that it has used. On stand-ins, there is more
+ * than one only in transaction mode {@code multi}. On MySQL, all but one only read.
  */
 public final class Transaction {
-  /** The part of a transaction on one shard. It lives on one connection to one term's primary. */
+  /**
+   * The part of a transaction on one shard. It lives on one connection, and on a stand-in in one
+   * term.
+   */
   static final class Branch {
     final ShardClient shard;
     final ServerLink link;
     final long id;
     private final int connectionNumber;
     private final long term;
+    private final boolean endsWithTerm;
 
     /** Whether the client has seen an outcome from it, after which it cannot start over. */
     boolean established;
@@ -31,7 +35,8 @@ public final class Transaction {
     /** The sum over its statements. */
     long affectedRows;
 
-    private Branch(ShardClient shard, ServerLink link, long id) {
+    private Branch(ShardClient shard, ServerLink link, long id, boolean endsWithTerm) {
+      this.endsWithTerm = endsWithTerm;
       this.shard = shard;
       this.link = link;
       this.id = id;
@@ -40,7 +45,8 @@ public final class Transaction {
     }
 
     boolean isLost() {
-      return link.getConnectionNumber() != connectionNumber || shard.getTerm() != term;
+      return link.getConnectionNumber() != connectionNumber
+          || (endsWithTerm && shard.getTerm() != term);
     }
 
     void rollBack() {
@@ -52,17 +58,39 @@ public final class Transaction {
 
   private final LongSupplier idGenerator;
   private final ReadMode readMode;
+  private final boolean isForwarded;
   private final Map<Integer, Branch> branches = new TreeMap<>();
   private final TableUses tableUses = new TableUses();
+  private final Savepoints savepoints = new Savepoints();
   private boolean ended;
 
-  Transaction(LongSupplier idGenerator, ReadMode readMode) {
+  Transaction(LongSupplier idGenerator, ReadMode readMode, boolean isForwarded) {
+    this.isForwarded = isForwarded;
     this.idGenerator = idGenerator;
     this.readMode = readMode;
   }
 
   ReadMode getReadMode() {
     return readMode;
+  }
+
+  /** Returns whether it runs on MySQL. */
+  boolean isForwarded() {
+    return isForwarded;
+  }
+
+  public Savepoints getSavepoints() {
+    return savepoints;
+  }
+
+  /** Returns a shard on which it has written or locked rows, or -1. */
+  int findLockedShard() {
+    for (Branch branch : branches.values()) {
+      if (branch.needsCommit) {
+        return branch.shard.getNumber();
+      }
+    }
+    return -1;
   }
 
   public boolean isEnded() {
@@ -97,7 +125,7 @@ public final class Transaction {
   }
 
   Branch beginBranch(ShardClient shard, ServerLink link) {
-    Branch branch = new Branch(shard, link, idGenerator.getAsLong());
+    Branch branch = new Branch(shard, link, idGenerator.getAsLong(), !isForwarded);
     branches.put(shard.getNumber(), branch);
     return branch;
   }
@@ -118,7 +146,7 @@ public final class Transaction {
   /** Tells the primaries that the client did not get the rows of a locking read. */
   public void reportLostResult() {
     for (Branch branch : branches.values()) {
-      if (!branch.isLost() && branch.link.getPeerRevision() >= 2) {
+      if (!branch.isLost()) {
         branch.link.send(new QueryRequest.ResultLost(branch.id));
       }
     }

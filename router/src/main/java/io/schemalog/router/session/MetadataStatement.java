@@ -46,6 +46,7 @@ record MetadataStatement(
       Target target,
       long maxRowCount,
       Function<SchemaSnapshot, CompletableFuture<MetadataResult>> submit) {
+    state.onTablePossiblyUsed();
     ClientConnection connection = state.getConnection();
     RoutingContext routing = context.getRouter().getContext();
     BiConsumer<MetadataResult, @Nullable Throwable> reply =

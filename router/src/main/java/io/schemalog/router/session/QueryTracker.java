@@ -10,11 +10,17 @@ import org.jspecify.annotations.Nullable;
 /** Follows the outcomes of one session's queries. Owned by the connection's event loop. */
 final class QueryTracker {
   private final Executor loop;
+  private final String user;
   private @Nullable Runnable interruption;
   private CompletableFuture<Boolean> hadEffect = CompletableFuture.completedFuture(true);
 
-  QueryTracker(Executor loop) {
+  QueryTracker(Executor loop, String user) {
     this.loop = loop;
+    this.user = user;
+  }
+
+  String getUser() {
+    return user;
   }
 
   void onQueryStarting() {
@@ -29,12 +35,16 @@ final class QueryTracker {
   void onQueryFinished(Outcome outcome) {
     SqlError error = outcome instanceof Outcome.Failed failed ? failed.error().error() : null;
 
-    interruption = null;
-    hadEffect.complete(
+    onQueryFinished(
         outcome instanceof Outcome.Written
             || (error != null && error.isRetryable())
             || error == SqlError.OUTCOME_UNKNOWN
             || error == SqlError.PARTIAL_FAILURE);
+  }
+
+  void onQueryFinished(boolean mayHaveEffect) {
+    interruption = null;
+    hadEffect.complete(mayHaveEffect);
   }
 
   /**

@@ -3,6 +3,7 @@ package io.schemalog.router.session;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.mysql.server.Driver;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -15,22 +16,24 @@ final class RollbackGuard {
   /** A driver sends its queued statements within this time, not counting their execution. */
   private static final Duration QUEUE_DRAIN_TIMEOUT = Duration.ofSeconds(4);
 
+  /** What the application may not know about the last rollback. Each refuses more than the last. */
+  private enum Failure {
+    NONE,
+    /** MySQL Connector/J ends a batch only for error 1213, so one refusal suffices. */
+    BATCH_MAY_CONTINUE,
+    /** A JDBC driver reports only one error of a batch, which may be another. */
+    ROLLBACK_HIDDEN,
+    /** The application has seen no error, so its BEGIN is an implicit commit, not a retry. */
+    ERROR_DISCARDED
+  }
+
   private final EventLoop loop;
   private final ClientConnection connection;
 
-  /** MySQL Connector/J ends a batch only for error 1213, so one refusal suffices. */
-  private boolean mayContinueBatch;
+  private Failure failure = Failure.NONE;
 
   /** Whether a statement has failed since the last one that cannot be part of a batch. */
   private boolean hasBatchFailed;
-
-  /**
-   * MariaDB Connector/J reports only the first error of a batch, and no JDBC driver a prepare's.
-   */
-  private boolean isRollbackHidden;
-
-  /** The application has seen no error, so its BEGIN is an implicit commit, not a retry. */
-  private boolean isErrorDiscarded;
 
   private @Nullable Long queueDeadlineNanos;
   private long queryStartNanos;
@@ -44,11 +47,10 @@ final class RollbackGuard {
     if (queueDeadlineNanos != null) {
       queryStartNanos = loop.nanoTime();
     }
-    boolean isRefused = isRollbackHidden || (isWrite && (mayContinueBatch || mayBeQueued()));
-    mayContinueBatch = false;
+    boolean isRefused =
+        isRollbackHidden() || (isWrite && (failure == Failure.BATCH_MAY_CONTINUE || mayBeQueued()));
+    failure = isWrite && isRollbackHidden() ? Failure.ROLLBACK_HIDDEN : Failure.NONE;
     hasBatchFailed &= isWrite;
-    isRollbackHidden &= isWrite;
-    isErrorDiscarded = false;
     if (isRefused) {
       throw createRefusal();
     }
@@ -75,12 +77,12 @@ final class RollbackGuard {
   boolean tryRefuseStatement(SessionStatement statement) {
     boolean commits =
         statement instanceof SessionStatement.Commit
-            || (isErrorDiscarded && statement instanceof SessionStatement.Begin);
+            || (failure == Failure.ERROR_DISCARDED && statement instanceof SessionStatement.Begin);
     boolean setsAutocommit =
         statement instanceof SessionStatement.SetVariables set
             && set.assignments().stream()
                 .anyMatch(assignment -> assignment.name().equals(SessionVariables.AUTOCOMMIT));
-    boolean isRefused = isRollbackHidden ? commits || setsAutocommit : commits && mayBeQueued();
+    boolean isRefused = isRollbackHidden() ? commits || setsAutocommit : commits && mayBeQueued();
     if (commits
         || setsAutocommit
         || statement instanceof SessionStatement.Begin
@@ -101,7 +103,7 @@ final class RollbackGuard {
 
   /** MariaDB's drivers send COMMIT and ROLLBACK only if replies report an open transaction. */
   boolean awaitsTransactionEnd() {
-    return isRollbackHidden || mayBeQueued();
+    return isRollbackHidden() || mayBeQueued();
   }
 
   /** Called for a query of a transaction. */
@@ -114,30 +116,42 @@ final class RollbackGuard {
   /** Called for any other error. MySQL Connector/J reports only the last one of a batch. */
   void onStatementFailed() {
     hasBatchFailed = true;
-    isRollbackHidden |= mayContinueBatch;
+    if (failure == Failure.BATCH_MAY_CONTINUE) {
+      failure = Failure.ROLLBACK_HIDDEN;
+    }
   }
 
   /** Without {@code isAutocommit}, queued writes begin a transaction, which ROLLBACK undoes. */
   void onRolledBack(boolean mayBeWrite, SqlError cause, boolean isAutocommit) {
-    mayContinueBatch = mayBeWrite && connection.isConnectorJ() && cause != SqlError.CONFLICT;
-    isErrorDiscarded = connection.mayDiscardError();
-    isRollbackHidden = (hasBatchFailed && connection.isMariadbConnectorJ()) || isErrorDiscarded;
-    if (isAutocommit && connection.queuesStatements()) {
+    Driver driver = connection.getDriver();
+    if (connection.mayDiscardError()) {
+      failure = Failure.ERROR_DISCARDED;
+    } else if (hasBatchFailed && driver == Driver.MARIADB_CONNECTOR_J) {
+      failure = Failure.ROLLBACK_HIDDEN;
+    } else if (mayBeWrite && driver == Driver.CONNECTOR_J && cause != SqlError.CONFLICT) {
+      failure = Failure.BATCH_MAY_CONTINUE;
+    } else {
+      failure = Failure.NONE;
+    }
+    if (isAutocommit && driver.queuesStatements()) {
       queueDeadlineNanos = loop.nanoTime() + QUEUE_DRAIN_TIMEOUT.toNanos();
     }
   }
 
   /** Called for a statement that returns rows, which no batch contains. */
   void onBatchEnded() {
-    mayContinueBatch = false;
+    failure = isRollbackHidden() ? failure : Failure.NONE;
     hasBatchFailed = false;
   }
 
   void reset() {
-    onBatchEnded();
-    isRollbackHidden = false;
-    isErrorDiscarded = false;
+    failure = Failure.NONE;
+    hasBatchFailed = false;
     queueDeadlineNanos = null;
+  }
+
+  private boolean isRollbackHidden() {
+    return failure == Failure.ROLLBACK_HIDDEN || failure == Failure.ERROR_DISCARDED;
   }
 
   private boolean mayBeQueued() {

@@ -64,7 +64,7 @@ final class Session implements SessionHandler {
         context.getUsage().getLabel(connection.getHostAddress(), connection.getAttributes());
     this.backgroundParser = new BackgroundParser(context.getRouter().getContext(), connection);
     this.state = new SessionState(context.getRouter(), connection);
-    this.queries = new QueryTracker(context.getRouter().getContext().loop());
+    this.queries = new QueryTracker(context.getRouter().getContext().loop(), connection.getUser());
     this.firstLayouts = new FirstLayouts(context::getNameListIds);
     this.rollbackGuard = new RollbackGuard(context.getRouter().getContext().loop(), connection);
     context.getSessions().addSession(connection.getId(), queries);
@@ -100,8 +100,7 @@ final class Session implements SessionHandler {
     execute(statement, new Object[0]);
   }
 
-  @Override
-  public Statement prepare(byte[] sql, int offset, int length) {
+  private Statement prepare(byte[] sql, int offset, int length) {
 
     return createStatement(
         QueryText.prepare(context, context.getParser(), sql, offset, length), sql, offset, length);
@@ -289,7 +288,7 @@ final class Session implements SessionHandler {
   }
 
   private void sendOutcome(Query query, Outcome outcome) {
-    state.onQueryFinished();
+    state.onQueryFinished(outcome instanceof Outcome.Failed);
     switch (outcome) {
       case Outcome.Rows rows ->
           sendRows(SessionContext.getLayout(rows.plan()), query, rows.rowCount(), rows.rows());
@@ -370,6 +369,7 @@ final class Session implements SessionHandler {
     }
     state.commit(() -> {
       // After the commit, the session's access mode applies instead of the transaction's.
+      state.resetNextTransaction();
       if (state.isReadOnly()) {
         connection.sendError(createReadOnlyError());
       } else {

@@ -1,6 +1,7 @@
 package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
@@ -12,6 +13,7 @@ import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ResultField;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.metadata.MetadataService;
@@ -36,7 +38,8 @@ public final class SessionContext {
   private final SchemaChangeService schemaChanges;
   private final MetadataService metadata;
   private final UsageRecorder usage;
-  private final boolean followsMysql;
+  private final @Nullable MysqlSources mysql;
+  private final @Nullable ForwardingContext forwarding;
   private final SessionRegistry sessions;
   private NameListIds nameListIds = new NameListIds();
 
@@ -50,9 +53,11 @@ public final class SessionContext {
       MetadataService metadata,
       UsageRecorder usage,
       SessionRegistry sessions,
-      boolean followsMysql) {
+      @Nullable MysqlSources mysql) {
     this.sessions = sessions;
-    this.followsMysql = followsMysql;
+    this.mysql = mysql;
+    this.forwarding =
+        mysql == null ? null : new ForwardingContext(router, sessions, mysql.placement());
     this.usage = usage;
     this.router = router;
     this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());
@@ -68,17 +73,22 @@ public final class SessionContext {
         metadata,
         new UsageRecorder(0, 0),
         new SessionRegistry(_ -> List.of()),
-        followsMysql);
+        mysql);
   }
 
   public SessionHandler createSession(ClientConnection connection) {
-    return new Session(this, connection);
+    return mysql != null && mysql.accounts().contains(connection.getUser())
+        ? new ForwardingSession(requireNonNull(forwarding), connection)
+        : new Session(this, connection);
   }
 
   /** Refuses {@code feature}, a plural, if the shards are MySQL's. */
   void requireStandIns(String feature) {
-    if (followsMysql) {
-      throw new SqlException(SqlError.NOT_SUPPORTED, MysqlSources.describeRefusal(feature));
+    if (mysql != null) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          MysqlSources.describeRefusal(feature + " of user " + ClusterDirectory.APPLICATION_USER)
+              + ", or one of the accounts in mysql.yaml");
     }
   }
 

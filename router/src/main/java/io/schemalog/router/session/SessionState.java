@@ -17,8 +17,7 @@ final class SessionState {
   private SessionVariables variables;
   private @Nullable Transaction transaction;
 
-  /** The access mode of the open transaction, or of the next; null to follow the variable. */
-  private @Nullable Boolean readOnly;
+  private final AccessMode accessMode = new AccessMode();
 
   /** The isolation level of the next transaction; null to follow the variable. */
   private @Nullable Boolean nextReadCommitted;
@@ -80,11 +79,7 @@ final class SessionState {
   }
 
   boolean isReadOnly() {
-    return readOnly == null ? variables.isReadOnly() : readOnly;
-  }
-
-  void setReadOnly(boolean newReadOnly) {
-    readOnly = newReadOnly;
+    return accessMode.isReadOnly();
   }
 
   /**
@@ -96,14 +91,19 @@ final class SessionState {
     for (SessionStatement.Assignment assignment : assignments) {
       if (assignment.name().equals(SessionVariables.ISOLATION)) {
         nextReadCommitted = source == null ? null : source.isReadCommitted();
-      } else if (assignment.name().equals(SessionVariables.READ_ONLY) && transaction == null) {
-        readOnly = source == null ? null : source.isReadOnly();
+      } else if (assignment.name().equals(SessionVariables.READ_ONLY)) {
+        accessMode.request((source == null ? variables : source).isReadOnly());
       }
     }
   }
 
-  void beginTransaction() {
-    readOnly = isReadOnly();
+  /** Runs BEGIN. {@code readOnly} is null if the statement gives no access mode. */
+  void beginTransaction(@Nullable Boolean readOnly) {
+    accessMode.onBegin(readOnly == null ? isReadOnly() : readOnly);
+    openTransaction();
+  }
+
+  private void openTransaction() {
     transaction =
         router.beginTransaction(
             nextReadCommitted == null ? variables.isReadCommitted() : nextReadCommitted);
@@ -113,33 +113,49 @@ final class SessionState {
   /** Returns the transaction of the next query, which starts one if autocommit is off. */
   @Nullable Transaction joinTransaction() {
     if (transaction == null && !variables.isAutocommit()) {
-      beginTransaction();
+      openTransaction();
     }
     return transaction;
   }
 
   /** Forgets the transaction if the query was autocommit or has rolled it back. */
-  void onQueryFinished() {
+  void onQueryFinished(boolean hasFailed) {
     if (transaction == null || transaction.isEnded()) {
       transaction = null;
-      readOnly = null;
       nextReadCommitted = null;
     }
+    if (hasFailed) {
+      onTablePossiblyUsed();
+    } else {
+      accessMode.onTableUsed(variables.isReadOnly(), isInTransaction());
+    }
+  }
+
+  void onTablePossiblyUsed() {
+    accessMode.onTablePossiblyUsed(
+        variables.isReadOnly(), variables.isAutocommit(), isInTransaction());
+  }
+
+  /** Makes the next transaction follow the session's variables, as after COMMIT or ROLLBACK. */
+  void resetNextTransaction() {
+    nextReadCommitted = null;
+    accessMode.onEnd(variables.isReadOnly());
   }
 
   /** Commits the open transaction, if any, and then continues; a failure is the reply instead. */
   void commit(Runnable continuation) {
     Transaction open = transaction;
+    accessMode.onImplicitCommit();
     if (open == null) {
       continuation.run();
       return;
     }
     transaction = null;
-    readOnly = null;
     router.commit(
         open,
         outcome -> {
           if (outcome instanceof Outcome.Failed failed) {
+            onTablePossiblyUsed();
             connection.sendCommitError(failed.error());
           } else {
             connection.runGuarded(continuation);
@@ -151,7 +167,7 @@ final class SessionState {
     if (transaction != null) {
       transaction.rollBack();
     }
-    onQueryFinished();
+    onQueryFinished(/* hasFailed= */ true);
   }
 
   int getStatusFlags() {

@@ -35,14 +35,21 @@ final class SessionStatementExecutor {
       case SessionStatement.Begin begin -> state.commit(() -> beginTransaction(begin.readOnly()));
       case SessionStatement.Commit _ ->
           state.commit(() -> {
-            state.onQueryFinished();
+            state.resetNextTransaction();
             sendOk();
           });
       case SessionStatement.Rollback _ -> {
         state.rollBack();
+        state.resetNextTransaction();
         sendOk();
       }
-      case SessionStatement.KillQuery kill -> killQuery(kill.connectionId());
+      case SessionStatement.KillQuery kill ->
+          context
+              .getSessions()
+              .killQuery(
+                  kill.connectionId(),
+                  state.getConnection(),
+                  context.getRouter().getContext().loop());
       case SessionStatement.SetVariables set -> setVariables(set.assignments());
       case SessionStatement.SetNextTransaction set -> setNextTransaction(set.assignments());
       case SessionStatement.SelectValues select -> send(selectValues(select));
@@ -67,34 +74,8 @@ final class SessionStatementExecutor {
     }
   }
 
-  /** Connector/J reports a timeout without effect after an OK, and otherwise throws this error. */
-  private void killQuery(long connectionId) {
-    var _ =
-        context
-            .getSessions()
-            .interruptQuery(connectionId)
-            .thenAcceptAsync(
-                mayHaveEffect -> {
-                  if (mayHaveEffect) {
-                    state
-                        .getConnection()
-                        .sendError(
-                            new SqlException(
-                                SqlError.OUTCOME_UNKNOWN,
-                                "The statement of connection %d was not cancelled, and may take effect"
-                                    .formatted(connectionId)));
-                  } else {
-                    sendOk();
-                  }
-                },
-                context.getRouter().getContext().loop());
-  }
-
   private void beginTransaction(@Nullable Boolean readOnly) {
-    if (readOnly != null) {
-      state.setReadOnly(readOnly);
-    }
-    state.beginTransaction();
+    state.beginTransaction(readOnly);
     sendOk();
   }
 
@@ -118,12 +99,19 @@ final class SessionStatementExecutor {
   }
 
   private void setNextTransaction(List<SessionStatement.Assignment> assignments) {
+    SessionVariables requested = state.getVariables().apply(assignments, scope);
     if (state.isInTransaction()) {
+      // MySQL accepts the statement if the transaction's queries have all failed early.
+      state.setNextTransaction(
+          assignments.stream()
+              .filter(assignment -> assignment.name().equals(SessionVariables.READ_ONLY))
+              .toList(),
+          requested);
       throw new SqlException(
           SqlError.TRANSACTION_IN_PROGRESS,
           "Transaction characteristics can't be changed while a transaction is in progress");
     }
-    state.setNextTransaction(assignments, state.getVariables().apply(assignments, scope));
+    state.setNextTransaction(assignments, requested);
     sendOk();
   }
 

@@ -47,30 +47,29 @@ public final class RouterUsage {
   private final Path file;
   private final long bytesPerLoop;
   private final int loopCount;
-  private final int generation;
+  private final String dataId;
 
   /** What the previous process saved, until the last recorder has taken its part. */
-  private UsageFile loaded = new UsageFile(false, List.of(), 0);
+  private UsageFile loaded = new UsageFile(false, List.of(), "");
 
   private boolean isClosed;
 
   /**
    * Loads {@code file}. If it is missing or unreadable, the records start now. So they do if it is
-   * of another {@code generation}: restored data may have been used through another cluster.
+   * of another restore: restored data may have been used through another cluster.
    */
-  public RouterUsage(Path file, long heapBytes, int loopCount, int generation) {
-    this.generation = generation;
+  public RouterUsage(
+      Path file, long heapBytes, int loopCount, int lowestGeneration, String restoreId) {
+    this.dataId = UsageFile.formatDataId(lowestGeneration, restoreId);
     this.file = file;
     this.bytesPerLoop = heapBytes / HEAP_DIVISOR / loopCount;
     this.loopCount = loopCount;
     try {
       UsageFile saved = UsageFile.read(file);
-      new UsageFile(false, saved.chunksByLoop(), generation).write(file);
+      new UsageFile(false, saved.chunksByLoop(), dataId).write(file);
       loaded =
           new UsageFile(
-              saved.isFinal() && saved.generation() == generation,
-              saved.chunksByLoop(),
-              generation);
+              saved.isFinal() && saved.dataId().equals(dataId), saved.chunksByLoop(), dataId);
     } catch (NoSuchFileException _) {
       // This is the router's first start.
     } catch (IOException e) {
@@ -101,7 +100,7 @@ public final class RouterUsage {
     }
     members.add(new Member(loop, recorder));
     if (members.size() == loopCount) {
-      loaded = new UsageFile(false, List.of(), 0);
+      loaded = new UsageFile(false, List.of(), "");
     }
     return recorder;
   }
@@ -135,7 +134,7 @@ public final class RouterUsage {
     }
     isClosed = isFinal;
     try {
-      new UsageFile(isFinal, members.stream().map(RouterUsage::encodeChunks).toList(), generation)
+      new UsageFile(isFinal, members.stream().map(RouterUsage::encodeChunks).toList(), dataId)
           .write(file);
     } catch (IOException e) {
       LOG.warn("cannot save the recorded uses in {}: {}", file, e.toString());

@@ -6,6 +6,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.codec.file.FileOwners;
+import io.schemalog.protocol.cluster.RestoreIds;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -20,24 +21,36 @@ import java.util.zip.CRC32C;
  *
  * @param isFinal whether the router saved it after its last query, so that no later use is missing
  * @param chunksByLoop for each query loop, results of {@link UsageRecorder#encodeTables}
- * @param generation the lowest of all servers, which a restore raises; 0.4.0 wrote none
+ * @param dataId from {@link #formatDataId}
  */
-record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop, int generation) {
-  private static final int FORMAT_VERSION = 1;
+record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop, String dataId) {
+  private static final int FORMAT_VERSION = 2;
+
+  /** Ends with the generation if release 0.4.1 wrote it, and otherwise with the chunks. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
+  /** Returns a text that each restore changes, whichever release has run it. */
+  static String formatDataId(int lowestGeneration, String restoreId) {
+    return lowestGeneration + " " + restoreId;
+  }
 
   static UsageFile read(Path file) throws IOException {
     byte[] bytes = Files.readAllBytes(file);
     int length = bytes.length - Integer.BYTES;
     ByteReader reader = new ByteReader(bytes);
-    if (length < 1
-        || ByteBuffer.wrap(bytes).getInt(length) != computeChecksum(bytes, length)
-        || reader.readVarInt() != FORMAT_VERSION) {
+    boolean isIntact =
+        length >= 1 && ByteBuffer.wrap(bytes).getInt(length) == computeChecksum(bytes, length);
+    int version = isIntact ? reader.readVarInt() : 0;
+    if (version != FORMAT_VERSION && version != FIRST_FORMAT_VERSION) {
       throw new IOException("it is damaged, or has another format");
     }
     return new UsageFile(
         reader.readBoolean(),
         reader.readList(_ -> reader.readList(ByteReader::readBytes)),
-        reader.remaining() > Integer.BYTES ? reader.readVarInt() : 0);
+        version == FORMAT_VERSION
+            ? reader.readString()
+            : formatDataId(
+                reader.remaining() > Integer.BYTES ? reader.readVarInt() : 0, RestoreIds.NO_ID));
   }
 
   /** Replaces {@code file} atomically and durably. */
@@ -48,7 +61,7 @@ record UsageFile(boolean isFinal, List<List<byte[]>> chunksByLoop, int generatio
     writer.writeList(
         chunksByLoop,
         (chunks, _) -> writer.writeList(chunks, (chunk, _) -> writer.writeBytes(chunk)));
-    writer.writeVarInt(generation);
+    writer.writeString(dataId);
     writer.writeInt(computeChecksum(writer.array(), writer.size()));
     Path directory = requireNonNull(file.getParent());
     Path temporary = directory.resolve(file.getFileName() + ".new");

@@ -2,12 +2,16 @@ package io.schemalog.router.web;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.rollout.RolloutContent;
+import io.schemalog.rollout.ShardAgreement;
+import io.schemalog.rollout.ShardStep;
 import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ShardView;
@@ -23,8 +27,12 @@ import java.util.NavigableMap;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Finds the tables whose differences between a router's views no rollout explains, for the metrics
@@ -32,6 +40,8 @@ import java.util.function.Supplier;
  * nor restarts its time. It runs on a thread of its own, so that it never delays the tracker.
  */
 public final class DriftMonitor {
+  private static final Logger LOG = LoggerFactory.getLogger(DriftMonitor.class);
+  private static final int MAX_CACHED_STEPS = 16;
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /** A comparison takes time for each differing table, so thousands are compared less often. */
@@ -40,25 +50,55 @@ public final class DriftMonitor {
   /** Rollouts and views are read apart, so either may show a start or an end first. */
   private static final long CONFIRMATION_MILLIS = 4_000;
 
-  /** {@code catalogs} are those of the shards that should agree on the table, and do not. */
-  record Drift(Since since, NavigableMap<Integer, Catalog> catalogs) {}
+  /**
+   * How the shards differ in one table.
+   *
+   * @param catalogs those of the shards that should agree on it, unless {@code lines} is set
+   * @param lines if not empty, the differences of {@code catalogs} from {@code reference}
+   */
+  record Difference(NavigableMap<Integer, Catalog> catalogs, String reference, List<String> lines) {
+    Difference(NavigableMap<Integer, Catalog> catalogs) {
+      this(catalogs, "", List.of());
+    }
+  }
+
+  record Drift(Since since, Difference difference) {}
+
+  private record StepKey(String rolloutId, int shard) {}
 
   private final ClusterView view;
   private final Supplier<Map<Rollout, List<String>>> unfinishedRollouts;
+  private final Function<Collection<TableDrift>, Set<String>> equalTableFinder;
   private final InstantSource clock;
   private final StateTimes<String, Boolean> driftTimes = new StateTimes<>();
-  private final StageDifferences stageDifferences;
+  private final LoadingCache<StepKey, ShardStep> steps;
+
+  /** Whether the last comparison could not read a step or a table, and must be repeated. */
+  private boolean isIncomplete;
+
+  /** The last answer of {@link #equalTableFinder}, which stands during an outage. */
+  private Set<String> equalTables = Set.of();
+
   private volatile boolean isSettled;
   private volatile int differingTableCount;
   private volatile NavigableMap<String, Drift> drifts = new TreeMap<>();
 
-  /** {@code unfinishedRollouts} gives each one's tables. */
+  /**
+   * {@code unfinishedRollouts} gives each one's tables. {@code equalTableFinder} gives the tables
+   * that differ only in how their histories spell them.
+   */
   public DriftMonitor(
       ClusterView view,
       Supplier<Map<Rollout, List<String>>> unfinishedRollouts,
-      Function<String, RolloutContent> contentLoader,
+      BiFunction<String, Integer, ShardStep> stepReader,
+      Function<Collection<TableDrift>, Set<String>> equalTableFinder,
       InstantSource clock) {
-    this.stageDifferences = new StageDifferences(contentLoader);
+    this.steps =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_CACHED_STEPS)
+            .softValues()
+            .build(key -> stepReader.apply(key.rolloutId(), key.shard()));
+    this.equalTableFinder = equalTableFinder;
     this.view = view;
     this.unfinishedRollouts = unfinishedRollouts;
     this.clock = clock;
@@ -88,7 +128,7 @@ public final class DriftMonitor {
   private void compareContinuously() {
     int loadedShardCount = 0;
     List<?> comparedInputs = List.of();
-    Map<String, NavigableMap<Integer, Catalog>> drifted = Map.of();
+    Map<String, Difference> drifted = Map.of();
     while (true) {
       Futures.sleep(INTERVAL.multipliedBy(1 + differingTableCount / TABLES_PER_INTERVAL));
       NavigableMap<Integer, Catalog> catalogs = listCatalogs();
@@ -99,8 +139,9 @@ public final class DriftMonitor {
         continue;
       }
       if (!comparedInputs.equals(List.of(catalogs, rollouts))) {
+        isIncomplete = false;
         drifted = findDriftedTables(catalogs, rollouts);
-        comparedInputs = List.of(catalogs, rollouts);
+        comparedInputs = isIncomplete ? List.of() : List.of(catalogs, rollouts);
       }
       long nowMillis = clock.millis();
       Map<String, Boolean> states = new HashMap<>();
@@ -133,41 +174,112 @@ public final class DriftMonitor {
     return catalogs;
   }
 
-  private Map<String, NavigableMap<Integer, Catalog>> findDriftedTables(
+  private Map<String, Difference> findDriftedTables(
       NavigableMap<Integer, Catalog> catalogs, Map<Rollout, List<String>> rollouts) {
-    Map<String, NavigableMap<Integer, Catalog>> drifted = new HashMap<>();
+    Map<String, Difference> drifted = new HashMap<>();
     Set<String> differing = findDifferingTables(catalogs.values());
-    differing.forEach(table -> drifted.put(table, catalogs));
+    differing.forEach(table -> drifted.put(table, new Difference(catalogs)));
     differingTableCount = drifted.size();
     rollouts.forEach((rollout, tables) -> {
       if (rollout.started()) {
         Set<String> changing = new HashSet<>(tables);
         drifted.keySet().removeAll(changing);
-        Set<String> changed = new HashSet<>(differing);
-        changed.retainAll(changing);
-        stageDifferences
-            .findUnexplainedTables(rollout, changed, catalogs)
-            .forEach(table -> drifted.put(table, catalogs));
         Map<String, NavigableMap<Integer, Catalog>> stages = groupByStage(catalogs, rollout);
-        NavigableMap<Integer, Catalog> unreached = stages.get("unreached");
         NavigableMap<Integer, Catalog> saved = stages.get("saved");
-        if (unreached != null && saved != null) {
-          stageDifferences
-              .findAlteredTables(
-                  rollout,
-                  changed,
-                  unreached.sequencedValues().getFirst(),
-                  saved.sequencedValues().getFirst())
-              .forEach(table -> drifted.put(table, catalogs));
+        NavigableMap<Integer, Catalog> unreached =
+            stages.getOrDefault("unreached", new TreeMap<>());
+        if (saved != null
+            && !rollout.status().needsDriver()
+            && saved.size() < rollout.shards().size()) {
+          compareWithStep(rollout, tables, saved, unreached, drifted);
         }
         for (NavigableMap<Integer, Catalog> stage : stages.values()) {
           findDifferingTables(stage.values()).stream()
               .filter(changing::contains)
-              .forEach(table -> drifted.put(table, stage));
+              .forEach(table -> drifted.put(table, new Difference(stage)));
         }
       }
     });
+    removeEqualTables(drifted);
     return drifted;
+  }
+
+  private void removeEqualTables(Map<String, Difference> drifted) {
+    List<TableDrift> drifts =
+        drifted.entrySet().stream()
+            .filter(entry -> entry.getValue().lines().isEmpty())
+            .map(entry ->
+                TableDrift.compareShards(
+                    entry.getKey(), entry.getValue().catalogs(), Catalog::find))
+            .toList();
+    try {
+      equalTables = equalTableFinder.apply(drifts);
+    } catch (RuntimeException e) {
+      LOG.warn("cannot ask MySQL whether tables differ: {}", e.toString());
+      isIncomplete = true;
+    }
+    drifted.keySet().removeAll(equalTables);
+  }
+
+  /** Compares the first shard of each stage with what the rollout has recorded on a saved one. */
+  private void compareWithStep(
+      Rollout rollout,
+      List<String> tables,
+      NavigableMap<Integer, Catalog> saved,
+      NavigableMap<Integer, Catalog> unreached,
+      Map<String, Difference> drifted) {
+    int shard = saved.firstKey();
+    ShardStep step;
+    try {
+      step = steps.get(new StepKey(rollout.id(), shard));
+    } catch (RuntimeException e) {
+      LOG.warn(
+          "cannot read rollout {} on shard {} to find drift: {}",
+          rollout.id(),
+          shard,
+          e.toString());
+      isIncomplete = true;
+      return;
+    }
+    long stepIndex =
+        rollout.shards().stream()
+            .filter(progress -> progress.shard() == shard)
+            .mapToLong(progress -> requireNonNull(progress.position()).index())
+            .sum();
+    ShardView shardView = requireNonNull(view.getShardView(shard));
+    for (String table : tables) {
+      TableDefinition current = saved.firstEntry().getValue().find(table);
+      TableDefinition other =
+          unreached.isEmpty() ? null : unreached.firstEntry().getValue().find(table);
+      List<String> savedLines = step.describeLaterChanges(table, current);
+      List<String> unreachedLines =
+          unreached.isEmpty() ? List.of() : step.describeUnreached(table, other);
+      if (!step.changesTable(table)
+          && !unreached.isEmpty()
+          && (!step.isTargetOf(table, unreached.firstKey())
+              || shardView.getLastChangedIndex(table) > stepIndex)) {
+        unreachedLines = ShardAgreement.describeDifferences(current, other);
+      }
+      // Equal lines come from DDL that has run on all shards.
+      if (removePositions(savedLines).equals(removePositions(unreachedLines))) {
+        continue;
+      }
+      drifted.put(
+          table,
+          savedLines.isEmpty()
+              ? new Difference(
+                  unreached,
+                  "shard %d, apart from %s".formatted(shard, rollout.id()),
+                  unreachedLines)
+              : new Difference(saved, "the result of " + rollout.id(), savedLines));
+    }
+  }
+
+  /** An added column can follow one that only the saved shards have. */
+  private static Set<String> removePositions(List<String> lines) {
+    return lines.stream()
+        .map(line -> line.replaceFirst(" AFTER `.*", ""))
+        .collect(Collectors.toSet());
   }
 
   /** Groups the shards that are known to have run the same statements of {@code rollout}. */

@@ -28,9 +28,19 @@ final class DriftProblem {
     }
     Map<String, String> link = new LinkedHashMap<>();
     for (String table : drifts.keySet().stream().limit(MAX_DESCRIBED_TABLES).toList()) {
-      TableDrift drift =
-          TableDrift.compareShards(
-              table, requireNonNull(drifts.get(table)).catalogs(), Catalog::find);
+      DriftMonitor.Difference difference = requireNonNull(drifts.get(table)).difference();
+      if (!difference.lines().isEmpty()) {
+        details.add(
+            formatDetail(
+                table,
+                List.copyOf(difference.catalogs().keySet()),
+                difference.reference(),
+                difference.lines()));
+        link.putIfAbsent("table", table);
+        link.putIfAbsent("shard", difference.catalogs().firstKey().toString());
+        continue;
+      }
+      TableDrift drift = TableDrift.compareShards(table, difference.catalogs(), Catalog::find);
       TableDrift.Variant majority = requireNonNull(drift.findMajority());
       for (TableDrift.Variant variant : drift.variants()) {
         if (!variant.equals(majority)) {
@@ -55,15 +65,23 @@ final class DriftProblem {
 
   private static String describeVariant(
       TableDrift drift, TableDrift.Variant variant, TableDrift.Variant majority) {
-    List<String> lines = drift.describeDifferences(variant);
+    return formatDetail(
+        drift.table(),
+        variant.shards(),
+        majority.shards().size() == 1
+            ? "shard " + majority.shards().getFirst()
+            : majority.shards().size() + " other shards",
+        variant.definition() == null ? List.of("absent") : drift.describeDifferences(variant));
+  }
+
+  private static String formatDetail(
+      String table, List<Integer> shards, String reference, List<String> lines) {
     return "%s on %s, compared with %s: %s%s"
         .formatted(
-            drift.table(),
-            formatShards(ShardRanges.format(variant.shards())),
-            majority.shards().size() == 1
-                ? "shard " + majority.shards().getFirst()
-                : majority.shards().size() + " other shards",
-            variant.definition() == null ? "absent" : lines.stream().findFirst().orElse("differs"),
+            table,
+            formatShards(ShardRanges.format(shards)),
+            reference,
+            lines.stream().findFirst().orElse("differs"),
             lines.size() > 1 ? ", and " + (lines.size() - 1) + " more" : "");
   }
 }

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.protocol.query.TableIdentity;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
@@ -139,8 +140,8 @@ class MultiShardWriteTest {
 
   @Test
   void refusesASwappedTableBeforeAnyShardRunsIt() {
-    first.identity = new TableIdentity(1, -1, 1, 0, List.of(), 0);
-    second.identity = new TableIdentity(2, -2, 2, 0, List.of(1), 0);
+    first.identity = createIdentity(1);
+    second.identity = createIdentity(2, 1);
 
     assertFailed(fixture.execute(Target.DEFAULT, UPDATE), SqlError.SCHEMA_MISMATCH);
     assertThat(first.requests).isEmpty();
@@ -154,17 +155,29 @@ class MultiShardWriteTest {
 
   @Test
   void renameOfAnotherTableCanCompleteASwap() {
-    first.identity = new TableIdentity(1, -1, 1, 0, List.of(), 0);
-    second.identity = new TableIdentity(2, -2, 2, 0, List.of(), 0);
+    first.identity = createIdentity(1);
+    second.identity = createIdentity(2);
     fixture.apply(1, "CREATE TABLE hold LIKE item");
     fixture.execute(Target.DEFAULT, UPDATE);
     first.respondWithWritten(1);
     second.respondWithWritten(1);
 
-    second.identity = new TableIdentity(2, -2, 2, 0, List.of(1), 0);
+    second.identity = createIdentity(2, 1);
     fixture.apply(1, "RENAME TABLE hold TO spare");
 
     assertFailed(fixture.execute(Target.DEFAULT, UPDATE), SqlError.SCHEMA_MISMATCH);
+  }
+
+  private static TableIdentity createIdentity(long rolloutKey, long... partnerKeys) {
+    return new TableIdentity(
+        new TableIdentity.Origin(rolloutKey, List.of(), rolloutKey),
+        Arrays.stream(partnerKeys)
+            .mapToObj(
+                key -> new TableIdentity.Partner(0, new TableIdentity.Origin(key, List.of(), key)))
+            .toList(),
+        List.of(),
+        0,
+        0);
   }
 
   private static long takeCommitId(ScriptedQueryServer server) {

@@ -43,7 +43,7 @@ final class OverloadRoutingTest {
       primary.respond(
           new QueryResponse.Rows(primary.takeExecute().correlationId(), 1, 1, new byte[60_000]));
     }
-    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+    fixture.loop.runFor(AdmittedStatement.MIN_REFUSAL_DELAY);
 
     assertThat(outcomes.getFirst()).isNotDone();
     assertFailed(outcomes.getLast(), SqlError.OVERLOADED);
@@ -57,7 +57,7 @@ final class OverloadRoutingTest {
     for (int count = 0; count < 100; count++) {
       assertThat(budget.tryReserve(fixture.shortCommandBytes, /* isShort= */ true)).isTrue();
       var outcome = fixture.execute(PRIMARY, UPDATE);
-      fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+      fixture.loop.runFor(AdmittedStatement.MIN_REFUSAL_DELAY);
       if (outcome.isDone()) {
         assertFailed(outcome, SqlError.OVERLOADED);
         budget.release(fixture.shortCommandBytes);

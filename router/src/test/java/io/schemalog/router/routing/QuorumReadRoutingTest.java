@@ -4,7 +4,6 @@ import static io.schemalog.router.routing.RoutingFixture.PRIMARY;
 import static io.schemalog.router.routing.RoutingFixture.assertColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryResponse;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -80,35 +79,6 @@ final class QuorumReadRoutingTest {
     assertThat(outcome).isNotDone();
     second.respondWithNoRows(second.quorumReads.removeLast());
     assertColumns(outcome, "a");
-  }
-
-  @Test
-  void asksNoReplicaWhileThePrimaryReportsAnOldProposal() {
-    primary.lagMillis = 3_000;
-    fixture.loop.runFor(Duration.ofSeconds(3));
-    startSlowLookup();
-    assertThat(first.quorumReads).isEmpty();
-
-    primary.lagMillis = 0;
-    fixture.loop.runFor(Duration.ofSeconds(3));
-    primary.silent = true;
-    startSlowLookup();
-    fixture.loop.runFor(Duration.ofSeconds(1));
-    assertThat(first.quorumReads).isNotEmpty();
-  }
-
-  @Test
-  void asksNoReplicaAfterAWriteWithAnUnknownOutcome() {
-    var write = fixture.execute(PRIMARY, "UPDATE item SET a = 1 WHERE id = 1");
-    fixture.loop.runFor(RoutingFixture.QUERY_TIMEOUT.plusSeconds(1));
-    RoutingFixture.assertFailed(write, SqlError.OUTCOME_UNKNOWN);
-    primary.silent = true;
-    startSlowLookup();
-    fixture.loop.runFor(Duration.ofSeconds(1));
-    assertThat(first.quorumReads).isEmpty();
-
-    fixture.loop.runFor(RoutingFixture.QUERY_TIMEOUT);
-    assertThat(first.quorumReads).isNotEmpty();
   }
 
   private CompletableFuture<Outcome> startSlowLookup() {

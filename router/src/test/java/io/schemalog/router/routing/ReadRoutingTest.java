@@ -41,7 +41,7 @@ class ReadRoutingTest {
     primary.closeQueryConnection();
     firstReplica.promote(2);
 
-    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+    fixture.loop.runFor(AdmittedStatement.MIN_REFUSAL_DELAY);
     assertThat(expensive).isNotDone();
     firstReplica.takeExecute();
     assertThat(ordinary).isNotDone();

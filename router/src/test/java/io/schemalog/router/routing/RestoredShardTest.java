@@ -4,8 +4,6 @@ import static io.schemalog.router.routing.RoutingFixture.REPLICA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.protocol.cluster.Settings;
-import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.tracker.ClusterView;
@@ -16,25 +14,21 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A router that runs while a shard is restored from a backup. */
+/** A router that runs while all servers of a shard restart, perhaps from earlier data. */
 class RestoredShardTest {
-  private static final long RESTORED_TERM = 1_000_001;
-
   private final RoutingFixture fixture = new RoutingFixture();
   private final ClusterView view = fixture.router.getContext().view();
   private final List<ScriptedQueryServer> servers =
       IntStream.range(0, 3).mapToObj(member -> fixture.getServer(0, member)).toList();
 
-  @Test
-  void neverReadsARestoredServerAsALaggingReplica() {
+  @ParameterizedTest
+  @ValueSource(longs = {2, 1L << 40})
+  void neverReadsARestoredServerAsALaggingReplica(long restoredTerm) {
     fixture.apply(0, "ALTER TABLE item ADD b INT");
     SchemaHistory backup = servers.getFirst().history;
     fixture.apply(0, "ALTER TABLE item RENAME COLUMN a TO b, RENAME COLUMN b TO a");
-    for (ScriptedQueryServer server : servers) {
-      server.history = backup;
-      server.term = RESTORED_TERM;
-    }
-    fixture.loop.runFor(Duration.ofSeconds(5));
+    servers.forEach(server -> server.history = backup);
+    restartServers(restoredTerm);
 
     fixture.execute(REPLICA, "SELECT a FROM item");
     ScriptedQueryServer reader =
@@ -50,74 +44,44 @@ class RestoredShardTest {
   }
 
   @Test
-  void followsAShardThroughManyElections() {
-    servers.forEach(server -> server.term = 5_000);
-    fixture.loop.runFor(Duration.ofSeconds(15));
+  void noticesAnotherEntryAtItsPosition() {
+    servers.forEach(server -> server.lostTerm = server.term);
+    restartServers(2);
 
-    assertThat(view.isConnected(0)).isTrue();
+    assertThat(view.getRestoreNotice().getNow(null)).contains("lacks position 0:1:");
+    assertThat(view.isConnected(0)).isFalse();
   }
 
   @Test
-  void followsAShardThroughManyRestartsInWhichNoServerRecovers() {
-    for (int restart = 0; restart < 110; restart++) {
-      for (ScriptedQueryServer server : servers) {
-        server.role = ServerRole.RECOVERING;
-        server.term += 1000;
-      }
-      fixture.loop.runFor(Duration.ofSeconds(3));
-    }
-    servers.getFirst().role = ServerRole.PRIMARY;
-    fixture.loop.runFor(Duration.ofSeconds(15));
+  void followsAShardWhoseLogHasItsPositionWhateverItsTermIs() {
+    restartServers(1L << 50);
+    fixture.apply(0, "ALTER TABLE item ADD b INT");
 
     assertThat(view.getRestoreNotice()).isNotDone();
     assertThat(view.isConnected(0)).isTrue();
+    assertThat(view.getShardView(0).position())
+        .isEqualTo(servers.getFirst().history.schemaPosition());
   }
 
   @Test
-  void routerWithoutAViewIgnoresTheUnrestoredServerThatAnsweredFirst() {
-    RoutingFixture started =
-        new RoutingFixture(Settings.DEFAULTS, primary -> primary.role = ServerRole.RECOVERING);
-    ScriptedQueryServer restored = started.getServer(1, 0);
-    SchemaHistory backup = restored.history;
-    started.apply(1, "ALTER TABLE item ADD b INT");
-    restored.history = backup;
-    restored.promote(RESTORED_TERM);
-    started.loop.runFor(Duration.ofSeconds(15));
+  void replicaThatIsBehindProvesNothing() {
+    ScriptedQueryServer replica = servers.getLast();
+    SchemaHistory earlier = replica.history;
+    fixture.apply(0, "ALTER TABLE item ADD b INT");
+    replica.history = earlier;
+    restartServers(2);
 
-    ClusterView startedView = started.router.getContext().view();
-    assertThat(startedView.getRestoreNotice()).isNotDone();
-    assertThat(startedView.isConnected(1)).isTrue();
-    assertThat(startedView.getShardView(1).schemaIndex())
-        .isEqualTo(backup.schemaPosition().index());
+    assertThat(view.getRestoreNotice()).isNotDone();
+    assertThat(view.isConnected(0)).isTrue();
+    assertThat(view.getShardStatus(0).servers().getLast().isServing()).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void noticesThatAllServersHaveReturnedToTheirDataFromBeforeAMove(int serverCount) {
+  private void restartServers(long term) {
     for (ScriptedQueryServer server : servers) {
-      server.electedTermCount = 500_000;
-      server.term += server.electedTermCount;
+      server.term = term;
+      server.publisher.close();
+      server.publisher.start();
     }
-    fixture.loop.runFor(Duration.ofSeconds(15));
-    for (ScriptedQueryServer server : servers.subList(0, serverCount)) {
-      server.term -= server.electedTermCount;
-      server.electedTermCount = 0;
-    }
-    fixture.loop.runFor(Duration.ofSeconds(15));
-
-    assertThat(view.getRestoreNotice().isDone()).isEqualTo(serverCount == servers.size());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void distinguishesUnobservedRestartsFromARestore(boolean isRestored) {
-    for (ScriptedQueryServer server : servers) {
-      server.electedTermCount = 500_000;
-      server.term = (isRestored ? RESTORED_TERM : server.term) + server.electedTermCount;
-    }
-    fixture.loop.runFor(Duration.ofSeconds(15));
-
-    assertThat(view.getRestoreNotice().isDone()).isEqualTo(isRestored);
-    assertThat(view.isConnected(0)).isEqualTo(!isRestored);
+    fixture.loop.runFor(Duration.ofSeconds(5));
   }
 }

@@ -74,7 +74,6 @@ final class RoutingFixture {
                 plans,
                 settings,
                 new RoutingMetrics(),
-                new UnknownWrites(),
                 new ConnectionBudget(1 << 20),
                 loop),
             42);

@@ -2,14 +2,15 @@ package io.schemalog.router.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
-import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.tracker.Heartbeat;
@@ -18,6 +19,7 @@ import io.schemalog.tracker.SchemaPublisher;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** A server with a real schema publisher, whose answers to queries the test gives one by one. */
@@ -31,7 +33,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   SchemaHistory history;
   ServerRole role;
   long term = 1;
-  long electedTermCount;
+
+  /** A term whose entries a rollback of the disks has replaced with others. */
+  long lostTerm = -1;
+
   long lagMillis;
   int termRequestCount;
   int datagramCount;
@@ -102,8 +107,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   }
 
   @Override
-  public long getLastJumpTerm() {
-    return term - electedTermCount;
+  public Optional<Boolean> containsPosition(LogPosition position) {
+    return position.index() <= history.knownIndex()
+        ? Optional.of(position.term() != lostTerm)
+        : Optional.empty();
   }
 
   @Override

@@ -131,6 +131,22 @@ class ViewRefreshTest {
   }
 
   @Test
+  void neverDeniesATableThatASilentShardHasCreatedAgain() {
+    fixture.apply(0, "DROP TABLE item");
+    fixture.apply(1, "DROP TABLE item");
+    second.confirmationDelay = Duration.ofMinutes(1);
+    fixture.applySilently(1, "CREATE TABLE item (id INT PRIMARY KEY)");
+    var outcomes =
+        Stream.of(Target.DEFAULT, new Target(1, false))
+            .map(target -> fixture.execute(target, "SELECT id FROM item"))
+            .toList();
+    fixture.loop.runFor(RoutingFixture.QUERY_TIMEOUT.multipliedBy(2));
+
+    assertFailed(outcomes.getFirst(), SqlError.NO_PRIMARY);
+    assertFailed(outcomes.getLast(), SqlError.OVERLOADED);
+  }
+
+  @Test
   void reportsAnExceptionAfterARefresh() {
     fixture.applySilently(0, "CREATE TABLE extra (id INT PRIMARY KEY)");
     fixture.applySilently(1, "CREATE TABLE extra (id INT PRIMARY KEY)");

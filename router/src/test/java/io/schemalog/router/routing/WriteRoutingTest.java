@@ -107,7 +107,7 @@ class WriteRoutingTest {
     var shed = fixture.execute(PRIMARY, UPDATE);
     primary.respond(new QueryResponse.Overloaded(primary.takeExecute().correlationId()));
     assertThat(shed).isNotDone();
-    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+    fixture.loop.runFor(AdmittedStatement.MIN_REFUSAL_DELAY);
     assertFailed(shed, SqlError.OVERLOADED);
 
     var unknown = fixture.execute(PRIMARY, UPDATE);
@@ -192,7 +192,7 @@ class WriteRoutingTest {
       assertThat(fixture.execute(PRIMARY, UPDATE)).isNotDone();
     }
     var shed = fixture.execute(PRIMARY, UPDATE);
-    fixture.loop.runFor(RoutedStatement.MIN_REFUSAL_DELAY);
+    fixture.loop.runFor(AdmittedStatement.MIN_REFUSAL_DELAY);
     assertFailed(shed, SqlError.OVERLOADED);
     assertThat(fixture.execute(new Target(1, false), UPDATE)).isNotDone();
     assertThat(fixture.getServer(1, 0).requests).hasSize(1);

@@ -81,7 +81,7 @@ final class UsageRecorderTest {
   void recordsSurviveRestartAndAreCompleteOnlyAfterStop(String end, @TempDir Path directory)
       throws IOException {
     Path file = directory.resolve("usage");
-    RouterUsage first = new RouterUsage(file, 1 << 30, 2, 0);
+    RouterUsage first = new RouterUsage(file, 1 << 30, 2, 0, "");
     for (int index = 0; index < 200; index++) {
       if (index % 100 == 0) {
         recorder = first.createRecorder(Runnable::run);
@@ -97,17 +97,17 @@ final class UsageRecorderTest {
     RouterResponse.Usage before = first.collectUsage(subjects);
     first.close();
     if (end.equals("crash")) {
-      new RouterUsage(file, 1 << 30, 1, 0).createRecorder(Runnable::run);
+      new RouterUsage(file, 1 << 30, 1, 0, "").createRecorder(Runnable::run);
     } else if (end.equals("failed write")) {
       Path temporary = Files.createDirectory(directory.resolve("usage.new"));
-      new RouterUsage(file, 1 << 30, 1, 0).close();
+      new RouterUsage(file, 1 << 30, 1, 0, "").close();
       Files.delete(temporary);
     } else if (end.equals("damage")) {
       Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 100));
     }
     Futures.sleep(Duration.ofMillis(5));
 
-    RouterUsage second = new RouterUsage(file, 1 << 30, 1, end.equals("restore") ? 1 : 0);
+    RouterUsage second = new RouterUsage(file, 1 << 30, 1, 0, end.equals("restore") ? "5f" : "");
     second.createRecorder(Runnable::run);
     RouterResponse.Usage after = second.collectUsage(subjects);
 

@@ -6,6 +6,7 @@ import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.query.QueryService;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.stream.StreamSource;
@@ -16,7 +17,6 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
-import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.ServiceRegistry;
@@ -24,7 +24,7 @@ import io.schemalog.replication.LogEntry;
 import io.schemalog.server.control.SchemaChanger;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
-import io.schemalog.server.query.QueryService;
+import io.schemalog.server.query.StandInExecutor;
 import io.schemalog.server.storage.StorageBudget;
 import java.io.IOException;
 import java.time.Duration;
@@ -41,12 +41,20 @@ public final class StandInBackend implements ShardBackend {
   private static final int MIN_ADMITTED_RECORD_BYTES = 64 << 10;
 
   private final ServerContext context;
-  private final QueryService queries;
+  private final StandInExecutor queries;
+  private final QueryService queryService;
   private @Nullable SchemaChanger changer;
 
   public StandInBackend(ServerContext context, NodeName name, Connector connector) {
     this.context = context;
-    this.queries = new QueryService(context, name, connector);
+    this.queries = new StandInExecutor(context, name, connector);
+    this.queryService =
+        new QueryService(
+            context.loop(),
+            context.memory(),
+            context.options().queryTimeout(),
+            () -> Math.max(0, context.log().witnessTerm()),
+            queries);
   }
 
   public static StandInBackend create(AgentContext agent, Environment environment) {
@@ -59,7 +67,11 @@ public final class StandInBackend implements ShardBackend {
     return new StandInBackend(context, environment.name(), environment.connector());
   }
 
-  public QueryService getQueries() {
+  public QueryService getQueryService() {
+    return queryService;
+  }
+
+  public StandInExecutor getQueries() {
     return queries;
   }
 
@@ -114,7 +126,7 @@ public final class StandInBackend implements ShardBackend {
   @Override
   public void registerServices(
       ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
-    datagrams.register(services, QueryMessage.PROTOCOL, queries::newConnectionHandler);
+    queryService.register(services, datagrams, metrics);
     StandInMetrics.register(metrics, context, queries);
   }
 

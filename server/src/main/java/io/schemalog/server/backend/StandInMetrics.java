@@ -2,13 +2,13 @@ package io.schemalog.server.backend;
 
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.server.primary.ServerContext;
-import io.schemalog.server.query.QueryService;
+import io.schemalog.server.query.StandInExecutor;
 
 /** The metrics of rows and queries. Their callbacks run on the server's event loop. */
 final class StandInMetrics {
   private StandInMetrics() {}
 
-  static void register(MetricRegistry registry, ServerContext context, QueryService queries) {
+  static void register(MetricRegistry registry, ServerContext context, StandInExecutor queries) {
     registry.addGauge(
         "server_stored_bytes",
         "What tables, rows and indexes count against their limit.",
@@ -27,14 +27,5 @@ final class StandInMetrics {
         () -> context.slices().taskCount());
     registry.addGauge(
         "server_open_transactions", "Open transactions.", queries::getOpenTransactionCount);
-    registry.addGauge(
-        "server_pending_requests",
-        "Query requests without a response yet.",
-        () -> queries.getCounters().getPendingCount());
-    registry.addCounter(
-        "server_responses",
-        "Query responses by outcome.",
-        "outcome",
-        () -> queries.getCounters().getResponseCounts());
   }
 }

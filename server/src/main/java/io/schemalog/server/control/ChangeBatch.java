@@ -151,7 +151,7 @@ final class ChangeBatch implements SliceScheduler.Task {
   }
 
   private boolean isExpired() {
-    return changer.getContext().loop().nanoTime() >= deadlineNanos;
+    return changer.getContext().loop().getDeadlineClockNanos() >= deadlineNanos;
   }
 
   private boolean canStartChange() {

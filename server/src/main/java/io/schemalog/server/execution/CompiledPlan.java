@@ -3,7 +3,9 @@ package io.schemalog.server.execution;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.ColumnCondition;
+import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
+import io.schemalog.plan.OperandCheck;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.PlanCodec;
 import java.util.List;
@@ -12,6 +14,7 @@ import java.util.List;
  * A decoded plan, with what can be derived from it before the parameters are known.
  *
  * @param selection empty for an INSERT
+ * @param checkedConditions those that need an {@link OperandCheck}
  * @param returnsStoredRows whether the outputs are exactly the table's columns
  * @param assignsKey whether an assignment may change the primary key or a unique key
  */
@@ -21,6 +24,7 @@ record CompiledPlan(
     TableKeys keys,
     Plan.Selection selection,
     List<ColumnCondition> columnConditions,
+    List<Expression> checkedConditions,
     boolean returnsStoredRows,
     boolean assignsKey) {
 
@@ -40,8 +44,28 @@ record CompiledPlan(
         keys,
         selection,
         ColumnCondition.findAll(selection.conditions()),
+        plan.kind().isWrite()
+            ? selection.conditions()
+            : selection.conditions().stream().filter(OperandCheck::appliesTo).toList(),
         plan instanceof Plan.Select select && isEveryColumn(select, definition),
         plan instanceof Plan.Update update && assignsKey(update, keys));
+  }
+
+  /** Must precede any other use of {@code evaluator}, whose arguments it may convert. */
+  void checkOperands(Evaluator evaluator) {
+    OperandCheck check = new OperandCheck(evaluator);
+    for (int index = 0; index < checkedConditions.size(); index++) {
+      check.checkExpression(checkedConditions.get(index));
+    }
+    List<Plan.Assignment> assignments =
+        switch (plan) {
+          case Plan.Update update -> update.assignments();
+          case Plan.Insert insert -> insert.onDuplicateKey();
+          case Plan.Select _, Plan.Delete _ -> List.of();
+        };
+    for (int index = 0; index < assignments.size(); index++) {
+      check.checkAssignment(assignments.get(index));
+    }
   }
 
   private static boolean isEveryColumn(Plan.Select select, TableDefinition definition) {

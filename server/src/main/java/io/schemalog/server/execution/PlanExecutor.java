@@ -48,6 +48,7 @@ public final class PlanExecutor {
         Parameters.fromBytes(
             parameters, valueCount -> memory.reserve(HEAP_BYTES_PER_VALUE * (valueCount + 1L)));
     Evaluator evaluator = new Evaluator(arguments, compiled.plan().kind().isWrite(), meter, memory);
+    compiled.checkOperands(evaluator);
     Execution rows =
         switch (compiled.plan()) {
           case Plan.Select select -> new SelectExecution(select, compiled, evaluator, table);

@@ -107,6 +107,7 @@ public final class RowPredicate {
               /* strict= */ false,
               meter,
               StatementMemory.UNACCOUNTED);
+      compiled.checkOperands(evaluator);
       List<Expression> conditions = compiled.selection().conditions();
       if (!definition.equals(compiled.keys().definition())) {
         conditions = conditions.stream().map(condition -> rebind(condition, definition)).toList();

@@ -2,7 +2,6 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -18,12 +17,12 @@ import io.schemalog.server.storage.StoredTable;
 /** A SELECT outside a transaction. It reads a snapshot of the applied state and takes no lock. */
 final class AutocommitRead extends StatementRun {
   private final boolean bestEffort;
-  private boolean confirmed;
+
   private long term;
 
   /** {@code bestEffort} tells that the router repeats the request if the response is lost. */
   AutocommitRead(
-      QueryService service,
+      StandInExecutor service,
       RouterConnection connection,
       QueryRequest.Execute request,
       boolean bestEffort) {
@@ -36,10 +35,8 @@ final class AutocommitRead extends StatementRun {
     ReplicatedLog log = service.getContext().log();
     // A replica may have served any committed entry, and only the read index waits to apply those.
     boolean isApplying = log.appliedIndex() < log.commitIndex();
-    confirmed = witnessedTerm > 0 && witnessedTerm == log.term() && !isApplying;
-    if ((request.readMode() == ReadMode.READ_INDEX && !confirmed)
-        || (request.readMode() == ReadMode.TERM_WITNESS && isApplying)
-        || (request.readMode() == ReadMode.REPLICA && mayBeDeposedBeyondMaxLag())) {
+    boolean isWitnessed = witnessedTerm > 0 && witnessedTerm == log.term() && !isApplying;
+    if (request.readMode() == ReadMode.REPLICA ? mayBeDeposedBeyondMaxLag() : !isWitnessed) {
       confirmAndRead();
     } else {
       read();
@@ -60,7 +57,6 @@ final class AutocommitRead extends StatementRun {
     }
     path.getTerm()
         .confirm(succeeded -> {
-          confirmed = succeeded;
           if (succeeded) {
             read();
           } else {
@@ -95,10 +91,8 @@ final class AutocommitRead extends StatementRun {
             ? new QueryResponse.ServerBehind(
                 request.correlationId(), context.state().getSchemaIndex(), null)
             : findRefusal(table);
-    if (refusal instanceof QueryResponse.RouterBehind) {
+    if (refusal != null) {
       connection.respond(refusal);
-    } else if (refusal != null) {
-      respondIfConfirmed(refusal);
     } else if (rekeying) {
       requireNonNull(table).awaitBuild(this::read);
     } else {
@@ -123,25 +117,12 @@ final class AutocommitRead extends StatementRun {
 
   @Override
   void onError(SqlException error) {
-    QueryResponse failure = new QueryResponse.Failed(request.correlationId(), error);
-    if (error.error() == SqlError.OVERLOADED) {
-      connection.respond(failure);
-    } else {
-      respondIfConfirmed(failure);
-    }
-  }
-
-  /** A witness vouches for rows only; another outcome may be that of a deposed primary. */
-  private void respondIfConfirmed(QueryResponse response) {
-    if (confirmed || request.readMode() == ReadMode.REPLICA || connection.isClosed()) {
-      connection.respond(response);
-    } else {
-      confirmAndRead();
-    }
+    connection.respond(new QueryResponse.Failed(request.correlationId(), error));
   }
 
   private void respondNotPrimary() {
     connection.respond(
-        QueryService.createNotPrimary(service.getContext().log(), request.correlationId(), false));
+        StandInExecutor.createNotPrimary(
+            service.getContext().log(), request.correlationId(), false));
   }
 }

@@ -29,7 +29,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
 
   private void commit(@Nullable PreparedCommit prepared) {
     long correlationId = request.correlationId();
-    if (!path.admit(connection, correlationId, request.requestId(), this)) {
+    if (!path.admit(connection, correlationId, requireNonNull(request.requestId()), this)) {
       return;
     }
     OpenTransaction transaction = connection.getTransactions().get(request.transactionId());
@@ -79,7 +79,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
     } else {
       path.commit(
           connection,
-          request.requestId(),
+          requireNonNull(request.requestId()),
           result,
           requireNonNull(prepared).batches(),
           transaction.getWrites(),
@@ -99,7 +99,7 @@ record CommitAttempt(WritePath path, RouterConnection connection, QueryRequest.C
           connection.respond(
               confirmed
                   ? result
-                  : QueryService.createNotPrimary(
+                  : StandInExecutor.createNotPrimary(
                       path.getContext().log(), request.correlationId(), false));
           transaction.close();
         });

@@ -47,7 +47,7 @@ final class PrimaryStatement extends StatementRun implements Runnable {
   private @Nullable Set<HashedKey> storageKeys;
 
   PrimaryStatement(
-      QueryService service,
+      StandInExecutor service,
       WritePath path,
       RouterConnection connection,
       QueryRequest.Execute request,
@@ -111,7 +111,8 @@ final class PrimaryStatement extends StatementRun implements Runnable {
         run();
       } else {
         connection.respond(
-            QueryService.createNotPrimary(path.getContext().log(), request.correlationId(), false));
+            StandInExecutor.createNotPrimary(
+                path.getContext().log(), request.correlationId(), false));
       }
     });
   }
@@ -276,7 +277,6 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     if (conflict != null) {
       waitForLock(conflict);
     } else if (result instanceof ExecutionResult.Changes changes
-        && connection.getPeerRevision() >= 2
         && !request.reservedKeys().covers(changes.foreignKeys())) {
       path.respondWhenStable(
           connection,
@@ -397,8 +397,8 @@ final class PrimaryStatement extends StatementRun implements Runnable {
         new QueryResponse.Written(
             request.correlationId(),
             result.affectedRows(),
-            kind == PlanKind.UPDATE && connection.getPeerRevision() < 2 ? 0 : result.lastInsertId(),
-            changes.isEmpty() && result.affectedRows() > 0 && connection.getPeerRevision() >= 2);
+            result.lastInsertId(),
+            changes.isEmpty() && result.affectedRows() > 0);
     if (transaction == null && changes.isEmpty()) {
       memory.close();
     }

@@ -22,7 +22,8 @@ final class QuorumReadPart extends StatementRun {
 
   private long membership;
 
-  QuorumReadPart(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
+  QuorumReadPart(
+      StandInExecutor service, RouterConnection connection, QueryRequest.Execute request) {
     super(service, connection, request);
   }
 

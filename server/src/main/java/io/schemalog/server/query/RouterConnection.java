@@ -1,9 +1,13 @@
 package io.schemalog.server.query;
 
-import io.schemalog.agent.memory.MemoryBudget;
-import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.agent.memory.Reservation;
+import io.schemalog.agent.query.RouterChannel;
+import io.schemalog.agent.query.StatementExecutor;
+import io.schemalog.codec.MalformedDataException;
+import io.schemalog.plan.PlanCodec;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.protocol.transport.Connection;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,48 +19,39 @@ import java.util.Set;
  * One router's query connection and its transactions. Reads wait here while their results could not
  * be sent, which bounds the memory of results. Owned by the event loop.
  */
-final class RouterConnection {
+final class RouterConnection implements StatementExecutor.Session {
   /** The limit on results that are computed but await the primary's confirmation. */
   private static final long MAX_WITHHELD_BYTES = 8 << 20;
 
   private final ArrayDeque<Runnable> deferredReads = new ArrayDeque<>();
   private final Map<Long, StatementRun> slicedStatements = new HashMap<>();
   private final Map<Long, LockWait> lockWaits = new HashMap<>();
-  private final ConnectionMemory memory;
+  private final StandInExecutor executor;
+  private final RouterChannel channel;
 
-  private final Connection<QueryMessage> connection;
-  private final long openOrder;
-  private final QueryCounters counters;
+  /** The results that are computed but await the primary's confirmation. */
+  private final Reservation withheldResults;
+
   private final Map<Long, OpenTransaction> transactions = new HashMap<>();
   private final Set<Long> deferredTransactionIds = new HashSet<>();
-  private boolean closed;
 
-  RouterConnection(
-      Connection<QueryMessage> connection,
-      long openOrder,
-      QueryCounters counters,
-      MemoryBudget budget) {
-    this.memory = new ConnectionMemory(budget);
-    this.connection = connection;
-    this.openOrder = openOrder;
-    this.counters = counters;
+  RouterConnection(StandInExecutor executor, RouterChannel channel) {
+    this.executor = executor;
+    this.channel = channel;
+    this.withheldResults = executor.getContext().memory().createReservation();
   }
 
-  ConnectionMemory getMemory() {
-    return memory;
-  }
-
-  int getPeerRevision() {
-    return connection.getPeerRevision();
+  RouterChannel getChannel() {
+    return channel;
   }
 
   boolean isNewerThan(RouterConnection other) {
-    return openOrder > other.openOrder;
+    return channel.isNewerThan(other.channel);
   }
 
   /** Returns whether the connection is closed, so that its unfinished requests must not run. */
   boolean isClosed() {
-    return closed;
+    return channel.isClosed();
   }
 
   Map<Long, OpenTransaction> getTransactions() {
@@ -82,26 +77,12 @@ final class RouterConnection {
 
   /** Finishes a request. Each gets exactly one call, also after the connection has closed. */
   void respond(QueryResponse response) {
-    respond(response, /* bestEffort= */ false);
+    channel.respond(response);
   }
 
   /** A {@code bestEffort} response must fit in a datagram, and may be lost. */
   void respond(QueryResponse response, boolean bestEffort) {
-    counters.recordResponse(response);
-    memory.releaseRequest(response.correlationId());
-    if (closed) {
-      return;
-    } else if (bestEffort && connection.usesDatagrams()) {
-      connection.sendDatagram(response);
-      return;
-    }
-    connection.send(response);
-    if (!connection.isWritable()) {
-      connection.setReading(false);
-      if (response instanceof QueryResponse.Rows rows) {
-        memory.getQueuedResults().forceReserve(rows.content().size());
-      }
-    }
+    channel.respond(response, bestEffort);
   }
 
   /** If the connection is congested, runs {@code retry} once it is not, and returns true. */
@@ -109,9 +90,58 @@ final class RouterConnection {
     return isCongested() && deferredReads.add(retry);
   }
 
-  /** The send queue has drained. */
-  void onWritable() {
-    memory.getQueuedResults().close();
+  @Override
+  public void execute(QueryRequest.Execute request) {
+    executor.execute(this, request, false, 0);
+  }
+
+  @Override
+  public void commit(QueryRequest.Commit request) {
+    executor.commit(this, request);
+  }
+
+  @Override
+  public void rollBack(long transactionId) {
+    deferredTransactionIds.remove(transactionId);
+    OpenTransaction transaction = transactions.get(transactionId);
+    if (transaction != null) {
+      transaction.close();
+    }
+  }
+
+  @Override
+  public void rollBackAll() {
+    List.copyOf(transactions.values()).forEach(OpenTransaction::close);
+  }
+
+  @Override
+  public void cancel(long correlationId) {
+    StatementRun statement = slicedStatements.get(correlationId);
+    if (statement != null) {
+      statement.cancel();
+    }
+    LockWait wait = lockWaits.get(correlationId);
+    if (wait != null) {
+      wait.interrupt();
+    }
+  }
+
+  @Override
+  public boolean freesMemory(QueryRequest.Execute request) {
+    try {
+      return PlanCodec.peekKind(request.plan()) == PlanKind.DELETE;
+    } catch (MalformedDataException _) {
+      return false; // The execution reports it.
+    }
+  }
+
+  @Override
+  public boolean handleOther(QueryRequest request) {
+    return executor.handleOther(this, request);
+  }
+
+  @Override
+  public void onWritable() {
     resumeReads();
   }
 
@@ -123,28 +153,23 @@ final class RouterConnection {
 
   void addWithheldBytes(long byteCount) {
     if (byteCount > 0) {
-      memory.getWithheldResults().forceReserve(byteCount);
+      withheldResults.forceReserve(byteCount);
     } else if (byteCount < 0) {
-      memory.getWithheldResults().release(-byteCount);
+      withheldResults.release(-byteCount);
       resumeReads();
     }
   }
 
   private boolean isCongested() {
-    return !closed
-        && (memory.getWithheldResults().getSizeBytes() > MAX_WITHHELD_BYTES
-            || !connection.isWritable());
+    return !channel.isClosed()
+        && (withheldResults.getSizeBytes() > MAX_WITHHELD_BYTES || !channel.isWritable());
   }
 
-  void close() {
-    if (!closed) {
-      closed = true;
-      connection.close();
-      memory.releaseArrivingRequest();
-      memory.getQueuedResults().close();
-      List.copyOf(transactions.values()).forEach(OpenTransaction::close);
-      List.copyOf(slicedStatements.values()).forEach(StatementRun::cancel);
-      resumeReads();
-    }
+  @Override
+  public void close() {
+    rollBackAll();
+    List.copyOf(slicedStatements.values()).forEach(StatementRun::cancel);
+    resumeReads();
+    executor.onSessionClosed(this);
   }
 }

@@ -4,15 +4,16 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.Reservation;
+import io.schemalog.agent.query.QueryGuard;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
-import io.schemalog.protocol.query.TableIdentity;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.server.execution.Execution;
 import io.schemalog.server.execution.ExecutionResult;
@@ -46,7 +47,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   private static final String WAITED_TOO_LONG =
       "The statement has waited too long to finish within query_timeout";
 
-  final QueryService service;
+  final StandInExecutor service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
   private final PlanKind kind;
@@ -63,7 +64,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Null unless the execution continues in slices. */
   private ScanQueue.@Nullable Scan scan;
 
-  StatementRun(QueryService service, RouterConnection connection, QueryRequest.Execute request) {
+  StatementRun(StandInExecutor service, RouterConnection connection, QueryRequest.Execute request) {
     this.service = service;
     this.connection = connection;
     this.request = request;
@@ -100,6 +101,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   final @Nullable QueryResponse findRefusal(@Nullable StoredTable table) {
     return QueryGuard.findRefusal(
         request,
+        request.tables().getFirst(),
         table == null ? null : table.getVersion(),
         service.getContext().state().getSchemaIndex());
   }
@@ -112,8 +114,8 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
-    if (!kind.isWrite() && connection.getPeerRevision() >= 2) {
-      identity = service.getContext().state().getTableIdentities().findIdentity(request.table());
+    if (!kind.isWrite()) {
+      identity = service.getContext().state().getLineages().getIdentity(request.table());
     }
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
     boolean startsNow = !usesWorker && !mustYield();
@@ -140,7 +142,7 @@ abstract class StatementRun implements SliceScheduler.Task {
     return false;
   }
 
-  /** Ends an execution in slices. A router before revision 2 cancels only autocommit reads. */
+  /** Ends an execution in slices. */
   final void cancel() {
     if (scan == null) {
       return;
@@ -148,7 +150,7 @@ abstract class StatementRun implements SliceScheduler.Task {
       cancelled = true;
       scan.refuseIfWaiting();
     } else {
-      interrupted = connection.getPeerRevision() >= 2;
+      interrupted = true;
     }
   }
 

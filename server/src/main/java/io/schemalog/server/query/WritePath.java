@@ -88,7 +88,7 @@ final class WritePath {
       closeSupersededConnection(id.sessionId(), connection);
     }
     if (!term.isActive() || connection.isClosed() || (id != null && id.term() != term.number())) {
-      connection.respond(QueryService.createNotPrimary(context.log(), correlationId, false));
+      connection.respond(StandInExecutor.createNotPrimary(context.log(), correlationId, false));
       return false;
     }
     if (id == null) {
@@ -99,7 +99,7 @@ final class WritePath {
         if (applied) {
           retry.run();
         } else {
-          connection.respond(QueryService.createNotPrimary(context.log(), correlationId, true));
+          connection.respond(StandInExecutor.createNotPrimary(context.log(), correlationId, true));
         }
       });
       return false;
@@ -111,7 +111,7 @@ final class WritePath {
           case RequestResults.Forgotten _ -> new QueryResponse.RequestTooOld(correlationId);
           case RequestResults.NotApplied _ ->
               isExpired(id)
-                  ? new QueryResponse.Clock(correlationId, context.loop().nanoTime())
+                  ? new QueryResponse.Clock(correlationId, context.loop().getDeadlineClockNanos())
                   : null;
         };
     if (earlierOutcome != null) {
@@ -124,7 +124,7 @@ final class WritePath {
   }
 
   private boolean isExpired(RequestId id) {
-    return context.loop().nanoTime() >= id.deadlineNanos();
+    return context.loop().getDeadlineClockNanos() >= id.deadlineNanos();
   }
 
   /**
@@ -133,7 +133,7 @@ final class WritePath {
    * revokes them.
    */
   boolean prepareProposal(@Nullable RequestId id) {
-    if (id == null || context.loop().nanoTime() + leaseNanos < id.deadlineNanos()) {
+    if (id == null || context.loop().getDeadlineClockNanos() + leaseNanos < id.deadlineNanos()) {
       return true;
     }
     return !isExpired(id) && suspendQuorumReads(id);
@@ -144,7 +144,8 @@ final class WritePath {
     if (id == null || id.deadlineNanos() == RequestId.NO_DEADLINE) {
       return null;
     }
-    long delayNanos = id.deadlineNanos() - context.loop().nanoTime() - leaseNanos / 10 * 11;
+    long delayNanos =
+        id.deadlineNanos() - context.loop().getDeadlineClockNanos() - leaseNanos / 10 * 11;
     return context
         .loop()
         .schedule(Duration.ofNanos(Math.max(0, delayNanos)), () -> suspendQuorumReads(id));
@@ -153,7 +154,8 @@ final class WritePath {
   private boolean suspendQuorumReads(RequestId id) {
     return context
         .log()
-        .suspendQuorumReads(Duration.ofNanos(id.deadlineNanos() - context.loop().nanoTime()));
+        .suspendQuorumReads(
+            Duration.ofNanos(id.deadlineNanos() - context.loop().getDeadlineClockNanos()));
   }
 
   /**
@@ -161,7 +163,7 @@ final class WritePath {
    * would conclude from a read without it that it will never be applied.
    */
   boolean hasOverdueWrite(String table) {
-    long nowNanos = context.loop().nanoTime();
+    long nowNanos = context.loop().getDeadlineClockNanos();
     if (nowNanos < earliestDeadlineNanos) {
       return false;
     }
@@ -223,7 +225,7 @@ final class WritePath {
           connection.respond(
               applied
                   ? result
-                  : QueryService.createNotPrimary(context.log(), result.correlationId(), true));
+                  : StandInExecutor.createNotPrimary(context.log(), result.correlationId(), true));
         });
     unappliedWrites.put(key, new UnappliedWrite(id.deadlineNanos(), batches));
     earliestDeadlineNanos = Math.min(earliestDeadlineNanos, id.deadlineNanos());
@@ -254,7 +256,7 @@ final class WritePath {
       connection.respond(
           stable
               ? response
-              : QueryService.createNotPrimary(context.log(), response.correlationId(), false));
+              : StandInExecutor.createNotPrimary(context.log(), response.correlationId(), false));
       connection.addWithheldBytes(-rowBytes);
     });
   }
@@ -284,14 +286,14 @@ final class WritePath {
   private void closeSupersededConnection(long sessionId, RouterConnection connection) {
     RouterConnection known = newestConnections.get(sessionId);
     if (known != null && known.isNewerThan(connection)) {
-      connection.close();
+      connection.getChannel().close();
     } else if (!connection.equals(known)) {
       newestConnections.putLast(sessionId, connection);
       if (newestConnections.size() > MAX_TRACKED_SESSIONS) {
         newestConnections.pollFirstEntry();
       }
       if (known != null) {
-        known.close();
+        known.getChannel().close();
       }
     }
   }

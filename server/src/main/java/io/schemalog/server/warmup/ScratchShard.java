@@ -71,7 +71,7 @@ final class ScratchShard extends SteppedLoop {
         switch (protocol.service()) {
           case REPLICATION -> server.replica.newConnectionHandler();
           case STREAM -> server.machine.getStreams().newHandler();
-          default -> server.backend.getQueries().newConnectionHandler();
+          default -> server.backend.getQueryService().newConnectionHandler();
         };
     return MemoryConnection.open(this, protocol, handler, (ConnectionHandler<M>) serverHandler);
   }

@@ -13,6 +13,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -142,9 +143,7 @@ public final class WarmUp implements ConnectionHandler<QueryMessage> {
       Plan plan, long key, ReadMode mode, @Nullable RequestId id, long transactionId) {
     return new QueryRequest.Execute(
         sequence,
-        ScratchTable.NAME,
-        definition.fingerprint(),
-        schemaIndex,
+        List.of(new PlannedTable(ScratchTable.NAME, definition.fingerprint(), schemaIndex)),
         schemaIndex,
         mode,
         id,

@@ -98,6 +98,21 @@ public final class GeneratedValues {
         .toList();
   }
 
+  /** Returns whether {@code column} of {@code table} reads no other setting than the time zone. */
+  public static boolean readsOnlyTimeZone(Column column, TableDefinition table) {
+    if (column.generation() == null) {
+      return true;
+    }
+    StoredExpression expression = StoredExpression.parse(column.generation());
+    return !expression.hasOperator("/")
+        && expression.listFunctions().stream()
+            .allMatch(PURE_FUNCTION.asMatchPredicate().or(TIME_ZONE_FUNCTIONS::contains))
+        // An expression can read only the generated columns before it.
+        && expression.listColumns(table).stream()
+            .filter(input -> table.findOrdinal(input.name()) < table.findOrdinal(column.name()))
+            .allMatch(input -> readsOnlyTimeZone(input, table));
+  }
+
   /**
    * Returns the indexes whose entries MySQL computes in the time zone of the session that builds
    * them.

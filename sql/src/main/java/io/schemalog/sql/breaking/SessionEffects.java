@@ -8,8 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Describes the values that MySQL can change because an {@code ALTER TABLE} runs in UTC and with
- * default settings, while the application's sessions may have others.
+ * Describes the values that MySQL can change because an {@code ALTER TABLE} runs with the server's
+ * global settings, while the application's sessions may have others.
  */
 public final class SessionEffects {
   private SessionEffects() {}
@@ -31,7 +31,7 @@ public final class SessionEffects {
       Column column = target.findColumnById(old.id());
       if (column != null && TypeConversion.usesTimeZone(old.type(), column.type())) {
         found.add(
-            "converts column %s.%s from %s to %s in UTC, which shifts its values for sessions in another time zone"
+            "converts column %s.%s from %s to %s in the server's time zone, which shifts its values for sessions in another time zone"
                 .formatted(table, old.name(), old.type(), column.type()));
       }
     }
@@ -40,7 +40,7 @@ public final class SessionEffects {
           GeneratedValues.listDependentColumns(
               source, target, GeneratedValues.Dependency.SETTING)) {
         found.add(
-            "may compute column %s.%s again, in UTC and with default settings, which can change its values"
+            "may compute column %s.%s again, with the server's time zone and settings, which can change its values"
                 .formatted(table, column.name()));
       }
     }
@@ -51,7 +51,7 @@ public final class SessionEffects {
               .noneMatch(
                   old -> old.name().equals(index.name()) && old.parts().equals(index.parts()))) {
         found.add(
-            "computes index %s of table %s in UTC, so that sessions in another time zone can miss rows"
+            "computes index %s of table %s in the server's time zone, so that sessions in another time zone can miss rows"
                 .formatted(index.name(), table));
       }
     }

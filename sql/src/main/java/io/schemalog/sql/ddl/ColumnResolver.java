@@ -281,7 +281,7 @@ public record ColumnResolver(
     try {
       return new ColumnDefault.Literal(
           session == null
-              ? ValueCoercion.coerce(value, column.type(), column.name())
+              ? coerceUnderSettings(value, column)
               : coerceInSession(value, column, session),
           isParenthesized);
     } catch (SqlException failure) {
@@ -289,6 +289,20 @@ public record ColumnResolver(
       throw new SqlException(
           SqlError.INVALID_DEFAULT, message + ": " + failure.getMessage(), failure);
     }
+  }
+
+  private Object coerceUnderSettings(Object value, Column column) {
+    ColumnType type = column.type();
+    if (type.family() == TypeKind.Family.DATETIME
+        && !rules.settings().offsetSeconds().isEmpty()
+        && ValueCoercion.coerce(
+                value, ColumnType.of(TypeKind.DATETIME, 0, type.scale()), column.name())
+            instanceof LocalDateTime time) {
+      boolean hasOffset = DefaultLiterals.ZONED_TIME.matcher(ValueText.format(value)).find();
+      return ValueCoercion.coerce(
+          rules.settings().convertDefault(time, hasOffset, type), type, column.name());
+    }
+    return ValueCoercion.coerce(value, type, column.name());
   }
 
   /** MySQL has accepted {@code written}, so the column's character set can hold it. */

@@ -81,6 +81,10 @@ public final class DdlResolver implements ChangeResolver {
     return namespace.computeChanges(now);
   }
 
+  public DdlRules getRules() {
+    return rules;
+  }
+
   /** Returns a resolver of {@code newStatement} with the same rules. */
   public DdlResolver withStatement(DdlStatement newStatement) {
     return new DdlResolver(newStatement, rules);
@@ -190,7 +194,10 @@ public final class DdlResolver implements ChangeResolver {
         built != null
             ? built.result()
             : buildDefinition(
-                name, create.clauses(), DefinitionBuilder.createEmptyDefinition(rules), 1);
+                name,
+                rules.settings().completeClauses(create.clauses()),
+                DefinitionBuilder.createEmptyDefinition(rules),
+                1);
     namespace.replaceTable(name, definition, findAutoIncrementStart(create.clauses(), definition));
   }
 

@@ -9,15 +9,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param databaseCollation the collation of a table that declares none
  * @param session the MySQL session that has executed the statement, if there is one
+ * @param settings those of the MySQL session that will execute it, if {@code session} is null
  */
 public record DdlRules(
     boolean isOffline,
     int shardCount,
     Collation databaseCollation,
-    @Nullable LoggedSession session) {
+    @Nullable LoggedSession session,
+    MysqlSettings settings) {
 
   /** Accepts all table DDL, with the defaults of a MySQL 8.4 server. */
   public static final DdlRules OFFLINE = forMysql(Collation.SERVER_DEFAULT);
+
+  public DdlRules(
+      boolean isOffline,
+      int shardCount,
+      Collation databaseCollation,
+      @Nullable LoggedSession session) {
+    this(isOffline, shardCount, databaseCollation, session, MysqlSettings.DEFAULT);
+  }
+
+  public static DdlRules forMysql(Collation databaseCollation, MysqlSettings settings) {
+    return new DdlRules(true, 1, databaseCollation, null, settings);
+  }
 
   public static DdlRules forMysql(Collation databaseCollation) {
     return new DdlRules(true, 1, databaseCollation, null);
@@ -37,7 +51,7 @@ public record DdlRules(
     if (session != null) {
       return session.utf8mb4Collation();
     }
-    return isOffline ? Collation.SERVER_DEFAULT : databaseCollation;
+    return isOffline ? settings.getUtf8mb4Collation() : databaseCollation;
   }
 
   /** Whether MySQL shortens or converts what is too long, where strict mode refuses it. */
@@ -47,7 +61,9 @@ public record DdlRules(
 
   /** Whether TIMESTAMP columns get the implicit attributes of MySQL 5.5. */
   boolean hasImplicitTimestampDefaults() {
-    return session != null && !session.hasExplicitTimestampDefaults();
+    return session == null
+        ? !settings.hasExplicitTimestampDefaults()
+        : !session.hasExplicitTimestampDefaults();
   }
 
   /** Returns {@code comment} as it is stored for the table, column or index {@code owner}. */

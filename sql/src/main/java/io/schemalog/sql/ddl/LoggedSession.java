@@ -30,15 +30,6 @@ public record LoggedSession(
     Instant startTime,
     Server server) {
 
-  /** The result of {@link Server#scanRows}. */
-  public enum RowScan {
-    /** The table has more rows than the statement had time to copy. */
-    NOT_COPIED,
-    /** A later transaction may have removed a matching row before the scan. */
-    NO_MATCH,
-    MAY_MATCH
-  }
-
   /** What only the server that executed the statement can tell. Calls may block. */
   public interface Server {
     /** Converts a time in the session's time zone. */
@@ -64,15 +55,8 @@ public record LoggedSession(
     /** Returns the standard spelling of the date or datetime {@code text}, or else {@code text}. */
     String normalizeDateTime(String text);
 
-    /**
-     * Looks in {@code table} for a row that satisfies {@code condition}, the effect of a copy.
-     *
-     * @param replicaCondition matches also the rows that a copy would change, so that a replica can
-     *     answer while the table is locked; empty if there is none
-     * @param insertedRowCount at least the rows that the table has gained since the statement
-     */
-    RowScan scanRows(
-        String table, String condition, String replicaCondition, long insertedRowCount);
+    /** Returns false only if a complete scan finds no row that satisfies {@code condition}. */
+    boolean mayHaveRow(String table, String condition);
 
     /** Returns whether MySQL resolves two expressions over {@code columns} to the same one. */
     boolean isSameExpression(String first, String second, List<Column> columns);
@@ -80,13 +64,7 @@ public record LoggedSession(
     /** Returns false for an engine that MySQL replaces, without {@code NO_ENGINE_SUBSTITUTION}. */
     boolean hasEngine(String name);
 
-    /** Returns the global {@code old_alter_table}. */
-    boolean copiesByDefault();
-
     /** Returns the global {@code default_storage_engine}. */
     String getDefaultEngine();
-
-    /** Returns whether {@code name} is that of a view now. */
-    boolean isView(String name);
   }
 }

@@ -1,8 +1,5 @@
 package io.schemalog.sql.ddl;
 
-import io.schemalog.catalog.Column;
-import io.schemalog.catalog.IndexDefinition;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.PartitionScheme;
@@ -13,7 +10,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -36,7 +32,6 @@ public final class TableStorage {
   /** MySQL ignores a fraction or an exponent. */
   private static final Pattern NUMBER = Pattern.compile("(\\d+)([KMG]?).*");
 
-  private static final int MAX_COMPACT_KEY_BYTES = 767;
   private static final BigInteger MAX_ROW_COUNT = BigInteger.valueOf(0xFFFF_FFFFL);
 
   private final Map<String, String> options = new TreeMap<>();
@@ -68,25 +63,6 @@ public final class TableStorage {
   /** Returns null unless the table is known to be partitioned. */
   public @Nullable PartitionScheme getScheme() {
     return scheme;
-  }
-
-  /** Returns an index of {@code table} with a part that is too long for this row format. */
-  public Optional<IndexDefinition> findOversizedIndex(TableDefinition table) {
-    return table.indexes().stream()
-        .filter(
-            _ -> List.of("COMPACT", "REDUNDANT").contains(options.getOrDefault("ROW_FORMAT", "")))
-        .filter(index ->
-            index.kind() != IndexDefinition.Kind.FULLTEXT
-                && index.kind() != IndexDefinition.Kind.SPATIAL)
-        .filter(index ->
-            index.parts().stream()
-                .anyMatch(part -> {
-                  Column column = table.findColumnById(part.columnId());
-                  return column != null
-                      && StorageSize.countKeyBytes(column.type(), part.prefixLength())
-                          > MAX_COMPACT_KEY_BYTES;
-                }))
-        .findFirst();
   }
 
   public int getPartitionCount() {

@@ -3,17 +3,19 @@ package io.schemalog.sql.drift;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
+import io.schemalog.catalog.ColumnLineage;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.catalog.identity.TableEquivalence;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.ZonedDefaults;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import io.schemalog.sql.ddl.render.HistoryErrors;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
+import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.RepairPlanner.Shard;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,10 +23,10 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives one table its intended definition on all shards. Confined to one thread. */
@@ -34,9 +36,13 @@ final class DefinitionRepair {
    *
    * @param current the shards' definitions at that point of the script, on which the lineage of a
    *     renamed column depends
+   * @param hasCommonRollout whether a rollout shows that the table is the majority's
    */
   private record Source(
-      @Nullable TableDefinition definition, boolean isSameTable, Set<TableDefinition> current) {}
+      @Nullable TableDefinition definition,
+      boolean isSameTable,
+      boolean hasCommonRollout,
+      Set<TableDefinition> current) {}
 
   private final String table;
   private final NavigableMap<Integer, Shard> shards;
@@ -47,7 +53,7 @@ final class DefinitionRepair {
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
   private final RepairScript script;
-  private final RepairPlanner.ClauseReader clauseReader;
+  private final @Nullable MysqlTables mysql;
   private final Map<TableDefinition, Integer> shardCounts = new HashMap<>();
   private final List<TableDefinition> definitions;
 
@@ -57,13 +63,8 @@ final class DefinitionRepair {
   private final Set<TableDefinition> results = new HashSet<>();
   private final Map<Source, TableRepair> repairs = new HashMap<>();
 
-  /** The {@link UnrecordedClauses} of the intended table; null if they cannot be read. */
-  private @Nullable Map<String, String> intendedClauses;
-
-  /** Without a file, the shard whose table is copied, and where its history differs from MySQL. */
+  /** Without a file, the shard whose table is copied. */
   private int referenceShard;
-
-  private HistoryErrors referenceErrors = HistoryErrors.NONE;
 
   DefinitionRepair(
       String table,
@@ -72,8 +73,8 @@ final class DefinitionRepair {
       @Nullable IntendedSchema schema,
       DdlRules rules,
       RepairScript script,
-      RepairPlanner.ClauseReader clauseReader) {
-    this.clauseReader = clauseReader;
+      @Nullable MysqlTables mysql) {
+    this.mysql = mysql;
     this.table = table;
     this.shards = shards;
     this.wholeShards = wholeShards;
@@ -87,9 +88,9 @@ final class DefinitionRepair {
   /** Throws an {@link UnrepairableException} if the intended definition is in doubt. */
   void repairShards() {
     if (schema != null) {
-      intendedClauses = schema.getClauses(table);
-      shards.forEach(
-          (number, shard) -> repairShard(number, shard, schema.findDefinition(table), false));
+
+      shards.forEach((number, shard) ->
+          repairShard(number, shard, schema.findDefinition(table), false, false));
       return;
     }
     TableDrift drift =
@@ -100,12 +101,6 @@ final class DefinitionRepair {
     List<Integer> majorityNumbers = requireNonNull(drift.findMajority()).shards();
     List<Shard> majority = majorityNumbers.stream().map(shards::get).toList();
     referenceShard = majorityNumbers.getFirst();
-    String referenceName = getCurrentName(majority.getFirst());
-    intendedClauses = clauseReader.readClauses(referenceShard, referenceName);
-    referenceErrors =
-        intendedClauses == null
-            ? HistoryErrors.UNKNOWN
-            : clauseReader.readErrors(referenceShard, referenceName);
     majority.forEach(shard -> majorityDefinitions.add(shard.tables().get(table)));
     results.addAll(majorityDefinitions);
     // The majority may agree in names only, which another shard's definition can reveal.
@@ -122,11 +117,16 @@ final class DefinitionRepair {
             majorityDefinitions.iterator().next(),
             !origin.hasGap()
                 && !shard.origins().getOrigin(table).hasGap()
-                && shard.origins().getOrigin(table).hasCommonPast(origin)));
+                && shard.origins().getOrigin(table).hasCommonPast(origin),
+            shard.origins().getOrigin(table).hasCommonRollout(origin)));
   }
 
   private void repairShard(
-      int number, Shard shard, @Nullable TableDefinition intended, boolean isSameTable) {
+      int number,
+      Shard shard,
+      @Nullable TableDefinition intended,
+      boolean isSameTable,
+      boolean hasCommonRollout) {
     TableDefinition actual = shard.tables().get(table);
     try {
       if (intended == null) {
@@ -138,29 +138,17 @@ final class DefinitionRepair {
               new Source(
                   actual == null ? null : followParentRenames(actual, intended),
                   isSameTable,
+                  isSameTable && hasCommonRollout,
                   Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
-      List<String> comments = new ArrayList<>(repair.losses());
-      List<String> statements = repair.statements();
-      if (rules.isOffline() && !statements.isEmpty()) {
-        if (schema == null) {
-          requireExactReference(actual, repair.result());
-        }
-        if (actual != null) {
-          MysqlRepair.checkAlteration(
-              requireNonNull(wholeShards.get(number)).tables(),
-              getCurrentName(shard),
-              repair.result());
-        }
-        if (intendedClauses == null) {
-          comments.add(
-              "omits clauses such as USING BTREE, since the other shard's MySQL primary could not be asked");
-        }
-        statements =
-            MysqlRepair.completeStatements(
-                actual, repair, Objects.requireNonNullElse(intendedClauses, Map.of()));
-      }
-      script.addStatements(number, comments, statements);
+      List<String> statements =
+          mysql == null || repair.statements().isEmpty()
+              ? repair.statements()
+              : new MysqlRepair(mysql, number, table, getCurrentName(shard), actual, repair)
+                  .createStatements(() -> readIntendedText(mysql)).stream()
+                      .map(sql -> ZonedDefaults.addOffsets(sql, repair.result()))
+                      .toList();
+      script.addStatements(number, repair.losses(), statements);
       countShards(actual, -1);
       countShards(repair.result(), 1);
     } catch (UnrepairableException e) {
@@ -168,15 +156,11 @@ final class DefinitionRepair {
     }
   }
 
-  /** Throws if DDL from {@code actual} to {@code target} would copy an error of the history. */
-  private void requireExactReference(@Nullable TableDefinition actual, TableDefinition target) {
-    String name = getCurrentName(requireNonNull(shards.get(referenceShard)));
-    String problem = referenceErrors.findProblem(name, actual, target);
-    if (problem != null) {
-      throw new UnrepairableException(
-          "on shard %d, %s; pass a dump of that shard as --file"
-              .formatted(referenceShard, problem));
-    }
+  private TableText readIntendedText(MysqlTables source) {
+    return schema != null
+        ? source.replayTable(table)
+        : source.getText(
+            referenceShard, getCurrentName(requireNonNull(shards.get(referenceShard))));
   }
 
   /** Returns the table's name before the renames of the repair. */
@@ -241,6 +225,16 @@ final class DefinitionRepair {
     TableRepair repair =
         TableRepair.compute(
             table, actual, intended, columnNames, List.copyOf(source.current()), rules);
+    if (actual != null && schema == null) {
+      requireEqualGenerations(actual, intended, columnNames);
+    }
+    if (actual != null && !repair.losses().isEmpty()) {
+      if (schema == null) {
+        requireUnrelatedNames(actual, intended, columnNames, source.hasCommonRollout());
+      } else {
+        requireStableResult(schema, repair.result());
+      }
+    }
     var _ = script.checkLosses(repair.losses());
     for (TableDefinition other : results) {
       // Equal structures can still differ in their aliases, or in what their names mean.
@@ -252,6 +246,84 @@ final class DefinitionRepair {
     }
     results.add(repair.result());
     return repair;
+  }
+
+  /**
+   * Throws if the match of a column is a later use of its name, and the repair renames it or adds a
+   * renamed column. The latter can be the earlier use, since a rename back removes a name from a
+   * lineage.
+   */
+  private static void requireEqualGenerations(
+      TableDefinition actual, TableDefinition intended, Map<String, String> columnNames) {
+    boolean addsRenamedColumn =
+        intended.columns().stream()
+            .map(Lineages::listNames)
+            .anyMatch(names -> names.size() > 1 && !columnNames.containsValue(names.getLast()));
+    columnNames.forEach((name, target) -> {
+      ColumnLineage.Name first = Lineages.getFirstName(requireNonNull(actual.findColumn(name)));
+      ColumnLineage.Name other = Lineages.getFirstName(requireNonNull(intended.findColumn(target)));
+      if ((addsRenamedColumn || !name.equals(target))
+          && first.text().equals(other.text())
+          && first.generation() < other.generation()) {
+        throw new UnrepairableException(
+            "other shards have used the name of column `%s` again; rename or drop it yourself"
+                .formatted(name));
+      }
+    });
+  }
+
+  /**
+   * Throws if a column that the repair drops or adds has had a name of one that stays. Shards that
+   * add a column separately can give it the same id and lineage, so either could be the match. The
+   * first column to have its first name is exempt, if its match in the same table has its id.
+   */
+  private static void requireUnrelatedNames(
+      TableDefinition actual,
+      TableDefinition intended,
+      Map<String, String> columnNames,
+      boolean hasCommonRollout) {
+    List<List<String>> unmatched =
+        Stream.concat(
+                actual.columns().stream()
+                    .map(Lineages::listNames)
+                    .filter(names -> !columnNames.containsKey(names.getLast())),
+                intended.columns().stream()
+                    .map(Lineages::listNames)
+                    .filter(names -> !columnNames.containsValue(names.getLast())))
+            .toList();
+    for (String kept : columnNames.keySet()) {
+      Column column = requireNonNull(actual.findColumn(kept));
+      Column match = requireNonNull(intended.findColumn(requireNonNull(columnNames.get(kept))));
+      if (hasCommonRollout
+          && column.id() == match.id()
+          && Lineages.getFirstName(column).generation() == 0) {
+        continue;
+      }
+      List<String> keptNames = Lineages.listNames(column);
+      for (List<String> names : unmatched) {
+        if (!Collections.disjoint(keptNames, names)) {
+          throw new UnrepairableException(
+              "columns `%s` and `%s` have had the same name, so the repair could discard the wrong values; rename or drop the column yourself"
+                  .formatted(kept, names.getLast()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Throws if the next repair would change {@code result} again. A column that one statement drops
+   * and adds keeps its lineage, so it can still look like the column that the file drops.
+   */
+  private void requireStableResult(IntendedSchema file, TableDefinition result) {
+    Map<String, String> names = file.matchColumns(table, result);
+    for (Column column : result.columns()) {
+      String name = Lineages.listNames(column).getLast();
+      if (!name.equals(names.get(name))) {
+        throw new UnrepairableException(
+            "the next repair would not identify column `%s`; run the file's remaining statements yourself"
+                .formatted(name));
+      }
+    }
   }
 
   private Map<String, String> matchColumns(TableDefinition actual, boolean isSameTable) {

@@ -10,10 +10,7 @@ import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.catalog.identity.Lineages;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import io.schemalog.sql.ddl.render.WrittenClauses;
 import io.schemalog.sql.drift.ScriptMatcher.Item;
-import io.schemalog.sql.parser.TableName;
-import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -29,11 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class IntendedSchema {
   /** One state of a table. A new table's {@code previous} is the last that had its name, if any. */
   private record State(
-      long id,
-      List<String> names,
-      TableDefinition definition,
-      Map<String, String> clauses,
-      @Nullable State previous) {}
+      long id, List<String> names, TableDefinition definition, @Nullable State previous) {}
 
   /** The {@code result} of the rename of a table. */
   private record Rename(State result, int statementIndex) {}
@@ -47,10 +40,10 @@ public final class IntendedSchema {
   private final List<Rename> renames = new ArrayList<>();
 
   /** Adds the effects of the next statement. */
-  public void applyChanges(String sql, List<TableChange> changes) {
+  public void applyChanges(List<TableChange> changes) {
     Map<String, @Nullable State> states = new HashMap<>();
     for (TableChange change : changes) {
-      State state = computeState(sql, change);
+      State state = computeState(change);
       states.put(change.name(), state);
       if (change instanceof TableChange.Alter alter && alter.isRename()) {
         renames.add(new Rename(requireNonNull(state), statements.size()));
@@ -58,27 +51,12 @@ public final class IntendedSchema {
     }
     applyStates(states, tables);
     statements.add(states);
-    if (changes.isEmpty()) {
-      updateClauses(sql);
-    }
   }
 
-  /** Applies an ALTER TABLE that changes no definition, such as one for partitions. */
-  private void updateClauses(String sql) {
-    TokenCursor cursor = new TokenCursor(sql);
-    if (cursor.accept("ALTER", "TABLE")) {
-      String name = cursor.readTableName().name();
-      tables.computeIfPresent(
-          tables.containsKey(name) ? name : TableName.foldCase(name),
-          (_, state) ->
-              new State(
-                  state.id(),
-                  state.names(),
-                  state.definition(),
-                  WrittenClauses.applyStatement(
-                      state.clauses(), state.definition(), state.definition(), sql),
-                  state.previous()));
-    }
+  /** Gives {@code table} an equal {@code definition} in another spelling. */
+  public void replaceDefinition(String table, TableDefinition definition) {
+    tables.computeIfPresent(
+        table, (_, state) -> new State(state.id(), state.names(), definition, state.previous()));
   }
 
   public Set<String> getTableNames() {
@@ -88,12 +66,6 @@ public final class IntendedSchema {
   public @Nullable TableDefinition findDefinition(String table) {
     State state = tables.get(table);
     return state == null ? null : state.definition();
-  }
-
-  /** Returns the {@link WrittenClauses} of {@code table}. */
-  Map<String, String> getClauses(String table) {
-    State state = tables.get(table);
-    return state == null ? Map.of() : state.clauses();
   }
 
   /** Describes what {@code variant} has in addition to the intended table (+), and lacks (-). */
@@ -283,10 +255,14 @@ public final class IntendedSchema {
         .orElse(column.name().equalsIgnoreCase(name) ? column.lineage().generation() : -1);
   }
 
-  private @Nullable State computeState(String sql, TableChange change) {
+  private @Nullable State computeState(TableChange change) {
     return switch (change) {
       case TableChange.Drop drop -> {
-        removedTables.put(drop.name(), tables.get(drop.name()));
+        // A table that only passes through the name does not hide a dropped one.
+        if (requireNonNull(tables.get(drop.name())).names().getFirst().equals(drop.name())
+            || !removedTables.containsKey(drop.name())) {
+          removedTables.put(drop.name(), tables.get(drop.name()));
+        }
         yield null;
       }
       case TableChange.Create create when create.expectedIndex() != TableChange.ABSENT ->
@@ -296,7 +272,6 @@ public final class IntendedSchema {
               statements.size(),
               List.of(create.name()),
               create.definition(),
-              WrittenClauses.applyCreation(this::getClauses, create.definition(), sql),
               removedTables.get(create.name()));
       case TableChange.Alter alter -> {
         State source = requireNonNull(tables.get(alter.sourceName()));
@@ -304,13 +279,7 @@ public final class IntendedSchema {
         if (alter.isRename()) {
           names.add(alter.name());
         }
-        yield new State(
-            source.id(),
-            names,
-            alter.definition(),
-            WrittenClauses.applyStatement(
-                source.clauses(), source.definition(), alter.definition(), sql),
-            source);
+        yield new State(source.id(), names, alter.definition(), source);
       }
     };
   }

@@ -1,87 +1,100 @@
 package io.schemalog.sql.drift;
 
-import static java.util.Objects.requireNonNull;
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.sql.ddl.render.AlterClauses;
+import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.DefinitionParts;
 import io.schemalog.sql.ddl.render.ReusedColumnNames;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
-import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
-import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.ddl.text.InexactTextException;
+import io.schemalog.sql.ddl.text.StorageLocations;
+import io.schemalog.sql.ddl.text.TableText;
+import io.schemalog.sql.ddl.text.TargetText;
+import io.schemalog.sql.ddl.text.TextPart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Adds to a repair's statements what MySQL needs, and no definition has. */
-final class MysqlRepair {
-  private MysqlRepair() {}
-
-  /**
-   * Throws an {@link UnrepairableException} if MySQL would refuse to alter {@code table}, one of a
-   * shard's {@code tables}, to {@code target}.
-   */
-  static void checkAlteration(
-      Map<String, TableDefinition> tables, String table, TableDefinition target) {
-    for (Column column : requireNonNull(tables.get(table)).columns()) {
-      Column successor = target.findColumnById(column.id());
-      if (successor != null && isVirtual(column) != isVirtual(successor)) {
-        throw new UnrepairableException(
-            "MySQL cannot change whether column "
-                + column.name()
-                + " is virtual; drop and add it yourself");
-      } else if (successor == null
-          || !ForeignKeySpec.getTypeClass(column.type())
-              .equals(ForeignKeySpec.getTypeClass(successor.type()))) {
-        tables.forEach(
-            (child, definition) -> requireNoForeignKey(child, definition, table, column.name()));
+/**
+ * Writes the repair of one MySQL table with the lines of its intended text, and tries it on an
+ * empty copy.
+ *
+ * @param currentName the table's name before the renames of the repair
+ * @param actual null if the shard lacks the table
+ */
+record MysqlRepair(
+    MysqlTables mysql,
+    int shard,
+    String table,
+    String currentName,
+    @Nullable TableDefinition actual,
+    TableRepair repair) {
+  /** Throws an {@link UnrepairableException} unless the trial gives {@code intendedText}. */
+  List<String> createStatements(Supplier<TableText> intendedText) {
+    try {
+      TargetText text = createText(intendedText.get());
+      String name = actual == null ? table : currentName;
+      String difference =
+          text.findDifference(
+              mysql.tryStatements(shard, formatStatements(name, text), name, actual != null));
+      if (difference != null) {
+        throw new UnrepairableException("no DDL gives the intended definition: " + difference);
       }
+      List<String> statements = formatStatements(table, text);
+      if (actual == null
+          && repair.target().constraints().stream()
+              .anyMatch(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)) {
+        // The script may create the parent later, and an empty table violates no foreign key.
+        statements.addFirst("SET foreign_key_checks = 0");
+        statements.add("SET foreign_key_checks = 1");
+      }
+      return statements;
+    } catch (InexactTextException | SqlException failure) {
+      throw new UnrepairableException(
+          "%s; the unchecked statement is %s"
+              .formatted(failure.getMessage(), repair.statements().getFirst()));
     }
   }
 
-  private static boolean isVirtual(Column column) {
-    return column.generation() != null && column.generation().endsWith("VIRTUAL");
-  }
-
-  private static void requireNoForeignKey(
-      String child, TableDefinition definition, String table, String column) {
-    for (Constraint constraint : definition.constraints()) {
-      if (constraint.kind() == Constraint.Kind.FOREIGN_KEY) {
-        ForeignKeySpec key = ForeignKeySpec.parse(constraint.sql());
-        if ((child.equals(table) && key.columns().contains(column))
-            || (key.parent().equals(new TableName(null, table))
-                && key.parentColumns().contains(column))) {
-          throw new UnrepairableException(
-              "foreign key %s of table %s needs column %s as it is; drop that key first, and add it again afterwards"
-                  .formatted(constraint.name(), child, column));
-        }
-      }
+  private TargetText createText(TableText intended) {
+    TableDefinition target = repair.target();
+    String disagreement = intended.findDisagreement(target);
+    disagreement = disagreement == null ? intended.findOtherOption(target) : disagreement;
+    if (disagreement != null) {
+      throw new UnrepairableException("MySQL has another intended definition of " + disagreement);
     }
-  }
-
-  /**
-   * Returns the statements of {@code repair} with the {@link UnrecordedClauses} {@code clauses}.
-   */
-  static List<String> completeStatements(
-      @Nullable TableDefinition actual, TableRepair repair, Map<String, String> clauses) {
-    Map<String, String> portable = new HashMap<>(clauses);
+    Map<String, TextPart> parts = new HashMap<>();
+    DefinitionParts.listNames(target)
+        .forEach(name -> parts.compute(name, (_, _) -> intended.findPart(name)));
     // A directory or tablespace may not exist on this shard.
-    portable.computeIfPresent(
-        DefinitionParts.WHOLE_TABLE,
-        (_, options) ->
-            options.isEmpty() || UnrecordedClauses.needsPrivilege(options) ? null : options);
-    List<String> statements = new ArrayList<>(repair.statements());
-    statements.replaceAll(sql -> UnrecordedClauses.addClauses(sql, portable));
-    if (actual != null
-        && (mayBreakForeignKeyIfInstant(actual, repair.result())
-            || ReusedColumnNames.needsRebuild(actual, repair.result()))) {
-      statements.set(0, statements.getFirst() + ", FORCE");
+    String options = intended.getStorageOptions();
+    options = StorageLocations.arePortable(options) ? options : StorageLocations.remove(options);
+    return new TargetText(target, parts, Set.of(), actual == null ? options : null);
+  }
+
+  private List<String> formatStatements(String name, TargetText text) {
+    TableDefinition target = repair.target();
+    List<String> statements =
+        new ArrayList<>(AlterClauses.listDropDefaults(name, target.columns()));
+    if (actual == null) {
+      statements.addFirst(CreateTableText.format(name, target, text));
+      return statements;
     }
+    List<String> clauses = new ArrayList<>(AlterClauses.listClauses(actual, target, text));
+    if (mayBreakForeignKeyIfInstant(actual, target)
+        || ReusedColumnNames.needsRebuild(actual, repair.result())) {
+      clauses.add("FORCE");
+    }
+    statements.addFirst("ALTER TABLE " + quoteIdentifier(name) + " " + String.join(", ", clauses));
     return statements;
   }
 

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.RenameSequence;
-import io.schemalog.sql.ddl.render.HistoryErrors;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -28,24 +26,7 @@ public final class RepairPlanner {
   /** One shard's tables, and where they come from. */
   public record Shard(Map<String, TableDefinition> tables, TableOrigins origins) {}
 
-  /** Asks MySQL for what the history omits. */
-  @FunctionalInterface
-  public interface ClauseReader {
-    /**
-     * Returns the {@link UnrecordedClauses} of {@code table}, or null if {@code shard} cannot tell.
-     */
-    @Nullable Map<String, String> readClauses(int shard, String table);
-
-    /**
-     * Returns the parts of {@code table} that differ between the history and MySQL on {@code
-     * shard}.
-     */
-    default HistoryErrors readErrors(int shard, String table) {
-      return HistoryErrors.NONE;
-    }
-  }
-
-  private final ClauseReader clauseReader;
+  private final @Nullable MysqlTables mysql;
   private final NavigableMap<Integer, Shard> shards;
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
@@ -57,17 +38,17 @@ public final class RepairPlanner {
       @Nullable IntendedSchema schema,
       DdlRules rules,
       boolean allowsBreaking) {
-    this(shards, schema, rules, allowsBreaking, (_, _) -> Map.of());
+    this(shards, schema, rules, allowsBreaking, null);
   }
 
-  /** Without a {@code schema}, a repair on MySQL takes its clauses from {@code clauseReader}. */
+  /** With {@code mysql}, the statements have MySQL's own lines, and have run on an empty copy. */
   public RepairPlanner(
       NavigableMap<Integer, Shard> shards,
       @Nullable IntendedSchema schema,
       DdlRules rules,
       boolean allowsBreaking,
-      ClauseReader clauseReader) {
-    this.clauseReader = clauseReader;
+      @Nullable MysqlTables mysql) {
+    this.mysql = mysql;
     this.shards = shards;
     this.schema = schema;
     this.rules = rules;
@@ -154,8 +135,7 @@ public final class RepairPlanner {
     }
     for (String name : names) {
       try {
-        new DefinitionRepair(name, renamed, shards, schema, rules, script, clauseReader)
-            .repairShards();
+        new DefinitionRepair(name, renamed, shards, schema, rules, script, mysql).repairShards();
       } catch (UnrepairableException e) {
         script.addOmission(group.firstKey(), List.of(name), e.getReason());
       }

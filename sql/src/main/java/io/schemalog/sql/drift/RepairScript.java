@@ -65,7 +65,7 @@ public final class RepairScript {
         names.stream().map(name -> "DROP TABLE " + name).toList());
   }
 
-  void addOmission(int shard, Collection<String> tables, String reason) {
+  public void addOmission(int shard, Collection<String> tables, String reason) {
     hasOmissions = true;
     addComment(shard, "not repaired in table " + String.join(", ", tables) + ": " + reason);
   }

@@ -1,6 +1,7 @@
 package io.schemalog.sql.drift;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.parser.TableName;
@@ -38,17 +39,45 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
    * @param creation null if the history no longer has it
    * @param rolloutEvents the statements of rollouts that changed it, oldest first
    * @param hasGap whether later statements may be missing, such as a swap with an equal table
+   * @param lineage null if it was not read
    */
   record Origin(
-      List<String> names, @Nullable Event creation, List<Event> rolloutEvents, boolean hasGap) {
+      List<String> names,
+      @Nullable Event creation,
+      List<Event> rolloutEvents,
+      boolean hasGap,
+      TableIdentity.@Nullable Origin lineage) {
     static Origin ofUnknown(String name) {
-      return new Origin(List.of(name), null, List.of(), false);
+      return new Origin(List.of(name), null, List.of(), false, null);
+    }
+
+    /**
+     * Returns whether the stored lineages show, for lack of a creation, that both are one table.
+     */
+    boolean hasLineageOf(Origin other) {
+      return (creation == null || other.creation == null)
+          && lineage != null
+          && other.lineage != null
+          && (lineage.hasRolloutOf(other.lineage)
+              || (names.getLast().equals(other.names.getLast())
+                  && lineage.hasNameOf(other.lineage)));
+    }
+
+    boolean isConfirmedAs(Origin other) {
+      return lineage != null && other.lineage != null && lineage.isConfirmedAs(other.lineage);
     }
 
     boolean hasCommonPast(Origin other) {
-      return (creation != null && creation.equals(other.creation))
-          || startsWithin(other)
-          || other.startsWithin(this);
+      return (creation != null && creation.equals(other.creation)) || hasCommonRollout(other);
+    }
+
+    boolean hasCommonRollout(Origin other) {
+      return startsWithin(other)
+          || other.startsWithin(this)
+          || (lineage != null
+              && other.lineage != null
+              && hasLineageOf(other)
+              && lineage.hasRolloutOf(other.lineage));
     }
 
     /** Also covers a table whose creation was evicted, or that was created on its shard alone. */
@@ -74,8 +103,10 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     // Only rollouts justify a rename: equal DDL on single shards can be a coincidence.
     for (BiPredicate<Origin, Origin> isSame :
         List.<BiPredicate<Origin, Origin>>of(
+            Origin::isConfirmedAs,
             (first, second) -> first.startsWithin(second) && second.startsWithin(first),
-            (first, second) -> first.startsWithin(second) || second.startsWithin(first))) {
+            (first, second) -> first.startsWithin(second) || second.startsWithin(first),
+            Origin::hasLineageOf)) {
       for (String table : List.copyOf(unmatched)) {
         otherUnmatched.stream()
             .filter(candidate -> isSame.test(getOrigin(table), other.getOrigin(candidate)))
@@ -106,10 +137,14 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
 
   /**
    * Returns whether {@code table} is not {@code other}, because this shard has dropped that one
-   * under a name that {@code table} has never had, so that it is no replacement either.
+   * under a name that {@code table} has never had, and a rollout has created {@code table}, so that
+   * it is no replacement either.
    */
   private boolean rulesOut(String table, Origin other) {
-    return !getOrigin(table).names().contains(other.names().getLast())
+    Event creation = getOrigin(table).creation();
+    return creation != null
+        && creation.rolloutId() != null
+        && !getOrigin(table).names().contains(other.names().getLast())
         && dropped.stream()
             .anyMatch(
                 origin -> origin.names().equals(other.names()) && origin.hasCommonPast(other));
@@ -151,7 +186,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
                 source.equals(table) ? origin.names() : append(origin.names(), table),
                 isCreation ? event : origin.creation(),
                 rolloutId == null ? origin.rolloutEvents() : append(origin.rolloutEvents(), event),
-                origin.hasGap()));
+                origin.hasGap(),
+                null));
       }
       for (String table : removedTables) {
         Origin origin = origins.remove(table);
@@ -165,7 +201,25 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     /** Records that any statements may have run here, as before a resynchronization. */
     public void addGap() {
       origins.replaceAll((_, origin) ->
-          new Origin(origin.names(), origin.creation(), origin.rolloutEvents(), true));
+          new Origin(origin.names(), origin.creation(), origin.rolloutEvents(), true, null));
+    }
+
+    /**
+     * Adds, after all changes, the stored lineage of {@code table}, which outlasts their eviction.
+     */
+    public void addLineage(String table, List<String> formerNames, TableIdentity.Origin lineage) {
+      Origin origin = origins.getOrDefault(table, Origin.ofUnknown(table));
+      List<String> names = new ArrayList<>();
+      if (origin.creation() == null) {
+        int lastIndex = formerNames.lastIndexOf(origin.names().getFirst());
+        boolean isRetained = origin.names().size() > 1 || lastIndex == formerNames.size() - 1;
+        names.addAll(
+            isRetained && lastIndex >= 0 ? formerNames.subList(0, lastIndex) : formerNames);
+      }
+      names.addAll(origin.names());
+      origins.put(
+          table,
+          new Origin(names, origin.creation(), origin.rolloutEvents(), origin.hasGap(), lineage));
     }
 
     public TableOrigins build() {

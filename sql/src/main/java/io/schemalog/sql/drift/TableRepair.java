@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnLineage;
-import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.IndexDefinition.KeyPart;
 import io.schemalog.catalog.LogPosition;
@@ -28,7 +27,6 @@ import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.DefinitionDiff;
-import io.schemalog.sql.ddl.render.InexactText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,9 +40,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param statements empty if the table has that structure
  * @param losses describes each column whose values the statements discard or can change
+ * @param target the intended definition, with the ids of the shard's columns
  * @param result the definition that the statements give
  */
-record TableRepair(List<String> statements, List<String> losses, TableDefinition result) {
+record TableRepair(
+    List<String> statements, List<String> losses, TableDefinition target, TableDefinition result) {
   /**
    * Computes the DDL, and resolves it as the shard will.
    *
@@ -61,10 +61,6 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
       List<TableDefinition> otherDefinitions,
       DdlRules rules) {
     TableDefinition target = actual == null ? intended : alignIds(actual, intended, columnNames);
-    String inexactText = rules.isOffline() ? InexactText.findProblem(actual, target) : null;
-    if (inexactText != null) {
-      throw new UnrepairableException(inexactText);
-    }
     List<String> statements = new ArrayList<>();
     List<String> clauses = actual == null ? List.of() : AlterClauses.listClauses(actual, target);
     if (actual == null) {
@@ -83,20 +79,13 @@ record TableRepair(List<String> statements, List<String> losses, TableDefinition
                   "; ",
                   DefinitionDiff.describeByName(removeIdentity(intended), removeIdentity(result))));
     }
-    if (actual == null
-        && intended.constraints().stream()
-            .anyMatch(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)) {
-      // The script may create the parent later, and an empty table violates no foreign key.
-      statements.addFirst("SET foreign_key_checks = 0");
-      statements.add("SET foreign_key_checks = 1");
-    }
     List<String> losses = actual == null ? List.of() : listLosses(table, actual, target);
     if (actual != null && rules.isOffline() && !clauses.isEmpty()) {
       losses.addAll(
           SessionEffects.describeChanges(
               table, actual, target, /* mayCopy= */ true, /* rebuilds= */ true));
     }
-    return new TableRepair(statements, losses, result);
+    return new TableRepair(statements, losses, target, result);
   }
 
   /**

@@ -16,12 +16,12 @@ public final class SqlLexer {
   private static final Pattern PREFIXED_DIGITS = Pattern.compile("0x\\p{XDigit}+|0b[01]+");
   private static final Pattern QUOTED_HEX_DIGITS = Pattern.compile("(?:\\p{XDigit}{2})*+");
   private static final Pattern QUOTED_BINARY_DIGITS = Pattern.compile("[01]*");
-  private static final Pattern NUMBER =
-      Pattern.compile("(?:\\d+\\.?\\d*|\\.\\d+)(?:[eE][+-]?\\d+)?");
+  private static final Pattern NUMBER = Pattern.compile("(?:\\d+\\.?\\d*|\\.\\d+)([eE][+-]?\\d+)?");
 
   private final String sql;
   private int offset;
   private boolean inVersionedComment;
+  private int maxCommentVersion;
   private boolean ansiQuotes;
   private boolean backslashEscapes = true;
 
@@ -43,6 +43,11 @@ public final class SqlLexer {
   /** Whether the last token was inside a versioned comment. */
   public boolean isInVersionedComment() {
     return inVersionedComment;
+  }
+
+  /** Returns the highest version that a versioned comment has named so far, or 0. */
+  public int getMaxCommentVersion() {
+    return maxCommentVersion;
   }
 
   /**
@@ -99,7 +104,9 @@ public final class SqlLexer {
     if (getChar(offset + 2) == '!') {
       Matcher version = VERSION.matcher(sql).region(offset + 3, sql.length());
       boolean hasVersion = version.lookingAt();
-      if (!hasVersion || Integer.parseInt(version.group()) <= SERVER_VERSION) {
+      int number = hasVersion ? Integer.parseInt(version.group()) : 0;
+      maxCommentVersion = Math.max(maxCommentVersion, number);
+      if (number <= SERVER_VERSION) {
         inVersionedComment = true;
         offset = hasVersion ? version.end() : offset + 3;
         return;
@@ -159,7 +166,10 @@ public final class SqlLexer {
     return token;
   }
 
-  /** An identifier may start with digits, so {@code 1st} is a word and {@code 1e3} a number. */
+  /**
+   * An identifier may start with digits, so {@code 1st} is a word. An exponent ends a number, so
+   * {@code 1e3from} is two tokens unless it follows a dot.
+   */
   private Token readNumberOrWord() {
     int wordEnd = findWordEnd();
     if (PREFIXED_DIGITS.matcher(sql).region(offset, wordEnd).matches()) {
@@ -167,7 +177,8 @@ public final class SqlLexer {
       return emitToken(kind, offset + 2, wordEnd);
     }
     Matcher number = NUMBER.matcher(sql).region(offset, sql.length());
-    return number.lookingAt() && number.end() >= wordEnd
+    return number.lookingAt()
+            && (number.end() >= wordEnd || (number.start(1) >= 0 && getChar(offset - 1) != '.'))
         ? emitToken(Kind.NUMBER, offset, number.end())
         : emitToken(Kind.WORD, offset, wordEnd);
   }

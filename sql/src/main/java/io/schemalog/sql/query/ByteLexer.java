@@ -242,7 +242,7 @@ final class ByteLexer {
     throw createSyntaxError("missing closing " + (char) quote);
   }
 
-  /** An identifier may start with digits, so {@code 1st} is a word and {@code 1e3} a number. */
+  /** An identifier may start with digits, so {@code 1st} is a word. An exponent ends a number. */
   private void readNumberOrWord() {
     Kind numberKind = Kind.INTEGER;
     int index = skipDigits(start);
@@ -257,7 +257,9 @@ final class ByteLexer {
         index = skipDigits(digitsStart);
       }
     }
-    if (!WORD_BYTES[getByte(index) & 0xFF] || findWordEnd() <= index) {
+    if (!WORD_BYTES[getByte(index) & 0xFF]
+        || findWordEnd() <= index
+        || (numberKind == Kind.DOUBLE && (start == 0 || sql[start - 1] != '.'))) {
       emit(numberKind, index);
     } else if (hasRadixPrefix('x', 16)) {
       emit(Kind.HEX_DIGITS, findWordEnd());

@@ -3,7 +3,6 @@ package io.schemalog.sql.query;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -17,7 +16,6 @@ import java.time.InstantSource;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,33 +32,17 @@ public final class PreparedQuery {
 
   private static final TableDefinition UNKNOWN_TABLE = TableDefinition.of(List.of(), List.of());
 
-  /**
-   * The results of {@link ExactParameters} and {@link CoalescedParameters} for the definitions that
-   * have {@code fingerprints}.
-   */
+  /** The results of {@link ExactParameters} for the definitions with {@code fingerprints}. */
   private record ExactValues(
       List<Fingerprint> fingerprints,
       BitSet indexes,
-      Map<Integer, ColumnType> coalescedTypes,
-      BitSet coalescedIndexes,
-      BitSet numericIndexes,
       BitSet approximateIndexes,
       BitSet integerIndexes,
       BitSet comparedIndexes,
-      Shape integerShape,
-      Shape checkedShape) {
+      Shape integerShape) {
     boolean hasOnlyIntegers(@Nullable Object[] values) {
       return integerIndexes.stream()
           .allMatch(index -> values[index] == null || values[index] instanceof Long);
-    }
-
-    @Nullable Object convertArgument(String text, int index, boolean isRead) {
-      ColumnType coalescedType = coalescedTypes.get(index);
-      ColumnType type = indexes.get(index) ? ColumnType.BIGINT : coalescedType;
-      Object value = type == null ? text : CoalescedParameters.convertArgument(text, type);
-      return isRead && coalescedType != null && value instanceof String
-          ? CoalescedParameters.convertInvalidArgument(text, coalescedType)
-          : value;
     }
   }
 
@@ -148,21 +130,14 @@ public final class PreparedQuery {
     @Nullable Object[] values = scanned.values().clone();
     int argumentIndex = 0;
     ExactValues conversions = null;
-    boolean areArgumentsTyped = true;
-    boolean hasInvalidNumber = false;
+    BitSet argumentIndexes = new BitSet();
     for (int index = 0; index < values.length; index++) {
       if (ScannedStatement.PLACEHOLDER.equals(values[index])) {
         Object argument = arguments[argumentIndex++];
+        argumentIndexes.set(index);
         if (argument instanceof String text) {
           conversions = conversions == null ? findConversions() : conversions;
-          argument =
-              conversions.convertArgument(
-                  text, index, shape.getStatement() instanceof Statement.Select);
-          if (argument instanceof String && conversions.numericIndexes().get(index)) {
-            hasInvalidNumber = true;
-          } else if (argument instanceof String && conversions.coalescedIndexes().get(index)) {
-            areArgumentsTyped = false;
-          }
+          argument = conversions.indexes().get(index) ? Arithmetic.toExactOperand(text) : text;
         } else if (argument instanceof Long integer && shape.mayMultiplyOrDivide()) {
           conversions = conversions == null ? findConversions() : conversions;
           argument =
@@ -181,9 +156,7 @@ public final class PreparedQuery {
       }
     }
     Shape boundShape = shape;
-    if (conversions != null && hasInvalidNumber) {
-      boundShape = conversions.checkedShape();
-    } else if (conversions != null
+    if (conversions != null
         && !conversions.integerShape().equals(shape)
         && conversions.hasOnlyIntegers(values)) {
       boundShape = conversions.integerShape();
@@ -195,13 +168,10 @@ public final class PreparedQuery {
         clock.instant(),
         connectionCollation,
         allowsDivisionByZero,
-        areArgumentsTyped);
+        argumentIndexes);
   }
 
-  /**
-   * While the shards differ, an argument is exact if it is so on any of them, and is otherwise
-   * converted only if all convert it.
-   */
+  /** While the shards differ, an argument is exact if it is so on any of them. */
   private ExactValues findConversions() {
     List<TableDefinition> known = definitions.get();
     List<Fingerprint> fingerprints = known.stream().map(TableDefinition::fingerprint).toList();
@@ -209,11 +179,9 @@ public final class PreparedQuery {
     if (cached == null || !cached.fingerprints().equals(fingerprints)) {
       BitSet indexes = new BitSet();
       BitSet approximateIndexes = new BitSet();
-      BitSet coalescedIndexes = new BitSet();
       BitSet integerIndexes = new BitSet();
       BitSet comparedIndexes = new BitSet();
       Set<Expression> quotients = null;
-      Map<Integer, ColumnType> coalescedTypes = null;
       for (TableDefinition definition : known.isEmpty() ? List.of(UNKNOWN_TABLE) : known) {
         ExactParameters parameters = new ExactParameters(shape, scanned, definition);
         indexes.or(parameters.findValueIndexes());
@@ -222,34 +190,16 @@ public final class PreparedQuery {
         comparedIndexes.or(parameters.findComparedIndexes());
         quotients = quotients == null ? new HashSet<>(parameters.getIntegerQuotients()) : quotients;
         quotients.retainAll(parameters.getIntegerQuotients());
-        Map<Integer, ColumnType> types = CoalescedParameters.findTypes(shape, scanned, definition);
-        types.keySet().forEach(coalescedIndexes::set);
-        if (coalescedTypes != null) {
-          Map<Integer, ColumnType> previousTypes = coalescedTypes;
-          coalescedIndexes.stream()
-              .forEach(index ->
-                  types.computeIfPresent(
-                      index,
-                      (_, type) -> CoalescedParameters.mergeTypes(type, previousTypes.get(index))));
-        }
-        coalescedTypes = types;
       }
       approximateIndexes.andNot(indexes);
-      BitSet numericIndexes = new BitSet();
-      requireNonNull(coalescedTypes)
-          .forEach((index, type) -> numericIndexes.set(index, CoalescedParameters.isNumber(type)));
       cached =
           new ExactValues(
               fingerprints,
               indexes,
-              Map.copyOf(requireNonNull(coalescedTypes)),
-              coalescedIndexes,
-              numericIndexes,
               approximateIndexes,
               integerIndexes,
               comparedIndexes,
-              IntegerQuotients.rewriteShape(shape, scanned, requireNonNull(quotients)),
-              CoalescedParameters.requireNumbers(shape, scanned, numericIndexes));
+              IntegerQuotients.rewriteShape(shape, scanned, requireNonNull(quotients)));
       exactValues = cached;
     }
     return cached;

@@ -11,11 +11,13 @@ import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.FieldValues;
+import io.schemalog.plan.OperandCheck;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.PlanKind;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +66,7 @@ public final class Query {
       Instant now,
       Collation connectionCollation,
       boolean allowsDivisionByZero,
-      boolean areArgumentsTyped) {
+      BitSet argumentIndexes) {
     long timestampMicros = now.getEpochSecond() * Values.MICROS_PER_SECOND + now.getNano() / 1000;
     Collation introduced = scanned.introducedCollation();
     Collation collation =
@@ -80,10 +82,14 @@ public final class Query {
             /* countFoundRows= */ false,
             /* storesZeroKey= */ false,
             allowsDivisionByZero,
-            areArgumentsTyped && shape.dependsOnStringTypes());
+            argumentIndexes);
     if (shape.getStatement() instanceof Statement.Insert insert) {
       parameters =
           evaluateRows(insert, shape.getParameterCount(), scanned.rowTemplates(), parameters);
+    } else if (!argumentIndexes.isEmpty()) {
+      // The router must compute the same keys as the server, which converts the arguments too.
+      OperandCheck check = new OperandCheck(new Evaluator(parameters, false));
+      shape.getComputedKeyValues().forEach(check::checkExpression);
     }
     return new Query(
         shape, scanned.databaseName(), scanned.tableName(), parameters, KeyGeneration.DEFAULT);
@@ -218,7 +224,7 @@ public final class Query {
             countFoundRows,
             keyGeneration.storesZero(),
             parameters.allowsDivisionByZero(),
-            parameters.hasTypedStrings())
+            parameters.argumentIndexes())
         .toBytes();
   }
 
@@ -332,24 +338,47 @@ public final class Query {
   private static Parameters evaluateRows(
       Statement.Insert insert, int parameterCount, int[] rowTemplates, Parameters lifted) {
     @Nullable Object[] slots = new Object[parameterCount];
-    Evaluator evaluator = new Evaluator(lifted.withValues(slots, List.of()), true);
+    BitSet argumentSlots = new BitSet();
+    Parameters slotParameters = lifted.withArgumentIndexes(argumentSlots);
+    Evaluator evaluator = new Evaluator(slotParameters.withValues(slots, List.of()), true);
+    OperandCheck check = new OperandCheck(evaluator);
     List<@Nullable Object[]> rows = new ArrayList<>(rowTemplates.length);
     int position = 0;
     for (int templateIndex : rowTemplates) {
       Statement.RowTemplate template = insert.rows().get(templateIndex);
-      System.arraycopy(
-          lifted.values(), position, slots, template.firstParameter(), template.parameterCount());
+      copyValues(
+          lifted,
+          position,
+          evaluator.getParameters(),
+          template.firstParameter(),
+          template.parameterCount());
       position += template.parameterCount();
       @Nullable Object[] row = new Object[template.values().size()];
       for (int index = 0; index < row.length; index++) {
+        check.checkExpression(template.values().get(index));
         row[index] = evaluator.evaluate(template.values().get(index), FieldValues.NONE);
       }
       rows.add(row);
     }
     int remainingCount = lifted.values().length - position;
     Arrays.fill(slots, null);
-    System.arraycopy(
-        lifted.values(), position, slots, parameterCount - remainingCount, remainingCount);
-    return lifted.withValues(remainingCount == 0 ? NO_VALUES : slots, rows);
+    argumentSlots.clear();
+    copyValues(
+        lifted,
+        position,
+        evaluator.getParameters(),
+        parameterCount - remainingCount,
+        remainingCount);
+    return slotParameters.withValues(remainingCount == 0 ? NO_VALUES : slots, rows);
+  }
+
+  private static void copyValues(
+      Parameters source, int sourceIndex, Parameters target, int targetIndex, int count) {
+    for (int offset = 0; offset < count; offset++) {
+      target.values()[targetIndex + offset] = source.values()[sourceIndex + offset];
+      target
+          .argumentIndexes()
+          .set(targetIndex + offset, source.argumentIndexes().get(sourceIndex + offset));
+    }
   }
 }

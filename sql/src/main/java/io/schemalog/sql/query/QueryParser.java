@@ -1,6 +1,7 @@
 package io.schemalog.sql.query;
 
 import io.schemalog.catalog.Collation;
+import io.schemalog.plan.Parameters;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ public final class QueryParser {
             clock.instant(),
             connectionCollation,
             allowsDivisionByZero,
-            /* areArgumentsTyped= */ true);
+            Parameters.NO_ARGUMENTS);
   }
 
   /** Like {@link #parse}, for a statement that may contain {@code ?}. */

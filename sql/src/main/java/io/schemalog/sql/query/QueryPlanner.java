@@ -1,5 +1,6 @@
 package io.schemalog.sql.query;
 
+import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.ColumnType;
@@ -7,7 +8,10 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Expression;
+import io.schemalog.plan.OperandCheck;
+import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.Refusals;
 import java.util.ArrayList;
@@ -66,6 +70,8 @@ final class QueryPlanner {
         addOutput(name, name, binder.bindColumn(name, FIELD_LIST), select);
       }
     }
+    aggregates.forEach(aggregate -> checkOperands(aggregate.argument()));
+    outputs.forEach(output -> checkOperands(output.expression()));
     Plan.Selection selection = bindSelection(select.selection());
     if (select.distinct()) {
       checkDistinct(selection);
@@ -166,6 +172,7 @@ final class QueryPlanner {
               ? findOutput((Expression.Constant) ordering.expression())
               : binder.bind(ordering.expression(), ORDER_CLAUSE);
       binder.checkComparable(key);
+      checkOperands(key);
       String alias = ordering.columnAlias();
       if (alias != null
           && key instanceof Expression.Field field
@@ -178,6 +185,14 @@ final class QueryPlanner {
       order.add(new Plan.SortKey(key, ordering.descending()));
     }
     return new Plan.Selection(conditions, order, selection.offset(), selection.limit());
+  }
+
+  /** Checks an expression without parameters. The server checks conditions and assignments. */
+  private static void checkOperands(Expression expression) {
+    if (OperandCheck.appliesTo(expression)) {
+      Parameters none = new Parameters(new Object[0], List.of(), 0, Collation.SERVER_DEFAULT);
+      new OperandCheck(new Evaluator(none, false)).checkExpression(expression);
+    }
   }
 
   private Expression findOutput(Expression.Constant position) {

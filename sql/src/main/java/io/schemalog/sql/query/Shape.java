@@ -3,13 +3,12 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.Column;
 import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.Expression;
+import io.schemalog.plan.OperandCheck;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -23,20 +22,19 @@ final class Shape {
   /** A longer statement is parsed and planned every time, so that it cannot fill the caches. */
   private static final int MAX_CACHED_TEXT_BYTES = 16 * 1024;
 
-  private static final Pattern COALESCE_NAME = Pattern.compile("(?i)COALESCE|IFNULL");
   private static final Pattern PARAMETER_PRODUCT = Pattern.compile("\\?[ )]*+[*/]");
 
   private final Statement statement;
   private final int textLength;
   private final boolean usesDoublePipe;
   private final boolean mayMultiplyOrDivide;
-  private final boolean dependsOnStringTypes;
   private final int parameterCount;
   private final List<String> columnNames;
   private final ColumnReferences columnReferences;
   private final List<String> qualifiers;
   private final @Nullable String tableAlias;
   private final List<ColumnCondition> equalities;
+  private final List<Expression> computedKeyValues;
 
   /** Null if the shape is cacheable. Otherwise its plans are kept here, and end with it. */
   private final @Nullable Map<PlanCache.PlanKey, QueryPlan> ownPlans;
@@ -61,56 +59,34 @@ final class Shape {
     this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
     this.mayMultiplyOrDivide = PARAMETER_PRODUCT.matcher(text).find();
-    this.dependsOnStringTypes =
-        COALESCE_NAME.matcher(text).find()
-            || listExpressions(statement).stream().anyMatch(Shape::comparesComputedValue);
     this.parameterCount = parameterCount;
     this.columnNames = List.copyOf(columnNames);
     this.columnReferences = ColumnReferences.of(statement, columnNames);
     this.qualifiers = List.copyOf(qualifiers);
     this.equalities = findEqualities(statement);
+    this.computedKeyValues = findComputedValues(equalities);
   }
 
   private Shape(Shape original, Statement statement, int parameterCount) {
     this.statement = statement;
     this.parameterCount = parameterCount;
     this.equalities = findEqualities(statement);
+    this.computedKeyValues = findComputedValues(equalities);
     this.textLength = original.textLength;
     this.ownPlans = original.ownPlans;
     this.usesDoublePipe = original.usesDoublePipe;
     this.mayMultiplyOrDivide = original.mayMultiplyOrDivide;
-    this.dependsOnStringTypes = original.dependsOnStringTypes;
     this.columnNames = original.columnNames;
     this.columnReferences = original.columnReferences;
     this.qualifiers = original.qualifiers;
     this.tableAlias = original.tableAlias;
   }
 
-  private static List<Expression> listExpressions(Statement statement) {
-    List<Expression> expressions = new ArrayList<>();
-    var _ =
-        new StatementRewriter(
-                expression -> {
-                  expressions.add(expression);
-                  return expression;
-                })
-            .rewriteStatement(statement);
-    if (statement instanceof Statement.Select select) {
-      select.items().stream()
-          .map(Statement.Item::expression)
-          .filter(Objects::nonNull)
-          .forEach(expressions::add);
-      select.aggregates().forEach(aggregate -> expressions.add(aggregate.argument()));
-      select.selection().order().forEach(ordering -> expressions.add(ordering.expression()));
-    }
-    return expressions;
-  }
-
-  private static boolean comparesComputedValue(Expression expression) {
-    return expression instanceof Expression.Call call
-        && ((call.operator().isComparison()
-                && !(call.operands().getFirst() instanceof Expression.Name))
-            || call.operands().stream().anyMatch(Shape::comparesComputedValue));
+  private static List<Expression> findComputedValues(List<ColumnCondition> conditions) {
+    return conditions.stream()
+        .flatMap(condition -> condition.values().stream())
+        .filter(OperandCheck::appliesTo)
+        .toList();
   }
 
   private static List<ColumnCondition> findEqualities(Statement statement) {
@@ -171,9 +147,9 @@ final class Shape {
     return usesDoublePipe;
   }
 
-  /** Returns whether a string literal may mean something else than a string argument. */
-  boolean dependsOnStringTypes() {
-    return dependsOnStringTypes;
+  /** Returns the values that may choose shards, and to which {@link OperandCheck} applies. */
+  List<Expression> getComputedKeyValues() {
+    return computedKeyValues;
   }
 
   boolean mayMultiplyOrDivide() {

@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.ParentRenames;
 import io.schemalog.sql.ddl.StorageTracker;
 import io.schemalog.sql.ddl.syntax.DdlParser;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +36,7 @@ public final class SchemaReplay {
   private final BiConsumer<String, List<TableChange>> listener;
   private final @Nullable DdlRules preferredRules;
   private final UnaryOperator<DdlStatement> nameMapping;
+  private MysqlSettings settings = MysqlSettings.DEFAULT;
   private InMemorySchema schema = new InMemorySchema(Map.of());
 
   public SchemaReplay() {
@@ -77,12 +80,21 @@ public final class SchemaReplay {
    *     result replay cannot determine
    */
   public void applyScript(MigrationScript script) {
+    applyScript(script, _ -> {});
+  }
+
+  /** Also gives {@code settingsListener} the settings of each DDL statement, before its effects. */
+  public void applyScript(MigrationScript script, Consumer<MysqlSettings> settingsListener) {
     InMemorySchema temporaryTables = new InMemorySchema(Map.of());
     databases.startScript();
     for (ScriptStatement statement : script.statements()) {
       try {
         if (statement.kind() == ScriptStatement.Kind.TABLE_DDL) {
           statement.checkSettingsForReplay();
+          settings =
+              (preferredRules == null ? MysqlSettings.DEFAULT : preferredRules.settings())
+                  .withAssignments(statement.settings().mapMysqlAssignments());
+          settingsListener.accept(settings);
           applyStatement(
               nameMapping.apply(DdlParser.parseStatement(statement.sql())),
               statement.sql(),
@@ -157,6 +169,9 @@ public final class SchemaReplay {
   private List<TableChange> resolveStatement(
       DdlStatement statement, Map<String, TableVersion> tables) {
     DdlRules rules = databases.getRules();
+    if (preferredRules != null && preferredRules.isOffline()) {
+      rules = DdlRules.forMysql(rules.databaseCollation(), settings);
+    }
     List<TableChange> changes = new DdlResolver(statement, rules).resolve(tables, Instant.EPOCH);
     if (preferredRules == null || preferredRules.isOffline()) {
       List<TableChange> withChildren = new ArrayList<>(changes);

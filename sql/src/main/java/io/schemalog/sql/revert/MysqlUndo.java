@@ -9,8 +9,8 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.ddl.ConstraintListBuilder;
 import io.schemalog.sql.ddl.render.AlterClauses;
-import io.schemalog.sql.ddl.render.HistoryErrors;
-import io.schemalog.sql.ddl.render.InexactText;
+import io.schemalog.sql.ddl.render.DefinitionParts;
+import io.schemalog.sql.ddl.render.PartFormatter;
 import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.revert.TableTimeline.Step;
@@ -73,24 +73,6 @@ final class MysqlUndo {
         }
       }
     }
-  }
-
-  /** Returns why the statements for {@code undos} may not restore a former definition, or null. */
-  static @Nullable String findInexactText(List<TableUndo> undos, HistoryErrors errors) {
-    for (TableUndo undo : undos) {
-      TableDefinition target = undo.targetDefinition();
-      String problem =
-          target == null ? null : InexactText.findProblem(findSourceDefinition(undo), target);
-      if (problem == null && target != null) {
-        problem =
-            errors.findProblem(
-                requireNonNull(undo.targetName()), findSourceDefinition(undo), target);
-      }
-      if (problem != null) {
-        return "table %s cannot be restored exactly: %s".formatted(undo.targetName(), problem);
-      }
-    }
-    return null;
   }
 
   /** An expression or a foreign key has names, which a later change can give to other columns. */
@@ -186,16 +168,31 @@ final class MysqlUndo {
     return undo.source() == null ? null : undo.source().definition();
   }
 
-  /** Returns the statements that turn {@code from} into {@code to}; one, if that is possible. */
-  static List<String> listAlterStatements(
-      String name,
-      String newName,
+  /**
+   * Returns the clauses of the statement that turns {@code from} into {@code to}. Other clauses
+   * keep {@code implicitIndexes}.
+   */
+  static List<String> listClauses(
       TableDefinition from,
       TableDefinition to,
-      boolean forcesRebuild) {
+      PartFormatter formatter,
+      List<IndexDefinition> implicitIndexes) {
     List<String> clauses =
-        new ArrayList<>(AlterClauses.listClauses(from, declareImplicitIndexes(from, to)));
-    for (Constraint constraint : listMissing(from, to)) {
+        new ArrayList<>(
+            AlterClauses.listClauses(
+                from, declareImplicitIndexes(from, to, implicitIndexes), formatter));
+    List<Constraint> dropped = new ArrayList<>(listMissing(from, to));
+    List<Constraint> added = new ArrayList<>(listMissing(to, from));
+    mapConstraints(to)
+        .forEach((key, check) -> {
+          if (check.kind() == Constraint.Kind.CHECK
+              && !added.contains(check)
+              && formatter.isRedefined(DefinitionParts.formatName(check))) {
+            dropped.add(requireNonNull(mapConstraints(from).get(key)));
+            added.add(check);
+          }
+        });
+    for (Constraint constraint : dropped) {
       String quoted = quoteIdentifier(constraint.name());
       clauses.addFirst(
           switch (constraint.kind()) {
@@ -205,32 +202,21 @@ final class MysqlUndo {
             case ENGINE -> "ENGINE=InnoDB";
           });
     }
-    for (Constraint constraint : listMissing(to, from)) {
+    for (Constraint constraint : added) {
       clauses.add(
           constraint.kind() == Constraint.Kind.ENGINE
               ? constraint.sql()
-              : "ADD CONSTRAINT " + quoteIdentifier(constraint.name()) + " " + constraint.sql());
+              : "ADD " + formatter.formatConstraint(constraint));
     }
-    if (forcesRebuild) {
-      clauses.add("FORCE");
-    }
-    if (clauses.isEmpty()) {
-      return List.of();
-    } else if (!newName.equals(name)) {
-      clauses.add("RENAME TO " + quoteIdentifier(newName));
-    }
-    List<String> statements =
-        new ArrayList<>(
-            AlterClauses.listDropDefaults(newName, AlterClauses.listRedefinedColumns(from, to)));
-    statements.addFirst("ALTER TABLE " + quoteIdentifier(name) + " " + String.join(", ", clauses));
-    return statements;
+    return clauses;
   }
 
   /**
    * An added foreign key would replace an index that MySQL once created for it with one of the
    * key's own name. Returns {@code to} with those indexes declared, so that they stay.
    */
-  private static TableDefinition declareImplicitIndexes(TableDefinition from, TableDefinition to) {
+  private static TableDefinition declareImplicitIndexes(
+      TableDefinition from, TableDefinition to, List<IndexDefinition> excluded) {
     List<IndexDefinition> indexes = new ArrayList<>(to.indexes());
     for (Constraint key : listMissing(to, from)) {
       Column first =
@@ -239,6 +225,7 @@ final class MysqlUndo {
               : null;
       indexes.replaceAll(index ->
           first != null
+                  && !excluded.contains(index)
                   && index.parts().getFirst().columnId() == first.id()
                   && !(index.name().equals(key.name()) && index.visible())
               ? index.withOrigin(IndexDefinition.Origin.USER)
@@ -246,16 +233,6 @@ final class MysqlUndo {
     }
     return TableDefinition.of(
         to.columns(), indexes, to.constraints(), to.collation(), to.comment());
-  }
-
-  static Constraint findConstraint(
-      TableDefinition source, TableDefinition target, Constraint retained) {
-    Map<String, Constraint> constraints = mapConstraints(target);
-    constraints.values().retainAll(Set.of(retained));
-    return constraints.keySet().stream()
-        .findFirst()
-        .map(mapConstraints(source)::get)
-        .orElse(retained);
   }
 
   static List<Constraint> listMissing(TableDefinition table, TableDefinition other) {

@@ -7,7 +7,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.HistoryErrors;
+import io.schemalog.sql.ddl.text.TargetText;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +28,13 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
    *
    * @param changeId the same in every attempt; once it is saved, later plans omit the change
    * @param statements SQL with the same effect, for people and for stream readers
+   * @param texts by table name, what MySQL must show once all changes of the revert have run
    */
-  public record Change(String changeId, List<String> statements, List<TableChange> tables) {
+  public record Change(
+      String changeId,
+      List<String> statements,
+      List<TableChange> tables,
+      Map<String, TargetText> texts) {
     public SchemaChange toSchemaChange(@Nullable String revertRolloutId) {
       return new SchemaChange(changeId, String.join(";\n", statements), revertRolloutId, tables);
     }
@@ -46,12 +51,6 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
     return MysqlUndo.listMissing(target, source);
   }
 
-  /** Returns a {@code retained} constraint of {@code target} as {@code source} has it. */
-  public static Constraint findConstraint(
-      TableDefinition source, TableDefinition target, Constraint retained) {
-    return MysqlUndo.findConstraint(source, target, retained);
-  }
-
   /**
    * Plans the revert of rollout {@code rolloutId}, which must have stopped.
    *
@@ -66,17 +65,17 @@ public record Revert(List<Change> changes, List<String> notes, List<String> conf
       Map<String, TableVersion> tables,
       DdlRules rules,
       Instant now) {
-    return plan(rolloutId, history, tables, rules, HistoryErrors.NONE, now);
+    return plan(rolloutId, history, tables, rules, null, now);
   }
 
-  /** Like the other overload, with a conflict for each of {@code errors} that it would restore. */
+  /** Like the other overload. On MySQL, the statements have only lines of {@code texts}. */
   public static Revert plan(
       String rolloutId,
       List<SavedChange> history,
       Map<String, TableVersion> tables,
       DdlRules rules,
-      HistoryErrors errors,
+      @Nullable ShardTexts texts,
       Instant now) {
-    return new RevertPlanner(history, tables, rules, errors).planRevert(rolloutId, now);
+    return new RevertPlanner(history, tables, rules, texts).planRevert(rolloutId, now);
   }
 }

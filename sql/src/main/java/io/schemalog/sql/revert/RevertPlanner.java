@@ -12,11 +12,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.RenameSequence;
 import io.schemalog.sql.ddl.TableNamespace;
-import io.schemalog.sql.ddl.render.AlterClauses;
-import io.schemalog.sql.ddl.render.CreateTableText;
-import io.schemalog.sql.ddl.render.HistoryErrors;
-import io.schemalog.sql.ddl.render.ReusedColumnNames;
-import io.schemalog.sql.ddl.render.UnrecordedClauses;
+import io.schemalog.sql.ddl.text.TargetText;
 import io.schemalog.sql.revert.TableTimeline.State;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -46,16 +42,17 @@ final class RevertPlanner {
   private final List<SavedChange> history;
   private final Map<String, TableVersion> tables;
   private final DdlRules rules;
-  private final HistoryErrors errors;
+  private final @Nullable ShardTexts texts;
   private final Set<String> notes = new LinkedHashSet<>();
   private final List<String> conflicts = new ArrayList<>();
+  private final List<Revert.Change> changes = new ArrayList<>();
 
   RevertPlanner(
       List<SavedChange> history,
       Map<String, TableVersion> tables,
       DdlRules rules,
-      HistoryErrors errors) {
-    this.errors = errors;
+      @Nullable ShardTexts texts) {
+    this.texts = texts;
     this.history = history;
     this.tables = tables;
     this.rules = rules;
@@ -65,13 +62,14 @@ final class RevertPlanner {
     Set<String> savedIds =
         history.stream().map(SavedChange::requestedId).collect(Collectors.toSet());
     List<Group> groups = new ArrayList<>();
-    Map<String, TableDefinition> originals = new HashMap<>();
+    InMemorySchema schema = new InMemorySchema(tables);
     for (List<TableTimeline> timelines : groupByNames(TableTimeline.listAll(rolloutId, history))) {
-      timelines.stream()
-          .flatMap(timeline -> Stream.ofNullable(timeline.steps().getFirst().before()))
-          .forEach(original -> originals.put(original.name(), original.definition()));
       String changeId = timelines.getFirst().getUndoChangeId();
-      List<TableUndo> undos = savedIds.contains(changeId) ? List.of() : listUndos(timelines);
+      if (savedIds.contains(changeId)) {
+        dropRemainingKeys(timelines.getFirst(), schema);
+        continue;
+      }
+      List<TableUndo> undos = listUndos(timelines);
       if (!undos.isEmpty()) {
         groups.add(new Group(changeId, undos));
       }
@@ -79,30 +77,10 @@ final class RevertPlanner {
     if (conflicts.isEmpty()) {
       checkTargetNames(groups.stream().flatMap(group -> group.undos().stream()).toList());
     }
-    List<Revert.Change> changes = new ArrayList<>();
     if (conflicts.isEmpty()) {
-      InMemorySchema schema = new InMemorySchema(tables);
-      HistoryErrors remainingErrors = errors.retainRecorded(originals);
-      Map<String, Map<String, String>> omittedClauses = remainingErrors.groupOmittedClauses();
       groups.sort(Comparator.comparingInt(Group::getPhase));
       for (Group group : MysqlUndo.orderByForeignKeys(groups, Group::undos)) {
-        Revert.Change change = resolveGroup(group, schema.getTables(), omittedClauses, now);
-        schema.applyChanges(change.tables());
-        String inexactText =
-            rules.isOffline() ? MysqlUndo.findInexactText(group.undos(), remainingErrors) : null;
-        if (inexactText != null) {
-          conflicts.add(
-              inexactText
-                  + "; correct this statement and roll it out yourself: "
-                  + String.join("; ", change.statements()));
-        } else if (rules.isOffline() && change.statements().size() > 1) {
-          conflicts.add(
-              "MySQL cannot apply these statements atomically; roll them out yourself: "
-                  + String.join("; ", change.statements()));
-        } else if (!change.tables().isEmpty()
-            && !(rules.isOffline() && change.statements().isEmpty())) {
-          changes.add(change);
-        }
+        addGroup(group, schema, now);
       }
     }
     return new Revert(conflicts.isEmpty() ? changes : List.of(), List.copyOf(notes), conflicts);
@@ -192,11 +170,7 @@ final class RevertPlanner {
     return null;
   }
 
-  private Revert.Change resolveGroup(
-      Group group,
-      Map<String, TableVersion> tables,
-      Map<String, Map<String, String>> omittedClauses,
-      Instant now) {
+  private void addGroup(Group group, InMemorySchema schema, Instant now) {
     List<String> names =
         group.undos().stream()
             .flatMap(undo ->
@@ -205,37 +179,35 @@ final class RevertPlanner {
                     Stream.ofNullable(undo.targetName())))
             .distinct()
             .toList();
-    TableNamespace namespace = new TableNamespace(names, tables);
+    TableNamespace namespace = new TableNamespace(names, schema.getTables());
     List<String> statements = new ArrayList<>();
     Map<String, String> targetsByName = new LinkedHashMap<>();
+    Map<String, TargetText> targetTexts = new HashMap<>();
+    List<String> temporaryKeys = new ArrayList<>();
     boolean isMysqlTable = rules.isOffline() && group.undos().size() == 1;
     for (TableUndo undo : group.undos()) {
       State source = undo.source();
       TableDefinition target = undo.targetDefinition();
-      Map<String, String> clauses = omittedClauses.getOrDefault(undo.targetName(), Map.of());
       if (target == null) {
         String name = requireNonNull(source).name();
         namespace.dropTable(name);
         statements.add("DROP TABLE " + quoteIdentifier(name));
-      } else if (source == null) {
-        String name = requireNonNull(undo.targetName());
+        continue;
+      }
+      String name = requireNonNull(undo.targetName());
+      if (source == null) {
         namespace.replaceTable(name, target, 0);
-        statements.add(
-            UnrecordedClauses.addClauses(
-                CreateTableText.format(name, AlterClauses.withExactDefaults(target)), clauses));
-        statements.addAll(AlterClauses.listDropDefaults(name, target.columns()));
       } else {
         namespace.alterTable(source.name(), target, 0);
-        String newName = isMysqlTable ? requireNonNull(undo.targetName()) : source.name();
-        boolean forcesRebuild =
-            rules.isOffline() && ReusedColumnNames.needsRebuild(source.definition(), target);
-        MysqlUndo.listAlterStatements(
-                source.name(), newName, source.definition(), target, forcesRebuild)
-            .forEach(sql -> statements.add(UnrecordedClauses.addClauses(sql, clauses)));
-        if (!source.name().equals(undo.targetName())) {
-          targetsByName.put(source.name(), requireNonNull(undo.targetName()));
+        if (!source.name().equals(name)) {
+          targetsByName.put(source.name(), name);
         }
       }
+      UndoStatements own =
+          createStatements(undo, source == null || isMysqlTable ? name : source.name());
+      statements.addAll(own.statements());
+      temporaryKeys.addAll(own.temporaryKeys());
+      targetTexts.compute(name, (_, _) -> own.text());
     }
     if (!targetsByName.isEmpty()) {
       List<RenameSequence.Step> steps = RenameSequence.listSteps(targetsByName);
@@ -244,7 +216,67 @@ final class RevertPlanner {
         statements.add(RenameSequence.formatStatement(steps));
       }
     }
-    List<TableChange> changes = namespace.computeChanges(now);
-    return new Revert.Change(group.changeId(), statements, changes);
+    List<TableChange> tableChanges = namespace.computeChanges(now);
+    if (rules.isOffline() && statements.size() > 1) {
+      conflicts.add(
+          "MySQL cannot apply these statements atomically; roll them out yourself: "
+              + String.join("; ", statements));
+    } else if (rules.isOffline() && !statements.isEmpty() && tableChanges.isEmpty()) {
+      // Only a clause that no recorded definition has is restored.
+      tableChanges = List.of(createExpectation(names.getFirst(), schema));
+    }
+    schema.applyChanges(tableChanges);
+    if (!tableChanges.isEmpty() && !(rules.isOffline() && statements.isEmpty())) {
+      changes.add(new Revert.Change(group.changeId(), statements, tableChanges, targetTexts));
+    }
+    if (!temporaryKeys.isEmpty()) {
+      dropKeys(
+          group.changeId(),
+          requireNonNull(group.undos().getFirst().targetName()),
+          temporaryKeys,
+          schema);
+    }
+  }
+
+  private UndoStatements createStatements(TableUndo undo, String newName) {
+    try {
+      return texts == null
+          ? UndoStatements.fromHistory(undo, newName, rules.isOffline())
+          : UndoStatements.fromTexts(undo, newName, texts);
+    } catch (RevertConflict conflict) {
+      conflicts.add(String.valueOf(conflict.getMessage()));
+      return new UndoStatements(List.of(), null, List.of());
+    }
+  }
+
+  /** Completes an undo whose second statement, of {@link ImplicitIndexes}, has not run. */
+  private void dropRemainingKeys(TableTimeline timeline, InMemorySchema schema) {
+    State original = timeline.steps().getFirst().before();
+    TableVersion current = original == null ? null : tables.get(original.name());
+    for (TableTimeline.Step step : timeline.steps()) {
+      if (current != null && step.change().requestedId().equals(timeline.getUndoChangeId())) {
+        List<String> keys =
+            ImplicitIndexes.listRemainingKeys(
+                step, requireNonNull(original).definition(), current.definition());
+        if (!keys.isEmpty()) {
+          dropKeys(timeline.getUndoChangeId(), original.name(), keys, schema);
+        }
+      }
+    }
+  }
+
+  private void dropKeys(String undoId, String table, List<String> keys, InMemorySchema schema) {
+    changes.add(
+        new Revert.Change(
+            undoId + ImplicitIndexes.CHANGE_ID_SUFFIX,
+            List.of(UndoStatements.formatKeyDrops(table, keys)),
+            List.of(createExpectation(table, schema)),
+            Map.of()));
+  }
+
+  /** MySQL executes a change's text, so this only states the version that it needs. */
+  private static TableChange createExpectation(String table, InMemorySchema schema) {
+    TableVersion version = requireNonNull(schema.getTables().get(table));
+    return new TableChange.Alter(table, version.index(), table, version.definition(), List.of());
   }
 }

@@ -102,6 +102,14 @@ record TableTimeline(String rolloutId, List<Step> steps) {
     return netSteps;
   }
 
+  /** Returns the steps that {@code netStep}, a result of {@link #listNetSteps}, stands for. */
+  List<Step> listStepsOf(Step netStep) {
+    return steps.stream()
+        .dropWhile(step -> !isOwn(step) || !Objects.equals(step.before(), netStep.before()))
+        .takeWhile(step -> step.change().index() <= netStep.change().index())
+        .toList();
+  }
+
   /** Returns the table's name before the rollout, or null if the rollout created it. */
   @Nullable String findOriginalName() {
     State before = steps.getFirst().before();

@@ -14,6 +14,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.DefinitionBuilder;
 import io.schemalog.sql.revert.TableTimeline.State;
 import io.schemalog.sql.revert.TableTimeline.Step;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +26,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source the table as it is, or null if it must be recreated
  * @param targetName null if the table must be dropped, and then so is {@code targetDefinition}
+ * @param merges the steps from {@code source} to that definition
  */
 record TableUndo(
+    TableTimeline timeline,
     @Nullable State source,
     @Nullable String targetName,
-    @Nullable TableDefinition targetDefinition) {
-  private static final TableUndo NOTHING = new TableUndo(null, null, null);
+    @Nullable TableDefinition targetDefinition,
+    List<Merge> merges) {
+  /** Undoing {@code step} turns {@code current} into {@code merged}. Both have its column ids. */
+  record Merge(Step step, @Nullable TableDefinition current, @Nullable TableDefinition merged) {}
 
   /** Moves a column id out of the range of the ids that tables have. */
   private static final int UNRELATED_ID_OFFSET = 1 << 24;
@@ -42,13 +47,13 @@ record TableUndo(
    */
   static TableUndo of(TableTimeline timeline, Map<String, TableVersion> tables, DdlRules rules) {
     if (timeline.listOwnSteps().stream().allMatch(Step::isTruncation)) {
-      return NOTHING;
+      return new TableUndo(timeline, null, null, null, List.of());
     }
     String name = timeline.findFinalName();
     TableVersion current = name == null ? null : tables.get(name);
     State last = timeline.steps().getLast().after();
     if (timeline.findOriginalName() == null && last == null && current == null) {
-      return NOTHING;
+      return new TableUndo(timeline, null, null, null, List.of());
     }
     if (name != null
         && (last == null || current == null || current.tableId() != last.version().tableId())) {
@@ -63,10 +68,10 @@ record TableUndo(
       MysqlUndo.requireNoReplacedForeignKey(timeline, source.definition());
     }
     try {
-      return new TableUndo(
-          source,
-          timeline.findOriginalName(),
-          computeTarget(timeline, timeline.steps().size(), source, rules));
+      List<Merge> merges = new ArrayList<>();
+      TableDefinition target =
+          computeTarget(timeline, timeline.steps().size(), source, rules, merges);
+      return new TableUndo(timeline, source, timeline.findOriginalName(), target, merges);
     } catch (RevertConflict conflict) {
       throw new RevertConflict(conflict.getMessage() + findCause(timeline, rules));
     }
@@ -127,7 +132,7 @@ record TableUndo(
   private static boolean canUndo(
       TableTimeline timeline, int stepCount, @Nullable State source, DdlRules rules) {
     try {
-      computeTarget(timeline, stepCount, source, rules);
+      computeTarget(timeline, stepCount, source, rules, new ArrayList<>());
       return true;
     } catch (RevertConflict _) {
       return false;
@@ -139,7 +144,11 @@ record TableUndo(
    * column has the id that it had at that step, which differs if a revert has since restored it.
    */
   private static @Nullable TableDefinition computeTarget(
-      TableTimeline timeline, int stepCount, @Nullable State source, DdlRules rules) {
+      TableTimeline timeline,
+      int stepCount,
+      @Nullable State source,
+      DdlRules rules,
+      List<Merge> merges) {
     TableDefinition target = source == null ? null : source.definition();
     Map<Integer, Integer> sourceIds = new HashMap<>();
     if (target != null) {
@@ -149,7 +158,8 @@ record TableUndo(
     for (int index = steps.size() - 1; index >= 0; index--) {
       Step step = steps.get(index);
       if (timeline.isOwn(step)) {
-        target = undoStep(step, index == 0, target);
+        merges.add(new Merge(step, target, undoStep(step, index == 0, target)));
+        target = merges.getLast().merged();
       } else if (target != null) {
         target = restoreFormerIds(timeline, step, target, sourceIds);
       }

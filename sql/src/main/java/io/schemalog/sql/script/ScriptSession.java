@@ -21,7 +21,15 @@ final class ScriptSession {
 
   private static final String CLIENT_CHARACTER_SET = "character_set_client";
 
-  private record Assignment(String name, boolean isGlobal, @Nullable String value) {}
+  /**
+   * {@code isLiteral} is false for {@code DEFAULT} and for an expression, such as a saved value.
+   */
+  private record Assignment(
+      String name, boolean isGlobal, @Nullable String value, boolean isLiteral) {
+    Assignment(String name, boolean isGlobal, @Nullable String value) {
+      this(name, isGlobal, value, false);
+    }
+  }
 
   private final Map<String, String> userVariables = new HashMap<>();
   private SessionSettings settings = SessionSettings.DEFAULT;
@@ -62,7 +70,9 @@ final class ScriptSession {
       } else if (assignment.isGlobal()) {
         SessionSettings.checkGlobalAssignment(assignment.name());
       } else {
-        settings = settings.with(assignment.name(), assignment.value(), statement.line());
+        settings =
+            settings.with(
+                assignment.name(), assignment.value(), statement.line(), assignment.isLiteral());
       }
     }
   }
@@ -93,8 +103,9 @@ final class ScriptSession {
     }
     cursor.accept(":");
     cursor.expect("=");
+    boolean isLiteral = !cursor.isAtAny("DEFAULT", "@", "(") && !cursor.peekToken(1).matches("(");
     String value = cursor.accept("DEFAULT") ? SessionSettings.getDefault(name) : readValue(cursor);
-    assignments.add(new Assignment(name, hasGlobalScope, value));
+    assignments.add(new Assignment(name, hasGlobalScope, value, isLiteral));
   }
 
   /** Reads the scope after {@code @@}, if there is one, and returns whether it is global. */

@@ -1,6 +1,7 @@
 package io.schemalog.sql.script;
 
 import io.schemalog.catalog.SqlException;
+import java.util.List;
 
 /**
  * One statement of a script.
@@ -32,6 +33,11 @@ public record ScriptStatement(
   /** Refuses this statement if the definitions that it leaves could depend on {@link #settings}. */
   public void checkSettingsForReplay() {
     SettingEffects.checkStatement(this, /* isRollout= */ false);
+  }
+
+  /** Refuses {@code sql} if a server with {@code sqlModes} would read it differently. */
+  public static void checkSyntaxModes(String sql, List<String> sqlModes) {
+    SettingEffects.checkSyntaxModes(new ScriptStatement(0, sql, Kind.TABLE_DDL, ""), sqlModes);
   }
 
   /** Returns {@code failure} with this statement's first line before its message. */

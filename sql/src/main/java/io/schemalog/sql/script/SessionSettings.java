@@ -22,6 +22,16 @@ public record SessionSettings(Map<String, Setting> changed) {
   static final String CONNECTION_CHARACTER_SET = "character_set_connection";
   static final String SQL_MODE = "sql_mode";
 
+  /** The variables of a MySQL server that decide which definition or values a statement leaves. */
+  public static final List<String> SERVER_VARIABLE_NAMES =
+      List.of(
+          "time_zone",
+          SQL_MODE,
+          "explicit_defaults_for_timestamp",
+          "default_collation_for_utf8mb4",
+          "default_storage_engine",
+          "sql_generate_invisible_primary_key");
+
   private static final int MAX_CHANGED_COUNT = 100;
 
   private static final Map<String, String> DEFAULT_VALUES =
@@ -88,7 +98,19 @@ public record SessionSettings(Map<String, Setting> changed) {
     return setting == null ? getDefault(name) : setting.value();
   }
 
-  SessionSettings with(String name, @Nullable String value, int line) {
+  /** Returns the values that override those of a MySQL server, by variable name. */
+  public Map<String, String> mapMysqlAssignments() {
+    Map<String, String> assignments = new HashMap<>();
+    changed.forEach((name, setting) -> {
+      if (SERVER_VARIABLE_NAMES.contains(name) && setting.value() != null) {
+        assignments.put(name, setting.value());
+      }
+    });
+    return assignments;
+  }
+
+  /** A default value is kept only if {@code isLiteral}, since a MySQL server may have another. */
+  SessionSettings with(String name, @Nullable String value, int line, boolean isLiteral) {
     // One unknown variable refuses all DDL, so a script cannot make the map large to any purpose.
     if (IRRELEVANT_NAMES.matcher(name).matches()
         || (changed.size() > MAX_CHANGED_COUNT && !DEFAULT_VALUES.containsKey(name))) {
@@ -96,10 +118,15 @@ public record SessionSettings(Map<String, Setting> changed) {
     }
     if (name.equals("collation_connection")) {
       return with(
-          CONNECTION_CHARACTER_SET, value == null ? null : value.replaceFirst("_.*", ""), line);
+          CONNECTION_CHARACTER_SET,
+          value == null ? null : value.replaceFirst("_.*", ""),
+          line,
+          isLiteral);
     }
     Map<String, Setting> updated = new HashMap<>(changed);
-    if (value != null && value.equalsIgnoreCase(getDefault(name))) {
+    if (value != null
+        && value.equalsIgnoreCase(getDefault(name))
+        && !(isLiteral && SERVER_VARIABLE_NAMES.contains(name))) {
       updated.remove(name);
     } else {
       updated.put(name, new Setting(value, line));

@@ -8,10 +8,12 @@ import io.schemalog.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,14 @@ final class SettingEffects {
                   + " NO_UNSIGNED_SUBTRACTION NO_ZERO_IN_DATE ONLY_FULL_GROUP_BY PIPES_AS_CONCAT"
                   + " STRICT_ALL_TABLES STRICT_TRANS_TABLES TRADITIONAL")
               .split(" "));
+
+  private static final Map<String, String> SYNTAX_ADVICE =
+      Map.of(
+          "ANSI_QUOTES", "use backticks or single quotes, or start the script with SET sql_mode",
+          "NO_BACKSLASH_ESCAPES", "start the script with SET sql_mode",
+          "PIPES_AS_CONCAT", "use CONCAT() or OR instead of ||",
+          "REAL_AS_FLOAT", "use FLOAT or DOUBLE instead of REAL",
+          "HIGH_NOT_PRECEDENCE", "use ! instead of NOT, or start the script with SET sql_mode");
 
   private final ScriptStatement statement;
   private final boolean isRollout;
@@ -63,7 +73,10 @@ final class SettingEffects {
     new TreeMap<>(statement.settings().changed())
         .forEach((name, setting) -> {
           String value = setting.value();
-          String effect = effects.findEffect(name, value == null ? "?" : value);
+          String effect =
+              value != null && value.equalsIgnoreCase(SessionSettings.getDefault(name))
+                  ? null
+                  : effects.findEffect(name, value == null ? "?" : value);
           if (effect != null) {
             throw new SqlException(
                 SqlError.NOT_SUPPORTED,
@@ -75,6 +88,34 @@ final class SettingEffects {
                         effect));
           }
         });
+  }
+
+  /** Refuses {@code statement} if a server with {@code sqlModes} would read it differently. */
+  static void checkSyntaxModes(ScriptStatement statement, List<String> sqlModes) {
+    for (String mode : sqlModes) {
+      String advice = SYNTAX_ADVICE.get(mode);
+      if (advice != null && new SettingEffects(statement, true).dependsOnSyntaxMode(mode)) {
+        throw new SqlException(
+            SqlError.NOT_SUPPORTED,
+            "the server's sql_mode has %s, which changes the meaning of this statement; %s"
+                .formatted(mode, advice));
+      }
+    }
+  }
+
+  private boolean dependsOnSyntaxMode(String mode) {
+    String sql = statement.sql();
+    Stream<String> strings =
+        tokens.stream()
+            .filter(token -> token.kind() == Kind.STRING)
+            .map(token -> sql.substring(token.start(), token.end()));
+    return switch (mode) {
+      case "ANSI_QUOTES" -> strings.anyMatch(text -> text.startsWith("\""));
+      case "NO_BACKSLASH_ESCAPES" -> strings.anyMatch(text -> text.contains("\\"));
+      case "PIPES_AS_CONCAT" -> contains(tokens, "|", "|");
+      case "REAL_AS_FLOAT" -> contains(tokens, "REAL");
+      default -> hasNegation();
+    };
   }
 
   private @Nullable String findEffect(String name, String writtenValue) {
@@ -155,7 +196,7 @@ final class SettingEffects {
     boolean fillsLocalTime = fillsCurrentTime() && contains(tokens, "DATETIME");
     return describeIf(
         hasTimestampDefault || fillsLocalTime || convertsRows(),
-        "a cluster's times are UTC, so write them in UTC and remove that SET");
+        "write the times in UTC, and set it to '+00:00'");
   }
 
   /** Returns the last code point that text in {@code characterSet} has in common with UTF-8. */

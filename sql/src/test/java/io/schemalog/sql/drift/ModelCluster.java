@@ -48,7 +48,7 @@ final class ModelCluster {
 
   static IntendedSchema replayFile(String file) {
     IntendedSchema schema = new IntendedSchema();
-    new SchemaReplay(ModelShard.RULES, schema::applyChanges)
+    new SchemaReplay(ModelShard.RULES, (_, changes) -> schema.applyChanges(changes))
         .applyScript(MigrationScript.parse(file));
     return schema;
   }

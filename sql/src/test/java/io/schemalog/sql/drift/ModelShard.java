@@ -11,6 +11,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.TableTransition;
 import io.schemalog.catalog.identity.ColumnAlignment;
 import io.schemalog.catalog.identity.RenameAlignment;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import java.time.Instant;
@@ -35,6 +36,7 @@ final class ModelShard {
 
   private final Map<Storage, String> meanings = new HashMap<>();
   private SchemaHistory history = SchemaHistory.empty(0);
+  private TableLineages lineages = TableLineages.EMPTY;
   private long evictedIndex;
   private boolean endsWithGap;
 
@@ -103,6 +105,9 @@ final class ModelShard {
         history.apply(
             new SchemaChange("change" + index, sql, rolloutId, changes),
             new LogPosition(0, 1, index));
+    if (history.findChange(index) != null) {
+      lineages = lineages.apply(history.findChange(index), index);
+    }
     getTables()
         .forEach((_, table) -> {
           for (Column column : table.definition().columns()) {
@@ -110,6 +115,11 @@ final class ModelShard {
                 new Storage(table.tableId(), column.id()), _ -> step + "." + column.name());
           }
         });
+  }
+
+  /** Does what rollout {@code rolloutId} does for {@code ALTER TABLE t RENAME TO t}. */
+  void confirmName(String table, String rolloutId) {
+    lineages = lineages.align(table, rolloutId, List.of());
   }
 
   /** Makes {@link #describe} omit all changes so far. */
@@ -136,6 +146,11 @@ final class ModelShard {
     if (endsWithGap) {
       builder.addGap();
     }
+    getTables()
+        .keySet()
+        .forEach(table ->
+            builder.addLineage(
+                table, lineages.listFormerNames(table), lineages.getIdentity(table).origin()));
     return new RepairPlanner.Shard(new TreeMap<>(getDefinitions()), builder.build());
   }
 }

@@ -19,6 +19,8 @@ import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Repairs random drift. Each column's values have the meaning of the statement that added it, which
@@ -40,6 +42,15 @@ class RepairModelTest {
         SEED_COUNT, repairCount, completeCount, movedCount);
     assertThat(completeCount).isGreaterThan(repairCount * 3 / 4);
     assertThat(movedCount).isGreaterThan(SEED_COUNT);
+  }
+
+  /** Each has drift that resembles another, whose repair discards other values. */
+  @ParameterizedTest
+  @ValueSource(ints = {5130, 18411, 27197, 29313, 34436, 34747, 36435, 42542})
+  void ambiguousDriftLosesNoValue(int seed) {
+    runSeed(new ModelCluster(), new Random(new Random(seed).nextLong()), UnaryOperator.identity());
+
+    assertThat(completeCount).isLessThan(repairCount);
   }
 
   @Test

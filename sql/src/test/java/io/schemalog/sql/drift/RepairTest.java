@@ -29,6 +29,22 @@ class RepairTest {
         .doesNotContain("orders:1");
   }
 
+  @Test
+  void swapIsNoDriftOnceTheNamesAreConfirmed() {
+    String swap = "RENAME TABLE t TO x, u TO t, x TO u";
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    cluster.runDirectly(List.of(0), swap);
+    for (String table : List.of("t", "u")) {
+      cluster.shards.forEach(shard -> shard.confirmName(table, "confirmation"));
+    }
+    assertThat(planRepair(null, false)).isEmpty();
+
+    cluster.runDirectly(List.of(1), swap);
+    assertThat(planRepair(null, false))
+        .contains("`orders:1`", "RENAME TABLE")
+        .doesNotContain("orders:0");
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -58,11 +74,30 @@ class RepairTest {
   }
 
   @Test
-  void renameThatTheHistoryHasLostIsNotRepaired() {
+  void renameThatTheHistoryHasEvictedIsRepairedOnlyIfOneRolloutCreatedTheTable() {
     cluster.rollOut(ALL_SHARDS, CREATE);
+    cluster.runDirectly(ALL_SHARDS, "CREATE TABLE v LIKE t");
     cluster.rollOut(List.of(0), "RENAME TABLE t TO u");
     cluster.shards.forEach(ModelShard::evictHistory);
-    assertThat(planRepair(null, true)).contains("no longer shows whether").doesNotContain("CREATE");
+    assertThat(planRepair(null, true)).contains("`u` TO `t`").doesNotContain("CREATE", "DROP");
+
+    cluster.runDirectly(List.of(0), "RENAME TABLE u TO t, v TO w");
+    cluster.shards.forEach(ModelShard::evictHistory);
+    assertThat(planRepair(null, true))
+        .contains("not repaired")
+        .doesNotContain("CREATE", "DROP", "RENAME");
+  }
+
+  @Test
+  void evictedSwapIsFoundOnlyIfSomeShardsLackIt() {
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE u LIKE t");
+    cluster.runDirectly(List.of(0), "RENAME TABLE t TO x, u TO t, x TO u");
+    cluster.shards.forEach(ModelShard::evictHistory);
+    assertThat(planRepair(null, false)).contains("`orders:0`", "`t` TO `u`");
+
+    cluster.runDirectly(List.of(1, 2), "RENAME TABLE t TO x, u TO t, x TO u");
+    cluster.shards.forEach(ModelShard::evictHistory);
+    assertThat(planRepair(null, false)).isEmpty();
   }
 
   @Test
@@ -153,7 +188,7 @@ class RepairTest {
     cluster.rollOut(ALL_SHARDS, executedSql.split(";"));
     cluster.rollOut(ALL_SHARDS, "ALTER TABLE t DROP price");
     assertThat(planRepair(executedSql + "; ALTER TABLE t DROP cost", false))
-        .contains("not repaired", "column `cost` may be another column")
+        .contains("not repaired", "names have been reused")
         .doesNotContain("ALTER");
   }
 
@@ -170,8 +205,17 @@ class RepairTest {
     cluster.rollOut(ALL_SHARDS, executedSql.split(";"));
     cluster.rollOut(ALL_SHARDS, "ALTER TABLE t DROP c");
     assertThat(planRepair(executedSql + "; ALTER TABLE t DROP b", false))
-        .contains("not repaired", "column `b` may be another column")
+        .contains("not repaired", "discards the data of column `t`.`b`")
         .doesNotContain("ALTER");
+  }
+
+  @Test
+  void renameOfAReusedNameNeedsTheRecordOfEarlierRenames() {
+    cluster.rollOut(ALL_SHARDS, CREATE, "CREATE TABLE first_archive LIKE t");
+    String file =
+        CREATE
+            + "; RENAME TABLE t TO first_archive; CREATE TABLE t LIKE first_archive; RENAME TABLE t TO second_archive";
+    assertThat(planRepair(file, true)).contains("not repaired").doesNotContain("RENAME", "DROP");
   }
 
   @Test

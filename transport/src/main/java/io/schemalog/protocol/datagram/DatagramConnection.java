@@ -99,7 +99,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     requested = true;
     if (probe != null) {
       probe.start();
-    } else if (association == null && getPeerRevision() >= 1) {
+    } else if (association == null) {
       long id;
       do {
         id = resources.random().nextLong();
@@ -134,11 +134,6 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   }
 
   @Override
-  public int getPeerRevision() {
-    return getReliable().getPeerRevision();
-  }
-
-  @Override
   public void onOpen(Connection<Frame<M>> opened) {
     attach(opened);
     if (requested) {
@@ -159,7 +154,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
       case Frame.Message<M> message -> handler.onMessage(this, message.content());
       case Frame.Offer<M> offer -> onOffer(offer);
       case Frame.Acceptance<M> _ -> onAcceptance();
-      case Frame.DtlsOffer<M> _ -> {}
+
       case Frame.PathState<M> state -> onPathState(state.usable());
     }
   }

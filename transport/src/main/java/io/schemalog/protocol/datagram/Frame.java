@@ -19,9 +19,6 @@ sealed interface Frame<M> {
   /** A server that has a socket accepts the offer. */
   record Acceptance<M>() implements Frame<M> {}
 
-  /** Release 0.3.0 offers DTLS. It gets no answer, and so keeps to the reliable connection. */
-  record DtlsOffer<M>(long associationId) implements Frame<M> {}
-
   /** The client's finding of whether datagrams arrive in both directions. */
   record PathState<M>(boolean usable) implements Frame<M> {}
 
@@ -37,10 +34,7 @@ sealed interface Frame<M> {
           writer.writeByte(0);
           contentCodec.encode(message.content(), writer);
         }
-        case DtlsOffer<M> offer -> {
-          writer.writeByte(1);
-          writer.writeLong(offer.associationId());
-        }
+
         case Offer<M> offer -> {
           writer.writeByte(4);
           writer.writeLong(offer.associationId());
@@ -59,7 +53,7 @@ sealed interface Frame<M> {
       int tag = reader.readByte();
       return switch (tag) {
         case 0 -> new Message<>(contentCodec.decode(reader));
-        case 1 -> new DtlsOffer<>(reader.readLong());
+
         case 3 -> new PathState<>(reader.readBoolean());
         case 4 -> new Offer<>(reader.readLong(), reader.readBytes());
         case 5 -> new Acceptance<>();

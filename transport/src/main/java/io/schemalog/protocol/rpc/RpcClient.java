@@ -9,7 +9,6 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
-import io.schemalog.protocol.transport.Protocol;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -88,26 +87,24 @@ public final class RpcClient<Q, R> {
     return responses;
   }
 
-  /**
-   * Connects if necessary, and returns the node's {@link Protocol#REVISION}. Fails as a call does.
-   */
-  public CompletableFuture<Integer> getPeerRevision(NodeName node, Duration timeout) {
-    CompletableFuture<Integer> revision = new CompletableFuture<>();
+  /** Connects if necessary, and completes after the handshake. Fails as a call does. */
+  public CompletableFuture<Void> connect(NodeName node, Duration timeout) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
     loop.execute(() -> {
       try {
-        peers.computeIfAbsent(node, Peer::new).awaitRevision(timeout, revision);
+        peers.computeIfAbsent(node, Peer::new).awaitHandshake(timeout, result);
       } catch (IllegalArgumentException e) {
-        revision.completeExceptionally(e);
+        result.completeExceptionally(e);
       }
     });
-    return revision;
+    return result;
   }
 
   private final class Peer implements ConnectionHandler<RpcFrame> {
     private final NodeName node;
     private final Connection<RpcFrame> connection;
     private final Map<Long, Call> calls = new HashMap<>();
-    private final CompletableFuture<Integer> revision = new CompletableFuture<>();
+    private final CompletableFuture<Void> handshake = new CompletableFuture<>();
 
     /** When bytes of an unfinished response last arrived, or null between responses. */
     private @Nullable Long progressNanos;
@@ -125,11 +122,11 @@ public final class RpcClient<Q, R> {
       call.scheduleTick();
     }
 
-    void awaitRevision(Duration timeout, CompletableFuture<Integer> result) {
+    void awaitHandshake(Duration timeout, CompletableFuture<Void> result) {
       EventLoop.Timer timer = loop.schedule(timeout, () -> failAfterTimeout(timeout, result));
-      revision.whenComplete((value, failure) -> {
+      handshake.whenComplete((_, failure) -> {
         timer.cancel();
-        var _ = failure == null ? result.complete(value) : result.completeExceptionally(failure);
+        var _ = failure == null ? result.complete(null) : result.completeExceptionally(failure);
       });
     }
 
@@ -145,7 +142,7 @@ public final class RpcClient<Q, R> {
 
     @Override
     public void onOpen(Connection<RpcFrame> opened) {
-      revision.complete(opened.getPeerRevision());
+      handshake.complete(null);
     }
 
     @Override
@@ -176,7 +173,7 @@ public final class RpcClient<Q, R> {
                       + " is unreachable: "
                       + (cause == null ? "connection closed" : cause.getMessage()),
                   cause);
-      revision.completeExceptionally(failure);
+      handshake.completeExceptionally(failure);
       for (Call call : List.copyOf(calls.values())) {
         call.cancelTimer();
         call.response.completeExceptionally(failure);

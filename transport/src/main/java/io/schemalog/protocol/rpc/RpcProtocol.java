@@ -24,11 +24,6 @@ public record RpcProtocol<Q, R>(Service service, Codec<Q> requestCodec, Codec<R>
     default @Nullable R findSizeRefusal(int length) {
       return null;
     }
-
-    /** Returns the response to a request that a caller of {@code peerRevision} must not make. */
-    default @Nullable R findRevisionRefusal(Q request, int peerRevision) {
-      return null;
-    }
   }
 
   public void register(ServiceRegistry services, Handler<Q, R> handler) {
@@ -59,12 +54,7 @@ public record RpcProtocol<Q, R>(Service service, Codec<Q> requestCodec, Codec<R>
                 Consumer<R> responder =
                     response ->
                         connection.send(new RpcFrame(callId, responseCodec.toBytes(response)));
-                R refusal = handler.findRevisionRefusal(request, connection.getPeerRevision());
-                if (refusal != null) {
-                  responder.accept(refusal);
-                } else {
-                  handler.handleRequest(request, responder);
-                }
+                handler.handleRequest(request, responder);
               }
 
               @Override

@@ -2,6 +2,9 @@ package io.schemalog.protocol.transport;
 
 import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.RestoreIds;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +13,7 @@ final class ClientHandshake implements FrameReceiver {
   private final Channel channel;
   private final Hello hello;
   private final String secret;
-  private final int shardCount;
+  private final ClusterConfig config;
   private final int generation;
   private final NettyConnection<?> connection;
 
@@ -18,13 +21,13 @@ final class ClientHandshake implements FrameReceiver {
       Channel channel,
       Hello hello,
       String secret,
-      int shardCount,
+      ClusterConfig config,
       int generation,
       NettyConnection<?> connection) {
     this.channel = channel;
     this.hello = hello;
     this.secret = secret;
-    this.shardCount = shardCount;
+    this.config = config;
     this.generation = generation;
     this.connection = connection;
   }
@@ -37,8 +40,7 @@ final class ClientHandshake implements FrameReceiver {
   @Override
   public FrameReceiver onFrame(ByteReader frame) {
     if (!frame.readBoolean()) {
-      throw new HandshakeException(
-          hello.serverName() + " refused the connection: " + frame.readString());
+      throw hello.createRefusalError(frame.readString());
     }
     byte[] serverNonce = frame.readRaw(Hello.NONCE_BYTES);
     if (!MessageDigest.isEqual(
@@ -46,37 +48,45 @@ final class ClientHandshake implements FrameReceiver {
       throw new HandshakeException(
           hello.serverName() + " holds a different " + hello.credential() + " secret");
     }
-    int revision = Hello.readRevision(frame);
-    int peerShardCount = frame.remaining() > 0 ? frame.readVarInt() : shardCount;
-    if (peerShardCount != shardCount) {
+
+    int peerShardCount = frame.readVarInt();
+    if (peerShardCount != config.shardCount()) {
       throw new HandshakeException(
           "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
-              .formatted(hello.serverName(), peerShardCount, shardCount));
+              .formatted(hello.serverName(), peerShardCount, config.shardCount()));
     }
-    if (frame.remaining() > 0 && frame.readVarInt() < getMinimumGeneration()) {
+    checkRestoreId(frame.readString());
+    // Peers and commands must still reach a former server, to fence or stop it.
+    if (frame.readVarInt() < generation && hello.service() == Service.TRACKER) {
       throw new HandshakeException(
-          "%s is older than its generation %d in this cluster.yaml; it has been replaced, or its machine was not restored"
+          "%s is older than its generation %d in this cluster.yaml; it has been replaced"
               .formatted(hello.serverName(), generation));
     }
     Hello.sendFrame(
         channel,
-        writer -> {
-          writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce));
-          writer.writeVarInt(Protocol.REVISION);
-        });
-    connection.open(revision);
+        writer -> writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce)));
+    connection.open();
     return connection;
   }
 
-  private int getMinimumGeneration() {
-    return switch (hello.service()) {
-      case TRACKER -> generation;
-      // A consumer may keep the file of a directory that had higher generations than a restored
-      // one.
-      case STREAM -> Math.min(generation, 1);
-      // Peers and commands must still reach a former server, to fence or stop it.
-      default -> 0;
-    };
+  /** A reader's file may precede the restore, since the servers check each of its positions. */
+  private void checkRestoreId(String peerId) {
+    RestoreIds ids = config.restoreIds();
+    boolean isAccepted =
+        peerId.equals(ids.current())
+            || hello.service() == Service.PROCESS
+            || (hello.credential() == Credential.STREAM && !ids.hasReplaced(peerId));
+    if (!isAccepted) {
+      throw new HandshakeException(
+          "%s belongs to %s, but this cluster.yaml to %s; %s"
+              .formatted(
+                  hello.serverName(),
+                  RestoreIds.describeId(peerId),
+                  RestoreIds.describeId(ids.current()),
+                  ids.hasReplaced(peerId)
+                      ? "its machine was not restored, or needs the restored cluster.yaml"
+                      : "restore all machines with one --id, and give the others their cluster.yaml"));
+    }
   }
 
   @Override

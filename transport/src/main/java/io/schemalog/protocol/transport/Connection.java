@@ -51,11 +51,6 @@ public interface Connection<M> {
   /** Returns the peer's node name, or the label that a reader or command gave itself. */
   String getPeerName();
 
-  /** Returns the peer's {@link Protocol#REVISION}, or 0 until the connection is open. */
-  default int getPeerRevision() {
-    return Protocol.REVISION;
-  }
-
   /** Returns the other end's socket address, if the connection has one. */
   default @Nullable SocketAddress getPeerAddress() {
     return null;

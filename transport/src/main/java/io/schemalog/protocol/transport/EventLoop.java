@@ -32,4 +32,12 @@ public interface EventLoop extends Executor, Connector {
 
   /** Returns a monotonic time, for timeouts only. */
   long nanoTime();
+
+  /**
+   * Returns the time by which a server tells routers its clock and expires their writes. Unlike
+   * {@link #nanoTime}, it goes on while the machine is suspended.
+   */
+  default long getDeadlineClockNanos() {
+    return DeadlineClock.SYSTEM.readNanos();
+  }
 }

@@ -30,7 +30,15 @@ record Hello(
   static final int NONCE_BYTES = 16;
 
   private static final int MAGIC = 0x534C4F47;
-  private static final int PROTOCOL_VERSION = 3;
+  private static final int PROTOCOL_VERSION = 4;
+
+  /** The refusal with which a node of release 0.4.1 or earlier answers this frame. */
+  private static final String EARLIER_RELEASE_REFUSAL =
+      "protocol version " + PROTOCOL_VERSION + " is not supported";
+
+  private static final String UPGRADE_STEP =
+      "to upgrade, run 'cluster down' on every machine, then use only the new command and library";
+
   private static final int MAX_NAME_LENGTH = 128;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -68,16 +76,19 @@ record Hello(
       throw new HandshakeException("the client does not speak the Schemalog node protocol");
     }
     int version = reader.readVarInt();
-    if (version != PROTOCOL_VERSION) {
-      throw new HandshakeException(
-          "protocol version " + version + " is not supported; expected " + PROTOCOL_VERSION);
+    if (version < PROTOCOL_VERSION) {
+      throw HandshakeException.createReleaseMismatch(
+          "the client runs release 0.4.1 or earlier, which cannot connect to release 0.5.0; "
+              + UPGRADE_STEP);
+    }
+    if (version > PROTOCOL_VERSION) {
+      throw HandshakeException.createReleaseMismatch(
+          "the client uses protocol version %d, and this node of release 0.5.0 uses %d; %s"
+              .formatted(version, PROTOCOL_VERSION, UPGRADE_STEP));
     }
     String clusterId = reader.readString();
     Service service = Service.valueOf(reader.readString());
-    if (reader.readBoolean()) {
-      throw new HandshakeException(
-          "a client of release 0.3.0 cannot connect to packed servers; upgrade the client");
-    }
+
     return new Hello(
         clusterId,
         service,
@@ -87,12 +98,22 @@ record Hello(
         reader.readRaw(NONCE_BYTES));
   }
 
+  /** Returns the error for the server's refusal of this frame with {@code reason}. */
+  HandshakeException createRefusalError(String reason) {
+    return reason.startsWith(EARLIER_RELEASE_REFUSAL)
+        ? HandshakeException.createReleaseMismatch(
+            serverName
+                + " runs release 0.4.1 or earlier, which release 0.5.0 cannot connect to; "
+                + UPGRADE_STEP)
+        : new HandshakeException(serverName + " refused the connection: " + reason);
+  }
+
   void encode(ByteWriter writer) {
     writer.writeInt(MAGIC);
     writer.writeVarInt(PROTOCOL_VERSION);
     writer.writeString(clusterId);
     writer.writeString(service.name());
-    writer.writeBoolean(false);
+
     List.of(credential.name(), clientName, serverName).forEach(writer::writeString);
     writer.writeRaw(nonce);
   }
@@ -109,13 +130,6 @@ record Hello(
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("HmacSHA256 is not available", e);
     }
-  }
-
-  /**
-   * Reads the {@link Protocol#REVISION} after a proof, where release 0.3.0 sends and reads none.
-   */
-  static int readRevision(ByteReader reader) {
-    return reader.remaining() == 0 ? 0 : reader.readVarInt();
   }
 
   /** Sends one handshake frame at once. */

@@ -1,12 +1,13 @@
 package io.schemalog.protocol.transport;
 
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import org.jspecify.annotations.Nullable;
 
 /** A node for which this process listens. It refuses connections while the node is not running. */
 public final class HostedNode {
   /** One run of the node, from its start until it stops. */
-  record Instance(ConnectionScope scope, ServiceRegistry services, int generation) {}
+  record Instance(ConnectionScope scope, ServiceRegistry services, ClusterConfig cluster) {}
 
   final NodeConfig config;
 
@@ -18,11 +19,7 @@ public final class HostedNode {
 
   /** Offers {@code services} until {@code nodeLoop}, which must be on the node's thread, stops. */
   public void offerServices(NettyEventLoop nodeLoop, ServiceRegistry services) {
-    instance =
-        new Instance(
-            nodeLoop.getScope(),
-            services,
-            nodeLoop.getDirectory().config().getNode(config.name()).generation());
+    instance = new Instance(nodeLoop.getScope(), services, nodeLoop.getDirectory().config());
   }
 
   /** Releases the state of the node, which has stopped. */

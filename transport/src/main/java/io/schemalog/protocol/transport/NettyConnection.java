@@ -42,7 +42,6 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private State state = State.CONNECTING;
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
-  private int peerRevision;
   private boolean reading = true;
   private boolean awaitsWritable;
 
@@ -61,8 +60,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   }
 
   /** Called when the handshake has succeeded. */
-  void open(int revision) {
-    peerRevision = revision;
+  void open() {
     if (state != State.CONNECTING || !scope.addConnection(this)) {
       requireNonNull(channel).close();
       return;
@@ -160,11 +158,6 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   @Override
   public String getPeerName() {
     return peerName;
-  }
-
-  @Override
-  public int getPeerRevision() {
-    return peerRevision;
   }
 
   @Override

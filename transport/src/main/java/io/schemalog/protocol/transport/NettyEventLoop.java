@@ -208,7 +208,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                               channel,
                               hello,
                               directory.getSecret(credential),
-                              directory.config().shardCount(),
+                              directory.config(),
                               directory.config().getNode(node).generation(),
                               connection)));
             }))

@@ -47,7 +47,7 @@ final class ServerHandshake implements FrameReceiver {
       }
       HANDSHAKES.removeChannel(channel);
       challenge.connection().attach(channel);
-      challenge.connection().open(Hello.readRevision(frame));
+      challenge.connection().open();
       return challenge.connection();
     }
     try {
@@ -73,7 +73,8 @@ final class ServerHandshake implements FrameReceiver {
     }
     HostedNode.Instance instance =
         hello.service() == Service.PROCESS
-            ? new HostedNode.Instance(loop.getScope(), processServices, 0)
+            ? new HostedNode.Instance(
+                loop.getScope(), processServices, loop.getDirectory().config())
             : dialedNode.findInstance();
     if (instance == null) {
       // Not a refusal, which would tell the client that retrying cannot help.
@@ -89,9 +90,10 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeBoolean(true);
           writer.writeRaw(nonce);
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
-          writer.writeVarInt(Protocol.REVISION);
+
           writer.writeVarInt(loop.getDirectory().config().shardCount());
-          writer.writeVarInt(instance.generation());
+          writer.writeString(instance.cluster().restoreIds().current());
+          writer.writeVarInt(instance.cluster().getNode(node).generation());
         });
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }

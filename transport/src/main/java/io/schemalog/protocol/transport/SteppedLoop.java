@@ -16,6 +16,9 @@ public class SteppedLoop implements EventLoop {
       new PriorityQueue<>(
           Comparator.comparingLong(Task::deadlineNanos).thenComparingLong(Task::order));
   private long nowNanos;
+  private long wallOffsetMillis;
+  private final DeadlineClock deadlineClock =
+      new DeadlineClock(() -> nowNanos, () -> nowNanos / 1_000_000 + wallOffsetMillis);
   private long taskCount;
 
   /**
@@ -52,6 +55,16 @@ public class SteppedLoop implements EventLoop {
   /** Moves the clock without running anything. */
   public void advanceClock(Duration duration) {
     nowNanos += duration.toNanos();
+  }
+
+  /** Moves only the wall clock, as a suspension of the machine does. */
+  public void stepWallClock(Duration step) {
+    wallOffsetMillis += step.toMillis();
+  }
+
+  @Override
+  public long getDeadlineClockNanos() {
+    return deadlineClock.readNanos();
   }
 
   @Override

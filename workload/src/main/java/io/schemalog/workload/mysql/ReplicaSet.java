@@ -7,7 +7,6 @@ import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.Address;
-import io.schemalog.protocol.cluster.MysqlSources;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,11 +26,13 @@ public final class ReplicaSet implements AutoCloseable {
   public static final String USER = "schemalog";
   public static final String PASSWORD = "temporary";
 
+  private static final int SERVER_COUNT = 3;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
 
   private final Path directory;
   private final List<String> serverOptions;
   private final List<LocalMysql> servers = new CopyOnWriteArrayList<>();
+  private final List<LocalMysql> unlistedServers = new CopyOnWriteArrayList<>();
   private volatile int primaryIndex;
   private int startCount;
 
@@ -43,8 +44,8 @@ public final class ReplicaSet implements AutoCloseable {
 
   /** Starts a primary and two replicas, with an empty database and an account for tracking. */
   public void start(String database) throws IOException, InterruptedException, SQLException {
-    int firstPort = FreePorts.reservePorts(MysqlSources.SERVER_COUNT);
-    for (int index = 0; index < MysqlSources.SERVER_COUNT; index++) {
+    int firstPort = FreePorts.reservePorts(SERVER_COUNT);
+    for (int index = 0; index < SERVER_COUNT; index++) {
       servers.add(startServer(firstPort + index));
     }
     getPrimary()
@@ -55,6 +56,8 @@ public final class ReplicaSet implements AutoCloseable {
                 + String.join(", ", ServerRequirements.GLOBAL_PRIVILEGES)
                 + " ON *.* TO "
                 + USER,
+            "GRANT PROCESS, %s ON *.* TO %s"
+                .formatted(String.join(", ", ServerRequirements.OBJECT_PRIVILEGES), USER),
             "GRANT %s ON `%s`.* TO %s"
                 .formatted(
                     String.join(", ", ServerRequirements.DATABASE_PRIVILEGES), database, USER));
@@ -62,6 +65,15 @@ public final class ReplicaSet implements AutoCloseable {
       replica.replicateFrom(getPrimary());
     }
     waitForReplicas();
+  }
+
+  /** Starts a further replica, which only {@link #close} covers, and waits until it is current. */
+  public LocalMysql startUnlistedReplica() throws IOException, InterruptedException, SQLException {
+    LocalMysql server = startServer(FreePorts.reservePorts(1));
+    unlistedServers.add(server);
+    server.replicateFrom(getPrimary());
+    waitUntilExecuted(server, queryExecutedSet(getPrimary()));
+    return server;
   }
 
   public LocalMysql getPrimary() {
@@ -163,6 +175,7 @@ public final class ReplicaSet implements AutoCloseable {
   @Override
   public void close() {
     servers.forEach(LocalMysql::close);
+    unlistedServers.forEach(LocalMysql::close);
   }
 
   /** Returns the empty string if {@code replica} has no source. */

@@ -1,5 +1,6 @@
 package io.schemalog.workload.tracker;
 
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -174,6 +176,11 @@ final class ServerWorker implements Worker {
     @Override
     public SchemaHistory getHistory() {
       return shard.history;
+    }
+
+    @Override
+    public Optional<Boolean> containsPosition(LogPosition position) {
+      return Optional.of(true);
     }
 
     @Override

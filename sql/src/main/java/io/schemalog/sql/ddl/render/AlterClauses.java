@@ -8,6 +8,7 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +19,18 @@ public final class AlterClauses {
 
   /** Columns are matched by id. The list is empty if the definitions are equal. */
   public static List<String> listClauses(TableDefinition from, TableDefinition to) {
+    return listClauses(from, to, PartFormatter.RECORDED);
+  }
+
+  /** Like the other overload, with the SQL that {@code formatter} has for each written part. */
+  public static List<String> listClauses(
+      TableDefinition from, TableDefinition to, PartFormatter formatter) {
+    Predicate<IndexDefinition> isKept =
+        index -> isRetained(index, from, to) && !formatter.isRedefined("index " + index.name());
     ColumnMapping mapping = ColumnMapping.matchById(from, to);
     List<String> clauses = new ArrayList<>();
     for (IndexDefinition index : from.indexes()) {
-      if (!isRetained(index, from, to)) {
+      if (!isKept.test(index)) {
         clauses.add("DROP INDEX " + SqlText.quoteIdentifier(index.name()));
       }
     }
@@ -31,22 +40,23 @@ public final class AlterClauses {
     for (int ordinal = 0; ordinal < to.columns().size(); ordinal++) {
       Column column = to.columns().get(ordinal);
       Column source = mapping.findSource(ordinal);
-      String text = SqlText.formatColumn(withExactDefault(column), to.collation());
+      boolean isRedefined = formatter.isRedefined("column " + column.name());
       String position = mapping.isMoved(ordinal) ? " " + mapping.formatPosition(ordinal) : "";
       if (source == null) {
-        clauses.add("ADD COLUMN " + text + position);
+        clauses.add("ADD COLUMN " + formatter.formatColumn(column, to) + position);
         continue;
       }
       String oldName = SqlText.quoteIdentifier(source.name());
-      if (position.isEmpty() && isOnlyRenamed(source, column)) {
+      if (!isRedefined && position.isEmpty() && isOnlyRenamed(source, column)) {
         clauses.add("RENAME COLUMN " + oldName + " TO " + SqlText.quoteIdentifier(column.name()));
-      } else if (!position.isEmpty() || !column.equals(source)) {
-        clauses.add("CHANGE COLUMN " + oldName + " " + text + position);
+      } else if (isRedefined || !position.isEmpty() || !column.equals(source)) {
+        clauses.add(
+            "CHANGE COLUMN " + oldName + " " + formatter.formatColumn(column, to) + position);
       }
     }
     for (IndexDefinition index : to.indexes()) {
-      if (!isRetained(index, from, to)) {
-        clauses.add("ADD " + SqlText.formatIndex(index, to));
+      if (!isKept.test(index)) {
+        clauses.add("ADD " + formatter.formatIndex(index, to));
       } else if (!from.indexes().contains(index)) {
         // MySQL ignores a new visibility if one statement drops and adds the same index.
         clauses.add(
@@ -57,11 +67,14 @@ public final class AlterClauses {
     }
     long addedFulltextCount =
         to.indexes().stream()
-            .filter(index ->
-                index.kind() == IndexDefinition.Kind.FULLTEXT && !isRetained(index, from, to))
+            .filter(index -> index.kind() == IndexDefinition.Kind.FULLTEXT && !isKept.test(index))
             .count();
     if (addedFulltextCount > 1
-        || to.indexes().stream().anyMatch(index -> changesParser(from, index))) {
+        || to.indexes().stream()
+            .anyMatch(index ->
+                changesParser(from, index)
+                    || (index.kind() == IndexDefinition.Kind.FULLTEXT
+                        && formatter.isRedefined("index " + index.name())))) {
       // In place, MySQL adds one FULLTEXT index at most, and ignores a new parser.
       clauses.add("ALGORITHM=COPY");
     }
@@ -104,7 +117,7 @@ public final class AlterClauses {
         definition.columns().stream().map(AlterClauses::withExactDefault).toList());
   }
 
-  static Column withExactDefault(Column column) {
+  public static Column withExactDefault(Column column) {
     return column.defaultValue()
             instanceof ColumnDefault.Literal(Float value, boolean isParenthesized)
         ? column.withDefault(
@@ -129,7 +142,8 @@ public final class AlterClauses {
   }
 
   /** An added column would take over the indexes of the column that had its name. */
-  static boolean isRetained(IndexDefinition index, TableDefinition from, TableDefinition to) {
+  private static boolean isRetained(
+      IndexDefinition index, TableDefinition from, TableDefinition to) {
     IndexDefinition toggled = index.withVisible(!index.visible());
     return Stream.of(from, to)
             .allMatch(table -> table.indexes().contains(index) || table.indexes().contains(toggled))

@@ -31,7 +31,7 @@ public final class SqlText {
     return type.kind().isLargeObject() || type.kind() == TypeKind.JSON;
   }
 
-  static String quoteString(String text) {
+  public static String quoteString(String text) {
     return "'"
         + text.replace("\\", "\\\\")
             .replace("'", "''")
@@ -42,7 +42,7 @@ public final class SqlText {
   }
 
   /** The column's definition after its name, in a table whose default is {@code tableCollation}. */
-  static String formatColumnAttributes(Column column, Collation tableCollation) {
+  public static String formatColumnAttributes(Column column, Collation tableCollation) {
     ColumnType type = column.type();
     StringBuilder text = new StringBuilder(type.toSql());
     Collation collation = type.collation();
@@ -103,7 +103,7 @@ public final class SqlText {
                 "CONSTRAINT " + quoteIdentifier(constraint.name()) + " " + constraint.sql()));
   }
 
-  static String formatEngine(TableDefinition table) {
+  public static String formatEngine(TableDefinition table) {
     return table.constraints().stream()
         .filter(constraint -> constraint.kind() == Constraint.Kind.ENGINE)
         .map(Constraint::sql)

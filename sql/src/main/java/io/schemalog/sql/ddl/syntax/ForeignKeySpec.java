@@ -1,9 +1,7 @@
 package io.schemalog.sql.ddl.syntax;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.schemalog.catalog.ColumnType;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.List;
@@ -22,18 +20,6 @@ public record ForeignKeySpec(
     TokenCursor cursor = new TokenCursor(sql);
     cursor.expect("FOREIGN", "KEY");
     return KeyParser.readReferences(cursor, cursor.readParenthesizedList(cursor::readIdentifier));
-  }
-
-  /**
-   * Returns a text that is equal for the types that a foreign key can connect. Lengths of strings
-   * may differ, and MySQL takes all other types for binary strings.
-   */
-  public static String getTypeClass(ColumnType type) {
-    return switch (type.family()) {
-      case INTEGER, FLOAT, DOUBLE -> type.kind() + " " + type.unsigned();
-      case STRING -> requireNonNull(type.collation()).name();
-      default -> "";
-    };
   }
 
   public String toSql() {

@@ -92,7 +92,7 @@ public record StoredExpression(List<Token> tokens) {
   }
 
   /** MySQL wraps other operands in CONVERT for a character set that is no superset of ASCII. */
-  public static boolean forcesConversion(Collation collation) {
+  private static boolean forcesConversion(Collation collation) {
     return collation.charset().matches("ucs2|utf16.*|utf32|sjis|swe7");
   }
 

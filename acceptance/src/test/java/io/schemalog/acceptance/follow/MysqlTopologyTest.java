@@ -1,0 +1,138 @@
+package io.schemalog.acceptance.follow;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.stream.ChangeStreamReader;
+import io.schemalog.stream.ReaderOptions;
+import io.schemalog.stream.StartPoint;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Shards whose servers are not the usual three listed ones. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlTopologyTest extends FollowedShardFixture {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void switchoverToAnUnlistedServerIsReportedUntilItIsListed(boolean staysWritable)
+      throws Exception {
+    shard.startCluster();
+    LocalMysql unlisted = shard.mysql.startUnlistedReplica();
+    // A replica may receive the primary's transactions through an unlisted server.
+    shard.execute("INSERT item (id) VALUES (1)");
+    replica.replicateFrom(unlisted);
+    otherReplica.replicateFrom(unlisted);
+    shard.execute("INSERT item (id) VALUES (2)");
+    shard.mysql.waitForReplicas();
+    assertThat(shard.readRows()).hasSize(2);
+
+    primary.execute("SET GLOBAL read_only = " + !staysWritable);
+    unlisted.execute(
+        "STOP REPLICA",
+        "RESET REPLICA ALL",
+        "SET GLOBAL read_only = OFF",
+        "INSERT shop.item (id) VALUES (3)");
+    ReplicaSet.waitUntilExecuted(replica, ReplicaSet.queryExecutedSet(unlisted));
+
+    CommandResult stream = shard.run("stream", "--from=earliest", "--until=now");
+    assertThat(stream.errors()).contains("is not listed");
+    assertThat(stream.exitStatus()).isOne();
+    SourceStatus status = shard.getStatus();
+    assertThat(status.problem()).contains("is not listed");
+    assertThat(status.state()).isEqualTo(SourceStatus.State.WAITING);
+    assertThat(
+            shard
+                .run("schema", "show", "--table=item", "--shard=0", "--at=" + Instant.now())
+                .exitStatus())
+        .isEqualTo(3);
+
+    primary.replicateFrom(unlisted);
+    listServers("", primary, replica, otherReplica, unlisted).requireSuccess();
+    shard.waitForStatus(current -> current.servers().size() == 4 && current.problem() == null);
+    assertThat(shard.readRows()).hasSize(3);
+  }
+
+  @Test
+  void boundedReaderWaitsForEvidenceOfThePrimaryAndGetsTheBacklog() throws Exception {
+    shard.startCluster();
+    shard.run("cluster", "down").requireSuccess();
+    // The leader sees only the former primary, which stays writable.
+    shard.executeOnReplicas(
+        "STOP REPLICA",
+        "SET GLOBAL super_read_only = OFF",
+        "SET sql_log_bin = 0",
+        "ALTER USER schemalog ACCOUNT LOCK");
+    shard.mysql.promote(replica);
+    otherReplica.replicateFrom(replica);
+    shard.execute("INSERT item (id) VALUES (1)", "INSERT item (id) VALUES (2)");
+
+    ReplicaSet.waitUntilExecuted(otherReplica, ReplicaSet.queryExecutedSet(replica));
+    shard.run("cluster", "up").requireSuccess();
+    shard.waitForStatus(status -> status.servers().getFirst().role().equals("primary"));
+
+    try (ChangeStreamReader reader =
+        ChangeStreamReader.open(
+            shard.cluster, new ReaderOptions("bounded").from(StartPoint.EARLIEST).untilNow(true))) {
+      assertThat(
+              shard
+                  .run("schema", "show", "--table=item", "--shard=0", "--at=" + Instant.now())
+                  .exitStatus())
+          .isEqualTo(3);
+      for (LocalMysql server : List.of(replica, otherReplica)) {
+        server.execute(
+            "SET GLOBAL super_read_only = OFF",
+            "SET sql_log_bin = 0",
+            "ALTER USER schemalog ACCOUNT UNLOCK");
+      }
+
+      assertThat(countSnapshotRows(reader, "item")).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void savingWaitsForTheConfiguredNumberOfListedReplicas() throws Exception {
+    shard.startCluster();
+    LocalMysql third = shard.mysql.startUnlistedReplica();
+    listServers("confirmations: 2", primary, replica, otherReplica, third).requireSuccess();
+    shard.waitForStatus(status -> status.servers().size() == 4);
+    shard.executeOnReplicas("STOP REPLICA");
+    assertPending(shard.execute("INSERT item (id) VALUES (1)"), third);
+    replica.execute("START REPLICA");
+    shard.waitUntilSaved();
+
+    assertThat(listServers("", primary, otherReplica).errors())
+        .contains("two servers", "confirmations");
+    listServers("confirmations: 0", primary, otherReplica).requireSuccess();
+    shard.waitForStatus(status -> status.servers().size() == 2);
+    assertPending(shard.execute("INSERT item (id) VALUES (2)"), replica);
+    otherReplica.execute("START REPLICA");
+    shard.waitUntilSaved();
+
+    switchPrimary(otherReplica);
+    assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
+    assertThat(shard.readRows()).hasSize(3);
+  }
+
+  private CommandResult listServers(String options, LocalMysql... servers) throws IOException {
+    Path file =
+        Files.writeString(
+            shard.cluster.resolveSibling("listed.yaml"),
+            "database: shop\nuser: schemalog\npassword_file: mysql.secret\n%s\nshards: [%s]\n"
+                .formatted(
+                    options,
+                    Stream.of(servers).map(server -> "127.0.0.1:" + server.getPort()).toList()));
+    return shard.run("cluster", "up", "--mysql", file.toString());
+  }
+}

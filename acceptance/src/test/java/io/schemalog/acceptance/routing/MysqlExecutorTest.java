@@ -1,0 +1,317 @@
+package io.schemalog.acceptance.routing;
+
+import static io.schemalog.acceptance.routing.ExecutorFixture.planTable;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.routing.ExecutorFixture.Call;
+import io.schemalog.acceptance.routing.ExecutorFixture.Request;
+import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.protocol.cluster.MysqlSslMode;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The executor of statements on MySQL, through the protocol of routers and over TLS to MySQL. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlExecutorTest {
+  private static final String COLUMNS = "id INT PRIMARY KEY, name VARCHAR(20)";
+
+  private static ExecutorFixture fixture;
+
+  @BeforeAll
+  static void startShard(@TempDir Path directory) throws Exception {
+    fixture = new ExecutorFixture(directory, MysqlSslMode.REQUIRED, Settings.DEFAULTS);
+  }
+
+  @AfterAll
+  static void stopShard() {
+    fixture.close();
+  }
+
+  @Test
+  void unloggedChangeIsRefusedWithItsDefinition() throws SQLException {
+    PlannedTable table = fixture.createTable("it's \"odd\" \\ é", COLUMNS);
+    String insert = "INSERT INTO `" + table.name() + "` (id) VALUES (%d) # comment";
+    assertSucceeds(new Request(insert.formatted(1), table));
+    fixture.executeDirectly("SET sql_log_bin = 0", "ALTER TABLE `" + table.name() + "` ADD n INT");
+    var refusal =
+        (QueryResponse.DefinitionDiffers)
+            fixture.execute(new Request(insert.formatted(2), table)).response();
+    assertThat(refusal.definition().columns()).hasSize(3);
+    assertThat(queryPrimary("SELECT COUNT(*) FROM orders.`" + table.name() + "`")).isEqualTo("1");
+    fixture.executeDirectly("SET sql_log_bin = 0", "ALTER TABLE `" + table.name() + "` DROP n");
+    assertSucceeds(new Request(insert.formatted(2), table));
+  }
+
+  @Test
+  void viewsAndOtherEnginesAreRefused() throws SQLException {
+    PlannedTable table = fixture.createTable("unsafe", COLUMNS);
+    fixture.executeDirectly("ALTER TABLE unsafe ENGINE = MyISAM", "CREATE VIEW shown AS SELECT 1");
+    assertFails(new Request("INSERT INTO unsafe VALUES (1, 'a')", table), 1235);
+    assertFails(new Request("SELECT * FROM shown", planTable("shown", COLUMNS)), 1235);
+    assertThat(fixture.execute(new Request("SELECT 1", planTable("absent", COLUMNS))).response())
+        .isInstanceOfSatisfying(
+            QueryResponse.DefinitionDiffers.class,
+            refusal -> assertThat(refusal.definition()).isNull());
+  }
+
+  @Test
+  void placedWriteIsRefusedWhileATriggerUsesAnotherTable() throws SQLException {
+    PlannedTable table = fixture.createTable("audited", COLUMNS);
+    Request write = new Request("REPLACE INTO audited VALUES (1, 'a')", table).asPlacedWrite();
+    fixture.executeDirectly(
+        "CREATE TABLE audit (id INT)",
+        "CREATE TRIGGER own BEFORE INSERT ON audited FOR EACH ROW SET NEW.name = UPPER(NEW.name)");
+    assertSucceeds(write);
+    fixture.executeDirectly(
+        "CREATE TRIGGER other AFTER INSERT ON audited FOR EACH ROW INSERT INTO audit VALUES (1)");
+    assertThat(fixture.execute(write).toString())
+        .contains("its trigger other may use other tables");
+    assertThat(queryPrimary("SELECT COUNT(*) FROM orders.audit")).isEqualTo("0");
+    assertSucceeds(new Request(write.sql, table));
+    fixture.executeDirectly("DROP TRIGGER other");
+    assertSucceeds(write);
+  }
+
+  @Test
+  void settingsStayWithTheirClient() throws SQLException {
+    PlannedTable table = fixture.createTable("strict", COLUMNS);
+    String insert = "INSERT INTO strict VALUES (%d, REPEAT('x', 30))";
+    assertSucceeds(new Request(insert.formatted(1), table).withSettings(setMode("")));
+    assertFails(new Request(insert.formatted(2), table), 1406);
+    long id = fixture.createId();
+    assertFails(new Request(insert.formatted(2), table).inTransaction(id, true), 1406);
+    assertSucceeds(
+        new Request(insert.formatted(2), table).withSettings(setMode("")).inTransaction(id, false));
+    assertThat(fixture.commit(id)).isInstanceOf(QueryResponse.Written.class);
+    assertFails(new Request(insert.formatted(3), table), 1406);
+    assertFails(new Request("SELECT 1").withSettings(setMode("NO_SUCH_MODE")), 1231);
+    assertFails(new Request("SELECT 1").withSettings(setMode("ANSI")), 1235);
+    assertFails(
+        new Request("SELECT 1").withSettings(setMode("HIGH_NOT_PRECEDENCE", "HIGH_NOT_PRECEDENCE")),
+        1235);
+  }
+
+  @Test
+  void guardHoldsUnderAnsiQuotesAndAfterASavepoint() throws SQLException {
+    PlannedTable table = fixture.createTable("saved", COLUMNS);
+    ConnectionSettings ansi = setMode("ANSI", "ANSI_QUOTES", "PIPES_AS_CONCAT");
+    long id = fixture.createId();
+    Request read = new Request("SELECT name FROM \"saved\"", table).withSettings(ansi);
+    assertSucceeds(new Request("SAVEPOINT s").withSettings(ansi).inTransaction(id, true));
+    assertSucceeds(read.inTransaction(id, false));
+    assertSucceeds(new Request("ROLLBACK TO s").withSettings(ansi).inTransaction(id, false));
+    fixture.executeDirectly("ALTER TABLE saved ADD n INT");
+    assertThat(fixture.execute(read).response())
+        .isInstanceOf(QueryResponse.DefinitionDiffers.class);
+    assertThat(fixture.commit(id)).isInstanceOf(QueryResponse.Written.class);
+  }
+
+  @Test
+  void resultsOfAnySizeArriveWhole() throws SQLException {
+    PlannedTable table = fixture.createTable("sized", "id INT PRIMARY KEY");
+    fixture.executeDirectly("INSERT INTO sized VALUES (1), (2), (3)");
+    // A payload of 0xFFFFFF bytes ends with an empty frame, and a longer row begins like an EOF.
+    for (int length : new int[] {10, 300_000, 0xFFFFFF - 4, 1 << 24}) {
+      Request read = new Request("SELECT REPEAT(id, " + length + ") FROM sized ORDER BY id", table);
+      assertThat(fixture.execute(read).getValues().stream().map(String::hashCode))
+          .isEqualTo(Stream.of("1", "2", "3").map(id -> id.repeat(length).hashCode()).toList());
+    }
+  }
+
+  @Test
+  void deadlockEndsTheTransactionAndADuplicateDoesNot() throws SQLException {
+    PlannedTable table = fixture.createTable("locked", COLUMNS);
+    long first = fixture.createId();
+    long second = fixture.createId();
+    String insert = "INSERT INTO locked VALUES (%d, 'a')";
+    assertSucceeds(new Request(insert.formatted(1), table).inTransaction(first, true));
+    assertSucceeds(new Request(insert.formatted(2), table).inTransaction(second, true));
+    ExecutorReply duplicate =
+        fixture.execute(new Request(insert.formatted(1), table).inTransaction(first, false));
+    assertThat(duplicate.getErrorNumber()).isEqualTo(1062);
+    assertThat(duplicate.isTransactionOpen()).isTrue();
+    List<ExecutorReply> replies =
+        Stream.of(
+                fixture.send(new Request(insert.formatted(2), table).inTransaction(first, false)),
+                fixture.send(new Request(insert.formatted(1), table).inTransaction(second, false)))
+            .toList()
+            .stream()
+            .map(Call::await)
+            .toList();
+    assertThat(
+            replies.stream().map(reply -> reply.getErrorNumber() + " " + reply.isTransactionOpen()))
+        .containsExactlyInAnyOrder("0 true", "1213 false");
+    assertThat(
+            Stream.of(first, second).map(fixture::commit).map(Object::getClass).toList().toArray())
+        .containsExactlyInAnyOrder(QueryResponse.Written.class, QueryResponse.RolledBack.class);
+  }
+
+  @Test
+  void lockedTableLeavesConnectionsForOthersAndCancellationHasNoEffect() throws Exception {
+    PlannedTable blocked = fixture.createTable("blocked", COLUMNS);
+    PlannedTable free = fixture.createTable("free", COLUMNS);
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      session.execute("LOCK TABLES orders.blocked WRITE");
+      List<Call> calls =
+          Stream.generate(() -> "INSERT INTO blocked VALUES (" + fixture.createId() + ", 'a')")
+              .limit(200)
+              .map(sql -> fixture.send(new Request(sql, blocked)))
+              .toList();
+      waitUntil(
+          "SELECT COUNT(*) >= 16 FROM information_schema.processlist WHERE state LIKE '%metadata lock'");
+      assertSucceeds(new Request("INSERT INTO free VALUES (1, 'a')", free));
+      calls.forEach(call -> fixture.sendMessage(new QueryRequest.Cancel(call.id())));
+      assertThat(calls)
+          .allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(1317, 9004));
+    }
+    assertThat(fixture.execute(new Request("SELECT name FROM blocked", blocked)).getValues())
+        .isEmpty();
+  }
+
+  @Test
+  void manyLockedTablesLeaveConnectionsForOthers() throws Exception {
+    PlannedTable free = fixture.createTable("unlocked", COLUMNS);
+    List<PlannedTable> tables = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      tables.add(fixture.createTable("locked" + index, COLUMNS));
+    }
+    List<Call> calls = new ArrayList<>();
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      session.execute(
+          tables.stream()
+              .map(table -> "orders." + table.name() + " WRITE")
+              .collect(Collectors.joining(", ", "LOCK TABLES ", "")));
+      for (PlannedTable table : tables) {
+        for (int count = 0; count < 16; count++) {
+          calls.add(fixture.send(new Request("SELECT name FROM " + table.name(), table)));
+        }
+      }
+      assertSucceeds(new Request("SELECT name FROM unlocked", free));
+    }
+    assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(0, 9004));
+  }
+
+  @Test
+  void replicaServesOnlyThePlannedVersion() throws Exception {
+    PlannedTable before = fixture.createTable("lagging", COLUMNS);
+    fixture.executeDirectly("INSERT INTO lagging VALUES (1, 'a')");
+    fixture.mysql.waitForReplicas();
+    List<LocalMysql> replicas = fixture.mysql.getReplicas();
+    String primaryPort = Integer.toString(fixture.mysql.getPrimary().getPort());
+    String sql = "SELECT CONCAT(@@port) FROM lagging";
+    try (MysqlSession first = new MysqlSession(replicas.get(0));
+        MysqlSession second = new MysqlSession(replicas.get(1))) {
+      first.execute("LOCK INSTANCE FOR BACKUP");
+      second.execute("LOCK INSTANCE FOR BACKUP");
+      fixture.executeDirectly("ALTER TABLE lagging ADD n INT FIRST");
+      assertThat(
+              fixture
+                  .execute(new Request(sql, planTable("lagging", "n INT, " + COLUMNS)).onReplica())
+                  .getValues())
+          .containsExactly(primaryPort);
+      assertThat(fixture.execute(new Request(sql, before)).response())
+          .isInstanceOf(QueryResponse.DefinitionDiffers.class);
+    }
+    fixture.mysql.waitForReplicas();
+    Request read = new Request(sql, planTable("lagging", "n INT, " + COLUMNS)).onReplica();
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    while (fixture.execute(read).getValues().contains(primaryPort)) {
+      assertThat(deadline.hasPassed()).as("no replica serves the new version").isFalse();
+    }
+  }
+
+  @Test
+  void deposedPrimaryGivesNoAnswerAndTakesNoWrite() throws Exception {
+    PlannedTable table = fixture.createTable("moved", COLUMNS);
+    assertSucceeds(new Request("INSERT INTO moved VALUES (1, 'old')", table));
+    long id = fixture.createId();
+    assertSucceeds(
+        new Request("INSERT INTO moved VALUES (2, 'open')", table).inTransaction(id, true));
+    fixture.mysql.waitForReplicas();
+    LocalMysql former = fixture.mysql.getPrimary();
+    List<LocalMysql> replicas = fixture.mysql.getReplicas();
+    replicas.get(1).execute("STOP REPLICA IO_THREAD");
+    fixture.mysql.promote(replicas.get(0));
+    fixture.executeDirectly("UPDATE moved SET name = 'new'");
+    Request read = new Request("SELECT name FROM moved", table);
+    List<Call> calls =
+        List.of(fixture.send(read), fixture.send(new Request("DELETE FROM moved", table)));
+    assertThat(calls)
+        .allSatisfy(call ->
+            assertThat(call.await().response()).isInstanceOf(QueryResponse.Unavailable.class));
+    replicas.get(1).replicateFrom(replicas.get(0));
+    assertThat(fixture.execute(read).getValues()).containsExactly("new");
+    assertThat(fixture.commit(id)).isInstanceOf(QueryResponse.RolledBack.class);
+    assertThat(fixture.mysql.rejoin(former).isEmpty()).as("no errant transaction").isTrue();
+    fixture.mysql.waitForReplicas();
+  }
+
+  @Test
+  void writeThatNoReplicaHasIsNotAcknowledged() throws Exception {
+    PlannedTable table = fixture.createTable("unsaved", COLUMNS);
+    fixture.mysql.waitForReplicas();
+    for (LocalMysql replica : fixture.mysql.getReplicas()) {
+      replica.execute("STOP REPLICA SQL_THREAD");
+    }
+    try {
+      assertFails(new Request("INSERT INTO unsaved VALUES (1, 'a')", table), 9005);
+    } finally {
+      for (LocalMysql replica : fixture.mysql.getReplicas()) {
+        replica.execute("START REPLICA SQL_THREAD");
+      }
+    }
+    ReplicaSet.waitUntilExecuted(
+        fixture.mysql.getReplicas().getFirst(),
+        ReplicaSet.queryExecutedSet(fixture.mysql.getPrimary()));
+    assertSucceeds(new Request("INSERT INTO unsaved VALUES (2, 'a')", table));
+  }
+
+  private static ConnectionSettings setMode(String mode, String... syntaxModes) {
+    return new ConnectionSettings(
+        "shop", false, List.of("sql_mode = '" + mode + "'"), Set.of(syntaxModes));
+  }
+
+  private static void assertSucceeds(Request request) {
+    assertFails(request, 0);
+  }
+
+  private static void assertFails(Request request, int errorNumber) {
+    ExecutorReply reply = fixture.execute(request);
+    assertThat(reply.getErrorNumber()).as("%s: %s", request.sql, reply).isEqualTo(errorNumber);
+  }
+
+  private static String queryPrimary(String sql) throws SQLException {
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      return session.queryValue(sql);
+    }
+  }
+
+  private static void waitUntil(String conditionSql) throws SQLException {
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    while (!queryPrimary(conditionSql).equals("1")) {
+      assertThat(deadline.hasPassed()).as(conditionSql).isFalse();
+      Futures.sleep(Duration.ofMillis(10));
+    }
+  }
+}

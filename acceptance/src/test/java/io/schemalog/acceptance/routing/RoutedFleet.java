@@ -1,0 +1,129 @@
+package io.schemalog.acceptance.routing;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.launcher.FreePorts;
+import io.schemalog.launcher.LocalCluster;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Two MySQL shards behind one router, with the account {@code shop}. */
+final class RoutedFleet implements AutoCloseable {
+  static final String PASSWORD = "shop secret";
+
+  private static final String[] OPTIONS = {
+    "--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci"
+  };
+
+  final List<ReplicaSet> shards;
+  private final Path directory;
+  private final Path cluster;
+
+  RoutedFleet(Path directory) {
+    this.directory = directory;
+    this.cluster = directory.resolve("cluster");
+    this.shards = List.of(new ReplicaSet(directory, OPTIONS), new ReplicaSet(directory, OPTIONS));
+  }
+
+  /** Runs {@code statements} on each shard, and then starts the cluster. */
+  void start(String... statements) throws Exception {
+    for (ReplicaSet shard : shards) {
+      shard.start("orders");
+      shard
+          .getPrimary()
+          .execute(
+              "CREATE USER shop IDENTIFIED BY '" + PASSWORD + "'",
+              "GRANT SELECT, INSERT, UPDATE, DELETE ON orders.* TO shop");
+    }
+    executeDirectly(statements);
+    for (ReplicaSet shard : shards) {
+      shard.waitForReplicas();
+    }
+    Files.writeString(directory.resolve("mysql.secret"), ReplicaSet.PASSWORD);
+    Files.writeString(directory.resolve("shop.secret"), PASSWORD);
+    Path file =
+        Files.writeString(
+            directory.resolve("mysql.yaml"),
+            """
+            database: orders
+            user: schemalog
+            password_file: mysql.secret
+            shards: [%s, %s]
+            placement:
+              - {tables: [currency], reference: true}
+              - {tables: ["local_*"], shard: 0}
+              - {tables: ["*"], column: seller_id, function: modulo}
+            accounts:
+              - {name: shop, password_file: shop.secret}
+            """
+                .formatted(shards.get(0).getAddresses(), shards.get(1).getAddresses()));
+    CommandResult.runSchemalog(
+            "cluster",
+            "up",
+            "--mysql=" + file,
+            "--routers=1",
+            "--base-port=" + FreePorts.reservePorts(15),
+            "--cluster=" + cluster)
+        .requireSuccess();
+  }
+
+  /** Runs {@code statements} on each primary, past the router. */
+  void executeDirectly(String... statements) throws SQLException {
+    for (int shard = 0; shard < shards.size(); shard++) {
+      executeOnShard(shard, statements);
+    }
+  }
+
+  void executeOnShard(int shard, String... statements) throws SQLException {
+    shards
+        .get(shard)
+        .getPrimary()
+        .execute(
+            Stream.concat(Stream.of("USE orders"), Stream.of(statements)).toArray(String[]::new));
+  }
+
+  Connection connectDirectly(int shard) throws SQLException {
+    Connection connection = shards.get(shard).getPrimary().connect();
+    connection.setCatalog("orders");
+    return connection;
+  }
+
+  List<String> queryDirectly(int shard, String sql) throws SQLException {
+    try (Connection connection = connectDirectly(shard)) {
+      return TestCluster.queryRows(connection, sql);
+    }
+  }
+
+  Connection connect(String target, String... options) throws SQLException {
+    String database = target.replace("@", "%40").replace(":", "%3A");
+    return DriverManager.getConnection(
+        "jdbc:mysql://127.0.0.1:%d/%s?%s"
+            .formatted(getRouterPort(), database, String.join("&", options)),
+        "shop",
+        PASSWORD);
+  }
+
+  int getRouterPort() {
+    return ClusterDirectory.open(cluster).config().getNode(NodeName.router(0)).address().port();
+  }
+
+  LocalCluster getNodes() {
+    return new LocalCluster(ClusterDirectory.open(cluster));
+  }
+
+  @Override
+  public void close() {
+    if (Files.exists(ClusterDirectory.getClusterFile(cluster))) {
+      getNodes().killAll();
+    }
+    shards.forEach(ReplicaSet::close);
+  }
+}

@@ -1,0 +1,65 @@
+package io.schemalog.binlog.follow;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.agent.state.EndCheck;
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.topology.Topology;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes the end from polls that begin after this check, and that show the followed server to be the
+ * primary. A pending transaction ends the log, as does the one at which the shard is stopped.
+ */
+final class SourceEndCheck implements EndCheck {
+  private final TailerContext context;
+  private final long startMillis = System.currentTimeMillis();
+
+  /** Null until the primary is confirmed. */
+  private @Nullable GtidSet end;
+
+  private TailerProgress.@Nullable VerifiedSource endSource;
+
+  SourceEndCheck(TailerContext context) {
+    this.context = context;
+  }
+
+  @Override
+  public Outcome getOutcome() {
+    Topology topology = context.monitor().getTopology();
+    if (context.applied().get().stopReason() != null) {
+      return new Outcome.Complete();
+    }
+    TailerProgress.VerifiedSource source = context.progress().getVerifiedSource();
+    if (end == null || source == null || !source.equals(endSource)) {
+      end = null;
+      if (topology.servers().stream()
+          .anyMatch(server -> server.state() != null && server.polledMillis() <= startMillis)) {
+        context.monitor().requestStates();
+        return new Outcome.Unknown("a MySQL server is slow to answer");
+      }
+      String otherPrimary = topology.findOtherPrimary(context.monitor().getSource());
+      if (otherPrimary != null) {
+        return topology.hasAllStates()
+            ? new Outcome.Refused(otherPrimary)
+            : new Outcome.Unknown(otherPrimary);
+      } else if (source == null || !topology.isConfirmedPrimary(source.server())) {
+        return new Outcome.Unknown(
+            Objects.requireNonNullElse(
+                context.progress().getWaitReason(),
+                "no replica confirms that the followed MySQL server is still the primary"));
+      }
+      end = requireNonNull(topology.findState(source.server())).executed();
+      endSource = source;
+    }
+    TailerProgress.Pending pending = context.progress().getPending();
+    boolean isBlocked =
+        pending != null
+            && !topology.getReplicatedSet(source.server()).containsAll(pending.gtids())
+            && context.appender().isApplied();
+    return (isBlocked || context.applied().get().getSavedSet().containsAll(end))
+        ? new Outcome.Complete()
+        : new Outcome.Saving();
+  }
+}

@@ -1,0 +1,217 @@
+package io.schemalog.binlog.schema;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.catalog.FillValue;
+import io.schemalog.catalog.SchemaChange;
+import io.schemalog.catalog.TableChange;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.protocol.change.Gtid;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.sql.breaking.GeneratedValues;
+import io.schemalog.sql.ddl.syntax.TableClause;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that a statement has copied no row of a table. MySQL logs neither the algorithm nor {@code
+ * old_alter_table}, but a copy makes a new InnoDB table: it has a new {@code TABLE_ID}, and no row
+ * versions of instantly added or dropped columns. An in-place rebuild does too, so it has no proof.
+ * Any method may block, and throw {@link UncheckedIOException}. Confined to one thread.
+ */
+public final class CopyEvidence {
+  private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
+  private static final int MISSING_PRIVILEGE_ERROR = 1227;
+  private static final int SHORT_LOCK_TIMEOUT_SECONDS = 1;
+  private static final int LONG_LOCK_TIMEOUT_SECONDS = 20;
+
+  /** Each reading of the dictionary opens every table of the server. */
+  private static final Duration INSPECTION_INTERVAL = Duration.ofMinutes(1);
+
+  /** One table or partition, whose {@code name} is in MySQL's encoding for file names. */
+  private record InnodbTable(String name, long id, int rowVersionCount) {}
+
+  private final String database;
+  private final ServerFacts server;
+
+  /** By {@code TABLE_ID}, a set with every transaction that preceded its first reading. */
+  private final Map<Long, GtidSet> firstReadings = new HashMap<>();
+
+  /** The tables whose creation was followed, and which have had no row since. */
+  private final Set<String> emptyTables = new HashSet<>();
+
+  private Deadline nextInspection = Deadline.after(Duration.ZERO);
+  private boolean hasUnreadIds;
+  private boolean lacksPrivilege;
+
+  public CopyEvidence(String database, ServerFacts server) {
+    this.database = database;
+    this.server = server;
+  }
+
+  /** Reads the tables' ids, which only statements after this reading can be compared with. */
+  public void inspectServer() {
+    var _ = server.query(session -> readTables(session, SHORT_LOCK_TIMEOUT_SECONDS));
+  }
+
+  /**
+   * Called for each followed transaction.
+   *
+   * @param filledTables those that have got rows in it, with or without events
+   */
+  public void acceptTransaction(@Nullable SchemaChange change, Collection<String> filledTables) {
+    boolean needsIdNow = false;
+    if (change != null) {
+      List<String> stillEmpty =
+          change.tables().stream().filter(this::leavesEmpty).map(TableChange::name).toList();
+      change.tables().forEach(table -> emptyTables.remove(table.name()));
+      emptyTables.addAll(stillEmpty);
+      hasUnreadIds = true;
+      needsIdNow = change.tables().stream().anyMatch(CopyEvidence::hasSessionDependentColumn);
+    }
+    filledTables.forEach(emptyTables::remove);
+    if (hasUnreadIds && (needsIdNow || nextInspection.hasPassed())) {
+      inspectServer();
+    }
+  }
+
+  /** Records that {@code table} may have got rows outside any transaction. */
+  public void markFilled(String table) {
+    emptyTables.remove(table);
+  }
+
+  /** Returns whether the last reading was refused for want of {@code PROCESS}. */
+  boolean lacksPrivilege() {
+    return lacksPrivilege;
+  }
+
+  /**
+   * Returns whether the statement {@code gtid}, whose effect is {@code change}, copied no row.
+   *
+   * @param isOnlyProof whether to wait longer for DDL on any table, which locks the dictionary
+   */
+  boolean excludesCopy(
+      Gtid gtid, TableChange.Alter change, LogLookahead lookahead, boolean isOnlyProof) {
+    int lockTimeoutSeconds = isOnlyProof ? LONG_LOCK_TIMEOUT_SECONDS : SHORT_LOCK_TIMEOUT_SECONDS;
+    if (emptyTables.contains(change.sourceName())) {
+      return true;
+    }
+    Boolean isProven =
+        lookahead.queryTable(
+            change.name(),
+            CopyEvidence::countColumnChanges,
+            (name, laterVersionCount) ->
+                server.query(session -> {
+                  SessionServer.waitForStatement(session, gtid.toString());
+                  return selectPartitions(readTables(session, lockTimeoutSeconds), name).stream()
+                      .anyMatch(table ->
+                          table.rowVersionCount() > laterVersionCount || precedes(table, gtid));
+                }));
+    // A table that is gone has no rows to differ.
+    return isProven == null ? lookahead.isComplete() : isProven;
+  }
+
+  private boolean precedes(InnodbTable table, Gtid gtid) {
+    return !requireNonNull(firstReadings.get(table.id())).contains(gtid);
+  }
+
+  private boolean leavesEmpty(TableChange change) {
+    return change instanceof TableChange.Create
+        || (change instanceof TableChange.Alter alter
+            && emptyTables.contains(alter.sourceName())
+            && FillValue.findUnloggedCause(alter.fillValues()) == null);
+  }
+
+  private static boolean hasSessionDependentColumn(TableChange change) {
+    TableDefinition table =
+        switch (change) {
+          case TableChange.Create create -> create.definition();
+          case TableChange.Alter alter -> alter.definition();
+          case TableChange.Drop _ -> null;
+        };
+    return table != null
+        && !GeneratedValues.listDependentColumns(table, table, GeneratedValues.Dependency.SETTING)
+            .isEmpty();
+  }
+
+  /** Each such statement adds at most one row version. */
+  private static long countColumnChanges(TableTrace trace) {
+    return trace.alterations().stream()
+        .filter(alteration ->
+            alteration.clauses().stream()
+                .anyMatch(clause ->
+                    clause instanceof TableClause.AddColumn
+                        || clause instanceof TableClause.DropColumn))
+        .count();
+  }
+
+  /** Omits the tables that a running statement is building. Returns none without access. */
+  private List<InnodbTable> readTables(MysqlSession session, int lockTimeoutSeconds)
+      throws SQLException {
+    List<InnodbTable> tables = new ArrayList<>();
+    nextInspection = Deadline.after(INSPECTION_INTERVAL);
+    hasUnreadIds = false;
+    session.execute("SET lock_wait_timeout = " + lockTimeoutSeconds);
+    try {
+      for (List<String> row :
+          session.queryRows(
+              "SELECT name, table_id, total_row_versions FROM information_schema.innodb_tables WHERE name NOT LIKE '%/#sql%'")) {
+        tables.add(
+            new InnodbTable(row.get(0), Long.parseLong(row.get(1)), Integer.parseInt(row.get(2))));
+      }
+    } catch (SQLException failure) {
+      lacksPrivilege = failure.getErrorCode() == MISSING_PRIVILEGE_ERROR;
+      if (!lacksPrivilege && failure.getErrorCode() != LOCK_WAIT_TIMEOUT_ERROR) {
+        throw failure;
+      }
+      hasUnreadIds = true;
+      return List.of();
+    }
+    lacksPrivilege = false;
+    GtidSet executed = session.queryExecutedAndOwnedSet();
+    Map<Long, GtidSet> earlier = new HashMap<>(firstReadings);
+    firstReadings.clear();
+    tables.forEach(
+        table -> firstReadings.put(table.id(), earlier.getOrDefault(table.id(), executed)));
+    return tables;
+  }
+
+  /** Returns the partitions of the table {@code name}, or none if its encoding is ambiguous. */
+  private List<InnodbTable> selectPartitions(List<InnodbTable> tables, String name) {
+    Pattern pattern =
+        Pattern.compile(
+            formatNamePattern(database) + "/" + formatNamePattern(name) + "(#p#.*)?",
+            server.foldsNames() ? Pattern.CASE_INSENSITIVE : 0);
+    List<InnodbTable> partitions =
+        tables.stream().filter(table -> pattern.matcher(table.name()).matches()).toList();
+    return partitions.stream().map(table -> table.name().split("#", 2)[0]).distinct().count() == 1
+        ? partitions
+        : List.of();
+  }
+
+  /** A letter outside ASCII can have a code of two characters, by a table of MySQL's. */
+  private static String formatNamePattern(String name) {
+    StringBuilder pattern = new StringBuilder();
+    for (int index = 0; index < name.length(); index++) {
+      char character = name.charAt(index);
+      if (character < 128 && (Character.isLetterOrDigit(character) || character == '_')) {
+        pattern.append(character);
+      } else {
+        pattern.append((character < 128 ? "@%04x" : "@(%04x|..)").formatted((int) character));
+      }
+    }
+    return pattern.toString();
+  }
+}

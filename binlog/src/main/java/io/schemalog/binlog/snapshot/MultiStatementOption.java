@@ -1,0 +1,64 @@
+package io.schemalog.binlog.snapshot;
+
+import io.schemalog.binlog.source.MysqlSession;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.mariadb.jdbc.Connection;
+import org.mariadb.jdbc.Statement;
+import org.mariadb.jdbc.client.Completion;
+import org.mariadb.jdbc.client.Context;
+import org.mariadb.jdbc.client.socket.Reader;
+import org.mariadb.jdbc.client.socket.Writer;
+import org.mariadb.jdbc.client.util.ClosableLock;
+import org.mariadb.jdbc.export.ExceptionFactory;
+import org.mariadb.jdbc.message.ClientMessage;
+
+/**
+ * {@code COM_SET_OPTION}, which allows several statements in one packet. It applies to one
+ * connection, so those that carry users' SQL stay without it.
+ */
+final class MultiStatementOption implements ClientMessage, Completion {
+  private static final int COM_SET_OPTION = 0x1b;
+  private static final short MULTI_STATEMENTS_ON = 0;
+  private static final int ERROR_HEADER = 0xff;
+
+  private MultiStatementOption() {}
+
+  static void enableOption(MysqlSession session) throws SQLException {
+    Connection connection = session.getConnection().unwrap(Connection.class);
+    connection.getClient().execute(new MultiStatementOption(), false);
+  }
+
+  @Override
+  public int encode(Writer writer, Context context) throws IOException {
+    writer.initPacket();
+    writer.writeByte(COM_SET_OPTION);
+    writer.writeShort(MULTI_STATEMENTS_ON);
+    writer.flush();
+    return 1;
+  }
+
+  @Override
+  public Completion readPacket(
+      Statement statement,
+      int fetchSize,
+      long maxRows,
+      int resultSetConcurrency,
+      int resultSetType,
+      boolean closeOnCompletion,
+      Reader reader,
+      Writer writer,
+      Context context,
+      ExceptionFactory exceptionFactory,
+      ClosableLock lock,
+      boolean traceEnable,
+      ClientMessage message,
+      Consumer<String> redirectFunction)
+      throws IOException, SQLException {
+    if (reader.readReusablePacket().getUnsignedByte() == ERROR_HEADER) {
+      throw new SQLException("the server refuses several statements in one packet");
+    }
+    return this;
+  }
+}

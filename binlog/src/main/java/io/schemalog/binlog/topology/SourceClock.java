@@ -1,0 +1,54 @@
+package io.schemalog.binlog.topology;
+
+import io.schemalog.agent.log.ClockInterval;
+import io.schemalog.agent.primary.ClockReading;
+import io.schemalog.agent.state.ClockIntervals;
+import io.schemalog.binlog.source.MysqlSession;
+import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the clock of the followed server, which gives transactions their commit times, and
+ * reports the times that it skips or repeats. Thread-safe.
+ */
+public final class SourceClock {
+  private final Consumer<ClockInterval> listener;
+  private ClockIntervals reported = ClockIntervals.EMPTY;
+  private long latestMillis;
+  private int lastServer = Topology.NO_SERVER;
+  private @Nullable ClockReading lastReading;
+
+  /** {@code latestMillis} is a commit time that the log already has. */
+  public SourceClock(long latestMillis, Consumer<ClockInterval> listener) {
+    this.latestMillis = latestMillis;
+    this.listener = listener;
+  }
+
+  void readClock(int server, MysqlSession session) throws SQLException {
+    long beforeMillis = ClockReading.readMonotonicMillis();
+    long wallMillis =
+        Long.parseLong(session.queryValue("SELECT UNIX_TIMESTAMP(NOW(3)) * 1000 DIV 1"));
+    if (ClockReading.readMonotonicMillis() - beforeMillis <= ClockReading.MAX_DURATION_MILLIS) {
+      addReading(server, new ClockReading(wallMillis, beforeMillis));
+    }
+  }
+
+  /** The clocks of two servers may differ, as long as the later one repeats no time. */
+  synchronized void addReading(int server, ClockReading reading) {
+    if (lastReading != null && server == lastServer) {
+      reportInterval(reading.findStepSince(lastReading));
+    }
+    reportInterval(reading.findLagBehind(latestMillis));
+    lastServer = server;
+    lastReading = reading;
+    latestMillis = Math.max(latestMillis, reading.wallMillis());
+  }
+
+  private void reportInterval(@Nullable ClockInterval interval) {
+    if (interval != null && !reported.contains(interval)) {
+      reported = reported.add(interval);
+      listener.accept(interval);
+    }
+  }
+}

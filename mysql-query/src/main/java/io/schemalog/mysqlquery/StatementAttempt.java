@@ -1,0 +1,203 @@
+package io.schemalog.mysqlquery;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.query.StatementPayload;
+import io.schemalog.mysql.query.StatementPayload.Kind;
+import io.schemalog.mysqlquery.connection.MysqlChannel;
+import io.schemalog.mysqlquery.connection.MysqlException;
+import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.Pin;
+import io.schemalog.mysqlquery.pool.PooledConnection;
+import io.schemalog.protocol.query.PlannedTable;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one statement under the guard on one connection, and commits nothing.
+ *
+ * <p>In a transaction the sentinels come first and lock the tables. A read without one is followed
+ * by its sentinels in the same round trip, and its reply is held until they succeed.
+ */
+final class StatementAttempt implements TableGuard.Listener {
+  /** The most that a read without a transaction may return. */
+  private static final int MAX_HELD_BYTES = 256 << 10;
+
+  /** A statement fails with error 9001 if DDL invalidates its new pins this often. */
+  private static final int MAX_STALE_PIN_COUNT = 20;
+
+  /** How an attempt has ended. */
+  sealed interface Outcome {}
+
+  /** MySQL has answered the statement, with a result or an error, under the planned definitions. */
+  record Answered(Reply reply) implements Outcome {}
+
+  /** MySQL has {@code definition}, or no such table. The statement has changed nothing. */
+  record Mismatched(String table, @Nullable TableDefinition definition) implements Outcome {}
+
+  /** The result of a read without a transaction was too large, and the connection is closed. */
+  record Overflowed() implements Outcome {}
+
+  /** The guard or the connection has failed. */
+  record Failed(Exception cause) implements Outcome {}
+
+  private final PooledConnection connection;
+  private final MysqlChannel channel;
+  private final @Nullable Transaction transaction;
+  private final StatementPayload statement;
+  private final TableGuard guard;
+  private final Consumer<Reply> onProgress;
+  private final Consumer<Outcome> onFinished;
+  private int stalePinCount;
+  private boolean isCancelled;
+  private boolean hasOverflowed;
+
+  /**
+   * Creates an attempt.
+   *
+   * @param transaction null unless one has been begun on {@code connection}
+   * @param onProgress gets an incomplete reply whose content is valid and may be taken
+   */
+  StatementAttempt(
+      PooledConnection connection,
+      @Nullable Transaction transaction,
+      List<PlannedTable> tables,
+      StatementPayload statement,
+      Consumer<Reply> onProgress,
+      Consumer<Outcome> onFinished) {
+    this.connection = connection;
+    this.channel = connection.getChannel();
+    this.transaction = transaction;
+    this.statement = statement;
+    this.onProgress = onProgress;
+    this.onFinished = onFinished;
+    Pin.Purpose purpose =
+        switch (statement.kind()) {
+          case READ, DESCRIBE -> Pin.Purpose.READ;
+          case LOCKING_READ, WRITE -> Pin.Purpose.WRITE;
+          case PLACED_WRITE -> Pin.Purpose.PLACED_WRITE;
+        };
+    this.guard = new TableGuard(connection, tables, purpose, statement.kind().isWrite(), this);
+  }
+
+  void start() {
+    if (transaction != null && holdsLocks(transaction)) {
+      prepareIfNeeded();
+    } else if (transaction == null) {
+      guard.pinTables(this::prepareIfNeeded);
+    } else {
+      guard.pinTables(() -> {
+        guard.sendSentinels(() -> {
+          for (PlannedTable table : guard.tables()) {
+            transaction.lockedTables.put(guard.getKey(table), table.fingerprint());
+          }
+          prepareIfNeeded();
+        });
+        channel.flush();
+      });
+    }
+  }
+
+  /** Keeps the statement from being sent, if it has not been yet. */
+  void cancel() {
+    isCancelled = true;
+  }
+
+  @Override
+  public void onMismatch(String table, @Nullable TableDefinition definition) {
+    onFinished.accept(new Mismatched(table, definition));
+  }
+
+  @Override
+  public void onStalePin() {
+    if (++stalePinCount < MAX_STALE_PIN_COUNT) {
+      start();
+    } else {
+      onFailure(
+          new SqlException(
+              SqlError.SCHEMA_MISMATCH, "The statement's tables keep changing on MySQL; retry"));
+    }
+  }
+
+  @Override
+  public void onFailure(Exception failure) {
+    onFinished.accept(hasOverflowed ? new Overflowed() : new Failed(failure));
+  }
+
+  private boolean holdsLocks(Transaction open) {
+    return guard.tables().stream()
+            .allMatch(
+                table -> table.fingerprint().equals(open.lockedTables.get(guard.getKey(table))))
+        // The pin says whether the table may be written.
+        && (!guard.isWrite() || guard.tables().stream().allMatch(this::isKnownTransactional));
+  }
+
+  private boolean isKnownTransactional(PlannedTable table) {
+    Pin pin = connection.findPin(guard.getKey(table));
+    return pin != null && pin.isTransactional();
+  }
+
+  private void prepareIfNeeded() {
+    byte[] arguments = statement.arguments();
+    Integer statementId = arguments == null ? null : connection.findStatementId(statement.sql());
+    if (isCancelled) {
+      onFailure(new SqlException(SqlError.QUERY_INTERRUPTED, "Query execution was interrupted"));
+    } else if (statement.kind() == Kind.DESCRIBE || (arguments != null && statementId == null)) {
+      connection.prepareStatement(statement.sql(), guard.tables().size(), this::onPrepared);
+    } else {
+      sendStatement(statementId, arguments);
+    }
+  }
+
+  private void onPrepared(Reply reply) {
+    if (reply.findFailure() == null && statement.kind() != Kind.DESCRIBE) {
+      prepareIfNeeded();
+    } else if (isProven() || isDisconnection(reply)) {
+      finishWith(reply);
+    } else {
+      guard.sendSentinels(() -> finishWith(reply));
+      channel.flush();
+    }
+  }
+
+  private void sendStatement(@Nullable Integer statementId, byte @Nullable [] arguments) {
+    Consumer<Reply> onReply = isProven() ? this::finishWith : _ -> {};
+    Reply reply =
+        statementId == null || arguments == null
+            ? channel.sendQuery(statement.sql(), onReply)
+            : channel.sendExecute(statementId, arguments, onReply);
+    if (isProven()) {
+      reply.setProgressListener(() -> onProgress.accept(reply));
+    } else {
+      reply.setProgressListener(() -> {
+        if (reply.getBufferedLength() > MAX_HELD_BYTES) {
+          hasOverflowed = true;
+          channel.close(new IOException("the result is too large to hold"));
+        }
+      });
+      guard.sendSentinels(() -> finishWith(reply));
+    }
+    channel.flush();
+  }
+
+  /** Returns whether the definitions are certain before the statement runs. */
+  private boolean isProven() {
+    return transaction != null || guard.tables().isEmpty();
+  }
+
+  private void finishWith(Reply reply) {
+    IOException failure = reply.findFailure();
+    if (failure != null && isDisconnection(reply)) {
+      onFailure(failure);
+    } else {
+      onFinished.accept(new Answered(reply));
+    }
+  }
+
+  private static boolean isDisconnection(Reply reply) {
+    return reply.findFailure() != null && !(reply.findFailure() instanceof MysqlException);
+  }
+}

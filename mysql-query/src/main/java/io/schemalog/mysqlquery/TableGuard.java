@@ -1,0 +1,119 @@
+package io.schemalog.mysqlquery;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysqlquery.connection.MysqlException;
+import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.Pin;
+import io.schemalog.mysqlquery.pool.PooledConnection;
+import io.schemalog.protocol.query.PlannedTable;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that the tables of one statement have their planned definitions on one connection.
+ *
+ * @param isWrite whether the statement changes rows, which a rollback must be able to undo
+ */
+record TableGuard(
+    PooledConnection connection,
+    List<PlannedTable> tables,
+    Pin.Purpose purpose,
+    boolean isWrite,
+    Listener listener) {
+  /** Receives the outcome of a step, unless that is a success. */
+  interface Listener {
+    /** MySQL has {@code definition}, or no such table, instead of the planned one. */
+    void onMismatch(String table, @Nullable TableDefinition definition);
+
+    /** DDL has committed since a table was pinned. The pin is discarded. */
+    void onStalePin();
+
+    void onFailure(Exception failure);
+  }
+
+  /** Pins each table that has no pin of its planned definition, and then calls {@code onPinned}. */
+  void pinTables(Runnable onPinned) {
+    for (int index = 0; index < tables.size(); index++) {
+      PlannedTable table = tables.get(index);
+      Pin pin = connection.findPin(getKey(table));
+      if (pin == null || !pin.fingerprint().equals(table.fingerprint())) {
+        // The pin may be the outdated side, so only a new one can refuse the plan.
+        connection.pinTable(getKey(table), index, new PinOutcome(this, table, onPinned));
+        return;
+      }
+      if (isWrite && !pin.isTransactional()) {
+        listener.onFailure(
+            new SqlException(
+                SqlError.NOT_SUPPORTED,
+                "Writes through routers need InnoDB tables, and '"
+                    + table.name()
+                    + "' is not one"));
+        return;
+      }
+    }
+    onPinned.run();
+  }
+
+  /**
+   * Sends the sentinels of the pinned tables, without a flush. They prove the definitions from the
+   * time of pinning until their execution, and in a transaction until its end.
+   */
+  void sendSentinels(Runnable onProven) {
+    Reply[] replies = new Reply[tables.size()];
+    for (int index = 0; index < replies.length; index++) {
+      Pin pin = requireNonNull(connection.findPin(getKey(tables.get(index))));
+      replies[index] =
+          connection
+              .getChannel()
+              .sendQuery(
+                  pin.formatExecution(),
+                  index == replies.length - 1 ? _ -> checkReplies(replies, onProven) : _ -> {});
+    }
+  }
+
+  Pin.Key getKey(PlannedTable table) {
+    return new Pin.Key(table.name(), purpose);
+  }
+
+  private void checkReplies(Reply[] replies, Runnable onProven) {
+    boolean isStale = false;
+    for (int index = 0; index < replies.length; index++) {
+      Reply reply = replies[index];
+      if (reply.hasError(MysqlException.SYNTAX_ERROR)
+          || reply.hasError(MysqlException.NO_SUCH_TABLE)) {
+        connection.discardPin(getKey(tables.get(index)));
+        isStale = true;
+      } else if (reply.findFailure() != null) {
+        listener.onFailure(reply.findFailure());
+        return;
+      }
+    }
+    if (isStale) {
+      listener.onStalePin();
+    } else {
+      onProven.run();
+    }
+  }
+
+  private record PinOutcome(TableGuard guard, PlannedTable table, Runnable onPinned)
+      implements PooledConnection.PinListener {
+    @Override
+    public void onPinned(@Nullable TableDefinition definition) {
+      Pin pin = guard.connection.findPin(guard.getKey(table));
+      if (pin != null && pin.fingerprint().equals(table.fingerprint())) {
+        guard.pinTables(onPinned);
+      } else {
+        guard.listener.onMismatch(table.name(), definition);
+      }
+    }
+
+    @Override
+    public void onFailure(Exception failure) {
+      guard.listener.onFailure(failure);
+    }
+  }
+}

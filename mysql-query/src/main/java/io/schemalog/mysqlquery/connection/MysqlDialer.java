@@ -1,0 +1,156 @@
+package io.schemalog.mysqlquery.connection;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.schemalog.mysql.wire.ClientLogin;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSslMode;
+import io.schemalog.protocol.transport.AddressResolver;
+import io.schemalog.protocol.transport.IoThread;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Opens connections to MySQL. Reading credentials and resolving names happen off the loop. */
+public final class MysqlDialer {
+  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(10);
+
+  /**
+   * What a connection needs from the cluster's files.
+   *
+   * @param authority the PEM certificates that must have signed the server's, if there are any
+   */
+  public record Access(
+      String user, String password, @Nullable String authority, MysqlSslMode sslMode) {
+    /** Omits the password. */
+    @Override
+    public String toString() {
+      return user;
+    }
+  }
+
+  /** Reads the current files. It may block. */
+  public interface AccessReader {
+    /** {@code account} is one that routers accept, or null for the cluster's own. */
+    Access readAccess(@Nullable String account) throws IOException;
+  }
+
+  private record Preparation(Access access, @Nullable SslContext tls, InetSocketAddress address) {}
+
+  private final IoThread thread;
+  private final Executor worker;
+  private final AccessReader accessReader;
+
+  public MysqlDialer(IoThread thread, Executor worker, AccessReader accessReader) {
+    this.thread = thread;
+    this.worker = worker;
+    this.accessReader = accessReader;
+  }
+
+  /** Logs in as {@code account}, and calls one of the consumers on the loop in a later task. */
+  public void connect(
+      Address address,
+      @Nullable String account,
+      Function<Access, ClientLogin.Options> options,
+      Consumer<MysqlChannel> onOpen,
+      Consumer<IOException> onFailure) {
+    AddressResolver.resolve(address)
+        .thenApplyAsync(resolved -> prepare(address, resolved, account), worker)
+        .thenComposeAsync(
+            preparation -> logIn(address, preparation, options.apply(preparation.access)),
+            thread.getNettyLoop())
+        .whenComplete((channel, failure) ->
+            thread
+                .getNettyLoop()
+                .execute(() -> {
+                  if (failure != null) {
+                    onFailure.accept(unwrapFailure(failure));
+                  } else if (channel.isOpen()) {
+                    onOpen.accept(channel);
+                  } else {
+                    onFailure.accept(new IOException("MySQL closed the connection"));
+                  }
+                }));
+  }
+
+  private Preparation prepare(
+      Address address, InetSocketAddress resolved, @Nullable String account) {
+    try {
+      Access access = accessReader.readAccess(account);
+      return new Preparation(access, createTlsContext(address, access), resolved);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static @Nullable SslContext createTlsContext(Address address, Access access)
+      throws IOException {
+    SslContextBuilder builder =
+        SslContextBuilder.forClient()
+            .endpointIdentificationAlgorithm(
+                access.sslMode == MysqlSslMode.VERIFY_IDENTITY ? "HTTPS" : null);
+    if (access.sslMode == MysqlSslMode.REQUIRED) {
+      return builder.trustManager(InsecureTrustManagerFactory.INSTANCE).build();
+    }
+    if (access.authority != null) {
+      return builder
+          .trustManager(new ByteArrayInputStream(access.authority.getBytes(UTF_8)))
+          .build();
+    }
+    if (!address.isLoopback()) {
+      throw new IOException("its certificate cannot be verified without a ca_file");
+    }
+    return null;
+  }
+
+  private CompletableFuture<MysqlChannel> logIn(
+      Address address, Preparation preparation, ClientLogin.Options options) {
+    SslContext tls = preparation.tls;
+    MysqlChannel channel =
+        new MysqlChannel(
+            new ClientLogin(
+                options,
+                tls == null
+                    ? null
+                    : tls.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port())));
+    CompletableFuture<MysqlChannel> login = channel.getLoginFuture();
+    ChannelFuture connection =
+        thread.createBootstrap().handler(channel).connect(preparation.address);
+    connection.addListener(result -> {
+      if (!result.isSuccess()) {
+        login.completeExceptionally(result.cause());
+      }
+    });
+    Runnable enforceTimeout =
+        () -> {
+          if (login.completeExceptionally(new IOException("no login within " + LOGIN_TIMEOUT))) {
+            connection.channel().close();
+          }
+        };
+    thread.getNettyLoop().schedule(enforceTimeout, LOGIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+    return login;
+  }
+
+  private static IOException unwrapFailure(Throwable failure) {
+    Throwable cause = failure;
+    while ((cause instanceof CompletionException || cause instanceof UncheckedIOException)
+        && cause.getCause() != null) {
+      cause = cause.getCause();
+    }
+    return cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
+  }
+}

@@ -1,0 +1,189 @@
+package io.schemalog.mysqlquery.connection;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.schemalog.mysql.wire.Marker;
+import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.StatusFlag;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** MySQL's reply to one command: its packets as they arrived, and what the last one reports. */
+public final class Reply {
+  static final int HEADER_LENGTH = 4;
+  static final int MAX_FRAME_PAYLOAD = 0xFFFFFF;
+  private static final int SESSION_STATE_CHANGED = 1 << 14;
+  private static final int SESSION_TRACK_GTIDS = 3;
+
+  private final boolean isForPrepare;
+  private final Consumer<Reply> onComplete;
+  private Runnable onProgress = () -> {};
+  private byte[] content = new byte[128];
+  private int size;
+  private int packetCount;
+
+  /** For {@code COM_STMT_PREPARE}, whose reply has no final packet. */
+  private int expectedPacketCount = Integer.MAX_VALUE;
+
+  private @Nullable IOException failure;
+  private int statusFlags;
+  private int statementId;
+  private @Nullable String gtid;
+
+  Reply(boolean isForPrepare, Consumer<Reply> onComplete) {
+    this.isForPrepare = isForPrepare;
+    this.onComplete = onComplete;
+  }
+
+  /** Calls {@code listener} whenever the incomplete reply has grown. */
+  public void setProgressListener(Runnable listener) {
+    onProgress = listener;
+  }
+
+  /** Returns MySQL's error, the cause of the connection's end, or null after a success. */
+  public @Nullable IOException findFailure() {
+    return failure;
+  }
+
+  public boolean hasError(int number) {
+    return failure instanceof MysqlException error && error.getNumber() == number;
+  }
+
+  public boolean isInTransaction() {
+    return (statusFlags & StatusFlag.IN_TRANSACTION) != 0;
+  }
+
+  public int getStatementId() {
+    return statementId;
+  }
+
+  /** Returns the GTID that the command has committed, if it has changed anything. */
+  public @Nullable String findGtid() {
+    return gtid;
+  }
+
+  public int getBufferedLength() {
+    return size;
+  }
+
+  /** Removes and returns the bytes that have arrived, which may end inside a row. */
+  public byte[] takeContent() {
+    byte[] taken = Arrays.copyOf(content, size);
+    size = 0;
+    return taken;
+  }
+
+  /** Returns the rows of a small text result by column name. A NULL has no entry. */
+  public List<Map<String, String>> decodeRows() {
+    ByteBuf input = Unpooled.wrappedBuffer(content, 0, size);
+    List<PacketReader> packets = new ArrayList<>();
+    while (input.isReadable()) {
+      byte[] payload = new byte[input.readIntLE() & MAX_FRAME_PAYLOAD];
+      input.readBytes(payload);
+      packets.add(new PacketReader(payload, payload.length));
+    }
+    int columnCount = (int) packets.getFirst().readLengthEncodedInteger();
+    List<String> names = new ArrayList<>();
+    for (PacketReader definition : packets.subList(1, 1 + columnCount)) {
+      for (int field = 0; field < 4; field++) {
+        definition.skip(definition.readLength());
+      }
+      names.add(definition.readLengthEncodedString());
+    }
+    List<Map<String, String>> rows = new ArrayList<>();
+    for (PacketReader packet : packets.subList(1 + columnCount, packets.size() - 1)) {
+      Map<String, String> row = new HashMap<>();
+      for (String name : names) {
+        if (packet.peekInt1() == Marker.NULL) {
+          packet.skip(1);
+        } else {
+          row.put(name, packet.readLengthEncodedString());
+        }
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  /** Returns whether a packet that starts so must be read whole, by {@link #readControlPacket}. */
+  boolean isControlPacket(int marker, int length) {
+    return isForPrepare
+        || packetCount == 0
+        || marker == Marker.ERROR
+        || (marker == Marker.EOF && length < MAX_FRAME_PAYLOAD);
+  }
+
+  void appendBytes(ByteBuf input, int length) {
+    if (length > content.length - size) {
+      content = Arrays.copyOf(content, Math.max(size + length, content.length * 2));
+    }
+    input.readBytes(content, size, length);
+    size += length;
+  }
+
+  /** Consumes one packet with its header, and returns whether it ends the reply. */
+  boolean readControlPacket(ByteBuf input, int length) {
+    appendBytes(input, HEADER_LENGTH + length);
+    byte[] payload = Arrays.copyOfRange(content, size - length, size);
+    PacketReader packet = new PacketReader(payload, length);
+    int marker = packet.readInt1();
+    packetCount++;
+    if (marker == Marker.ERROR) {
+      failure = MysqlException.decode(payload);
+      return true;
+    }
+    if (isForPrepare) {
+      if (packetCount == 1) {
+        statementId = packet.readInt4();
+        expectedPacketCount = 1 + packet.readInt2() + packet.readInt2();
+      }
+      return packetCount == expectedPacketCount;
+    }
+    boolean isColumnCount = packetCount == 1 && marker != Marker.OK;
+    if (!isColumnCount) {
+      readStatus(packet);
+    }
+    return !isColumnCount;
+  }
+
+  private void readStatus(PacketReader packet) {
+    packet.readLengthEncodedInteger();
+    packet.readLengthEncodedInteger();
+    statusFlags = packet.readInt2();
+    if ((statusFlags & SESSION_STATE_CHANGED) == 0) {
+      return;
+    }
+    packet.skip(2);
+    packet.skip(packet.readLength());
+    packet.readLength();
+    while (packet.remaining() > 0) {
+      int type = packet.readInt1();
+      int length = packet.readLength();
+      if (type == SESSION_TRACK_GTIDS) {
+        packet.skip(1);
+        gtid = packet.readLengthEncodedString();
+      } else {
+        packet.skip(length);
+      }
+    }
+  }
+
+  void reportProgress() {
+    onProgress.run();
+  }
+
+  void complete() {
+    onComplete.accept(this);
+  }
+
+  void fail(IOException cause) {
+    failure = cause;
+    complete();
+  }
+}

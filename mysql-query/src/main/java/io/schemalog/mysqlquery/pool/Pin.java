@@ -1,0 +1,40 @@
+package io.schemalog.mysqlquery.pool;
+
+import io.schemalog.catalog.Fingerprint;
+import io.schemalog.sql.ddl.render.SqlText;
+
+/**
+ * A sentinel: a prepared statement on one table, whose text parses only under {@link #SQL_MODE}.
+ * After DDL on the table MySQL prepares it again under the session's own mode, which fails with
+ * error 1064. So a successful execution proves that the table has not changed since it was pinned,
+ * and in a transaction it also takes the metadata lock. See journal/mysql-guard.md.
+ *
+ * @param fingerprint of the definition that was read after the sentinel was prepared
+ * @param isTransactional whether a rollback undoes writes to the table
+ */
+public record Pin(String statementName, Fingerprint fingerprint, boolean isTransactional) {
+  static final String SQL_MODE = "'ANSI_QUOTES,HIGH_NOT_PRECEDENCE'";
+
+  /** What a connection pins. */
+  public record Key(String table, Purpose purpose) {}
+
+  /** What a pin must ensure. */
+  public enum Purpose {
+    READ,
+    /** It takes the lock of a write, whose later upgrade would deadlock with waiting DDL. */
+    WRITE,
+    /** As {@link #WRITE}, and no trigger or cascade of the table escapes the placement. */
+    PLACED_WRITE
+  }
+
+  public String formatExecution() {
+    return "EXECUTE " + statementName;
+  }
+
+  static String formatPreparation(String statementName, String table, boolean locksForWrite) {
+    String sentinel =
+        "SELECT 1 FROM \"%s\" WHERE 1 = NOT 1%s"
+            .formatted(table.replace("\"", "\"\""), locksForWrite ? " FOR UPDATE" : "");
+    return "PREPARE " + statementName + " FROM " + SqlText.quoteString(sentinel);
+  }
+}

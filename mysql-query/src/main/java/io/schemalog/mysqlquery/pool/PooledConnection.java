@@ -1,0 +1,291 @@
+package io.schemalog.mysqlquery.pool;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysql.query.GuardFingerprint;
+import io.schemalog.mysqlquery.connection.MysqlChannel;
+import io.schemalog.mysqlquery.connection.MysqlException;
+import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.ddl.render.SqlText;
+import io.schemalog.sql.ddl.text.TableText;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A connection with one client's settings, and what it has prepared. Owned by the event loop. */
+public final class PooledConnection {
+  /** Bounds the statement texts that one connection keeps in the executor's heap. */
+  private static final int MAX_STATEMENT_BYTES = 256 << 10;
+
+  /** Receives the outcome of {@link #pinTable}. */
+  public interface PinListener {
+    /** {@code definition} is null, and nothing is pinned, if the table does not exist. */
+    void onPinned(@Nullable TableDefinition definition);
+
+    void onFailure(Exception failure);
+  }
+
+  final ServerPool pool;
+  private final MysqlChannel channel;
+  private final SequencedMap<Pin.Key, Pin> pins = new LinkedHashMap<>(16, 0.75f, true);
+
+  /** By the statement's bytes, each as one character. */
+  private final SequencedMap<String, Integer> statementIds = new LinkedHashMap<>(16, 0.75f, true);
+
+  private ConnectionSettings settings;
+  private SessionSetup.Facts facts;
+  private boolean isReusable = true;
+  private int statementBytes;
+  private long pinCount;
+
+  PooledConnection(
+      ServerPool pool,
+      MysqlChannel channel,
+      ConnectionSettings settings,
+      SessionSetup.Facts facts) {
+    this.pool = pool;
+    this.channel = channel;
+    this.settings = settings;
+    this.facts = facts;
+  }
+
+  public MysqlChannel getChannel() {
+    return channel;
+  }
+
+  public String getServerUuid() {
+    return facts.serverUuid();
+  }
+
+  public ConnectionSettings getSettings() {
+    return settings;
+  }
+
+  /** Returns the connection to its pool. A transaction must have been ended, or its end sent. */
+  public void release() {
+    pool.release(this);
+  }
+
+  /** Interrupts the running statement from another connection, and then calls {@code onDone}. */
+  public void killQuery(Runnable onDone) {
+    pool.killQuery(this, onDone);
+  }
+
+  /** Changes the settings inside a transaction, after which no other client gets the connection. */
+  public void changeSettings(
+      ConnectionSettings newSettings, Runnable onChanged, Consumer<Exception> onFailure) {
+    isReusable = false;
+    List<String> names = newSettings.assignments().stream().map(PooledConnection::getName).toList();
+    List<String> assignments = new ArrayList<>();
+    settings.assignments().stream()
+        .map(PooledConnection::getName)
+        .filter(name -> !names.contains(name))
+        .forEach(name -> assignments.add(name + " = DEFAULT"));
+    assignments.addAll(newSettings.assignments());
+    SessionSetup.applySettings(
+        channel,
+        assignments,
+        newSettings.syntaxModes(),
+        newFacts -> {
+          settings = newSettings;
+          facts = newFacts;
+          onChanged.run();
+        },
+        failure -> {
+          channel.close(new IOException("its settings are unknown: " + failure.getMessage()));
+          onFailure.accept(failure);
+        });
+  }
+
+  public @Nullable Pin findPin(Pin.Key key) {
+    return pins.get(key);
+  }
+
+  public void discardPin(Pin.Key key) {
+    Pin pin = pins.remove(key);
+    if (pin != null) {
+      pool.addStatementCount(-1);
+      channel.sendQuery("DEALLOCATE PREPARE " + pin.statementName(), _ -> {});
+    }
+  }
+
+  /**
+   * Prepares a sentinel, and then reads the definition that it protects.
+   *
+   * @param keptPinCount how many of the most recently used pins the caller still needs
+   */
+  public void pinTable(Pin.Key key, int keptPinCount, PinListener listener) {
+    discardPin(key);
+    evictStatements(keptPinCount);
+    sendPin(key, key.purpose() != Pin.Purpose.READ, listener);
+  }
+
+  /** Returns the id of {@code sql} if this connection has prepared it. */
+  public @Nullable Integer findStatementId(byte[] sql) {
+    return statementIds.get(new String(sql, ISO_8859_1));
+  }
+
+  /** Prepares {@code sql} afresh, so that the reply describes the tables as they are now. */
+  public void prepareStatement(byte[] sql, int keptPinCount, Consumer<Reply> onReply) {
+    String text = new String(sql, ISO_8859_1);
+    closeStatement(text);
+    evictStatements(keptPinCount);
+    channel.sendPrepare(
+        sql,
+        reply -> {
+          if (reply.findFailure() == null) {
+            statementIds.put(text, reply.getStatementId());
+            statementBytes += sql.length;
+            pool.addStatementCount(1);
+          }
+          onReply.accept(reply);
+        });
+    channel.flush();
+  }
+
+  boolean isReusable() {
+    return isReusable && channel.isOpen();
+  }
+
+  boolean hasPinned(String table) {
+    return Arrays.stream(Pin.Purpose.values())
+        .anyMatch(purpose -> pins.containsKey(new Pin.Key(table, purpose)));
+  }
+
+  int getMaxStatementCount() {
+    return facts.maxStatementCount();
+  }
+
+  /** Forgets the statements of a connection that has closed. */
+  void clearStatements() {
+    pool.addStatementCount(-pins.size() - statementIds.size());
+    pins.clear();
+    statementIds.clear();
+  }
+
+  /** Closes the statements that exceed the heap's bound, which a long one does by itself. */
+  void trimStatements() {
+    while (statementBytes > MAX_STATEMENT_BYTES && !statementIds.isEmpty()) {
+      closeStatement(statementIds.firstEntry().getKey());
+    }
+  }
+
+  private void sendPin(Pin.Key key, boolean locksForWrite, PinListener listener) {
+    String name = "schemalog_" + pinCount++;
+    channel.sendRequiredQuery("SET NAMES utf8mb4, sql_mode = " + Pin.SQL_MODE);
+    Reply preparation =
+        channel.sendQuery(Pin.formatPreparation(name, key.table(), locksForWrite), _ -> {});
+    channel.sendRequiredQuery("SET sql_mode = ''");
+    Reply shown =
+        channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
+    channel.sendQuery(
+        facts.restoreSql(),
+        restored -> {
+          if (restored.findFailure() != null) {
+            channel.close(restored.findFailure());
+            listener.onFailure(new IOException(restored.findFailure().getMessage()));
+          } else if (locksForWrite && preparation.hasError(MysqlException.TABLE_ACCESS_DENIED)) {
+            // The account can at most read or insert into this table.
+            sendPin(key, false, listener);
+          } else {
+            finishPin(key, name, preparation, shown, listener);
+          }
+        });
+    channel.flush();
+  }
+
+  private void finishPin(
+      Pin.Key key, String name, Reply preparation, Reply shown, PinListener listener) {
+    Reply failed = preparation.findFailure() != null ? preparation : shown;
+    Exception failure = failed.findFailure();
+    TableDefinition definition = null;
+    try {
+      definition = failure == null ? readDefinition(key.table(), shown) : null;
+    } catch (SqlException unreadable) {
+      failure = unreadable;
+    }
+    if (definition != null) {
+      boolean isTransactional =
+          definition.constraints().stream()
+              .noneMatch(constraint -> constraint.kind() == Constraint.Kind.ENGINE);
+      pins.put(key, new Pin(name, GuardFingerprint.compute(definition), isTransactional));
+      pool.addStatementCount(1);
+    } else if (preparation.findFailure() == null) {
+      channel.sendQuery("DEALLOCATE PREPARE " + name, _ -> {});
+    }
+    if (definition != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
+      checkSideEffects(key, definition, listener);
+    } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
+      listener.onPinned(definition);
+    } else {
+      listener.onFailure(failure);
+    }
+  }
+
+  /** A new trigger or referring foreign key invalidates the pin, which so covers this check. */
+  private void checkSideEffects(Pin.Key key, TableDefinition definition, PinListener listener) {
+    pool.sideEffects.checkSideEffects(
+        key.table(),
+        definition,
+        failure -> {
+          if (failure == null && channel.isOpen()) {
+            listener.onPinned(definition);
+          } else {
+            discardPin(key);
+            listener.onFailure(
+                failure == null ? new IOException("the connection was closed") : failure);
+          }
+        });
+  }
+
+  private static TableDefinition readDefinition(String table, Reply shown) {
+    String sql = shown.decodeRows().getFirst().get("Create Table");
+    if (sql == null) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED, "'" + table + "' is a view, which routers do not support");
+    }
+    try {
+      return TableText.resolveDefinition(sql, DdlRules.OFFLINE);
+    } catch (SqlException unreadable) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "The definition of table '%s' is unreadable: %s"
+              .formatted(table, unreadable.getMessage()));
+    }
+  }
+
+  /** Closes this connection's oldest statements while the pool has more than its share. */
+  private void evictStatements(int keptPinCount) {
+    for (int count = 0; count < 2 && pool.hasTooManyStatements(); count++) {
+      if (pins.size() > Math.max(keptPinCount, statementIds.size())) {
+        discardPin(pins.firstEntry().getKey());
+      } else if (!statementIds.isEmpty()) {
+        closeStatement(statementIds.firstEntry().getKey());
+      }
+    }
+  }
+
+  private void closeStatement(String text) {
+    Integer statementId = statementIds.remove(text);
+    if (statementId != null) {
+      statementBytes -= text.length();
+      pool.addStatementCount(-1);
+      channel.sendCloseStatement(statementId);
+    }
+  }
+
+  private static String getName(String assignment) {
+    return assignment.substring(0, assignment.indexOf('=')).strip();
+  }
+}

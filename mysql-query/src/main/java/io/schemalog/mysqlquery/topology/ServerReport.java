@@ -1,0 +1,105 @@
+package io.schemalog.mysqlquery.topology;
+
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What one MySQL server has answered to one poll.
+ *
+ * @param variables the row of {@link #VARIABLES_QUERY}
+ * @param channels the rows of {@code SHOW REPLICA STATUS}
+ */
+record ServerReport(Map<String, String> variables, List<Map<String, String>> channels) {
+  static final String VARIABLES_QUERY =
+      """
+      SELECT @@server_uuid AS uuid, @@read_only AS read_only, @@GLOBAL.gtid_executed AS executed,
+        @@sync_binlog = 1 AND @@innodb_flush_log_at_trx_commit = 1
+          AND @@replica_skip_errors = 'OFF' AND @@replica_exec_mode = 'STRICT' AS applies_safely,
+        @@sync_relay_log = 1 AND NOT @@relay_log_recovery AS keeps_relay_log\
+      """;
+
+  private static final Pattern LAST_NUMBER =
+      Pattern.compile("([0-9a-f-]{36}):(?:\\d++[:-](?=\\d))*+(\\d+)");
+
+  String getUuid() {
+    return variables.getOrDefault("uuid", "");
+  }
+
+  boolean isWritable() {
+    return "0".equals(variables.get("read_only"));
+  }
+
+  boolean hasRunningReceiver() {
+    return channels.stream().anyMatch(channel -> !"No".equals(channel.get("Replica_IO_Running")));
+  }
+
+  /** Returns whether a receiver of this server is connected to {@code sourceUuid}. */
+  boolean receivesFrom(String sourceUuid) {
+    return !sourceUuid.equals(getUuid())
+        && channels.stream()
+            .anyMatch(channel ->
+                "Yes".equals(channel.get("Replica_IO_Running"))
+                    && sourceUuid.equals(channel.get("Source_UUID")));
+  }
+
+  /** Returns whether the server has all rows of the transactions that it counts as executed. */
+  boolean appliesEverything() {
+    return "1".equals(variables.get("applies_safely"))
+        && channels.stream()
+            .flatMap(channel -> channel.entrySet().stream())
+            .noneMatch(
+                field -> field.getKey().startsWith("Replicate_") && !field.getValue().isEmpty());
+  }
+
+  /** Returns the number of the last untagged transaction of each origin that it has executed. */
+  Map<String, Long> listLastTransactions() {
+    return LAST_NUMBER
+        .matcher(variables.getOrDefault("executed", ""))
+        .results()
+        .collect(Collectors.toMap(match -> match.group(1), match -> Long.valueOf(match.group(2))));
+  }
+
+  /** Returns whether this replica has executed another server's {@link #listLastTransactions}. */
+  boolean hasExecuted(Map<String, Long> lastTransactions) {
+    String executed =
+        channels.isEmpty() ? "" : channels.getFirst().getOrDefault("Executed_Gtid_Set", "");
+    return lastTransactions.entrySet().stream()
+        .allMatch(last -> containsGtid(executed, last.getKey(), last.getValue()));
+  }
+
+  /** Returns whether the transaction {@code uuid:number} survives a crash of this server. */
+  boolean hasSaved(String uuid, long number) {
+    boolean keepsRelayLog = "1".equals(variables.get("keeps_relay_log"));
+    return appliesEverything()
+        && channels.stream()
+            .flatMap(channel ->
+                Stream.of(
+                    channel.getOrDefault("Executed_Gtid_Set", ""),
+                    keepsRelayLog ? channel.getOrDefault("Retrieved_Gtid_Set", "") : ""))
+            .anyMatch(set -> containsGtid(set, uuid, number));
+  }
+
+  /** Searches the untagged intervals, which MySQL prints right after their UUID. */
+  private static boolean containsGtid(String set, String uuid, long number) {
+    int index = set.indexOf(uuid);
+    if (index < 0) {
+      return false;
+    }
+    int end = set.indexOf(',', index);
+    for (String interval :
+        set.substring(index + uuid.length() + 1, end < 0 ? set.length() : end).split(":", -1)) {
+      if (!Character.isDigit(interval.charAt(0))) {
+        break;
+      }
+      int dash = interval.indexOf('-');
+      long first = Long.parseLong(dash < 0 ? interval : interval.substring(0, dash));
+      if (first <= number && number <= Long.parseLong(interval.substring(dash + 1))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,54 @@
+package io.schemalog.mysql.query;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One statement for MySQL, which is a request's {@code parameters}.
+ *
+ * @param sql as the client has sent it
+ * @param arguments null for a text statement. For a prepared one, what follows the iteration count
+ *     in {@code COM_STMT_EXECUTE}, always with the types, and empty without placeholders.
+ */
+public record StatementPayload(Kind kind, byte[] sql, byte @Nullable [] arguments) {
+  private static final List<Kind> KINDS = List.of(Kind.values());
+
+  /** What the executor does with the statement. */
+  public enum Kind {
+    /** Runs a statement that changes no row, and may therefore be repeated. */
+    READ,
+    /** Runs a read with {@code FOR UPDATE} or {@code FOR SHARE}. */
+    LOCKING_READ,
+    WRITE,
+    /** A write whose shard the placement has chosen among several, which triggers must keep to. */
+    PLACED_WRITE,
+    /** Returns the reply to {@code COM_STMT_PREPARE}, whose statement id has no meaning. */
+    DESCRIBE;
+
+    public boolean isWrite() {
+      return this == WRITE || this == PLACED_WRITE;
+    }
+  }
+
+  public byte[] encode() {
+    ByteWriter writer =
+        new ByteWriter(sql.length + (arguments == null ? 0 : arguments.length) + 16);
+    writer.writeByte(kind.ordinal());
+    writer.writeBytes(sql);
+    writer.writeNullable(arguments, (bytes, target) -> target.writeBytes(bytes));
+    return writer.toByteArray();
+  }
+
+  public static StatementPayload decode(byte[] bytes) {
+    ByteReader reader = new ByteReader(bytes);
+    int kindIndex = reader.readByte();
+    if (kindIndex < 0 || kindIndex >= KINDS.size()) {
+      throw new MalformedDataException("unknown statement kind " + kindIndex);
+    }
+    return new StatementPayload(
+        KINDS.get(kindIndex), reader.readBytes(), reader.readNullable(ByteReader::readBytes));
+  }
+}

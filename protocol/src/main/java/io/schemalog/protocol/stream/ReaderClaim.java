@@ -1,0 +1,31 @@
+package io.schemalog.protocol.stream;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+
+/**
+ * Identifies one run of a named reader that keeps a checkpoint. Each shard serves only the run that
+ * claimed the name last.
+ *
+ * @param startMillis by the reader's clock; it only decides between runs that start together
+ * @param runId random
+ */
+public record ReaderClaim(String name, long startMillis, long runId) {
+  public ReaderClaim {
+    StreamMessage.Subscribe.checkReaderName(name);
+  }
+
+  public boolean startedAfter(ReaderClaim other) {
+    return startMillis != other.startMillis ? startMillis > other.startMillis : runId > other.runId;
+  }
+
+  public void encode(ByteWriter writer) {
+    writer.writeString(name);
+    writer.writeLong(startMillis);
+    writer.writeLong(runId);
+  }
+
+  public static ReaderClaim decode(ByteReader reader) {
+    return new ReaderClaim(reader.readString(), reader.readLong(), reader.readLong());
+  }
+}

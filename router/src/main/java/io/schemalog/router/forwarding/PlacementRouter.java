@@ -1,0 +1,208 @@
+package io.schemalog.router.forwarding;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
+import io.schemalog.catalog.placement.PlacementRule;
+import io.schemalog.sql.dml.Statement;
+import io.schemalog.sql.routing.Destination;
+import io.schemalog.sql.routing.RoutingPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the shard of a statement under the user's placement. Owned by one event loop. */
+public final class PlacementRouter {
+  /** Bounds the combinations of its tables' versions under which one statement is analysed. */
+  private static final int MAX_PLAN_COUNT = 64;
+
+  /** A plan for each combination of {@code definitions}, which lists the versions of each table. */
+  record Plans(List<List<TableDefinition>> definitions, List<RoutingPlan> plans) {}
+
+  /** Where a statement runs, if each of its tables has one of its {@code definitions}. */
+  public record Route(Destination destination, List<List<TableDefinition>> definitions) {}
+
+  private final String database;
+  private final Placement placement;
+
+  /** The shards that have tables which no other has. */
+  private final List<Integer> homeShards;
+
+  public PlacementRouter(String database, Placement placement) {
+    this.database = database;
+    this.placement = placement;
+    this.homeShards =
+        placement.entries().stream()
+            .flatMap(entry ->
+                entry.rule() instanceof PlacementRule.OnShard(int shard)
+                    ? Stream.of(shard)
+                    : Stream.empty())
+            .distinct()
+            .toList();
+  }
+
+  /**
+   * Returns the route on which all versions of the statement's tables agree.
+   *
+   * @throws SqlException 9001 if they do not, or why the statement cannot be placed
+   */
+  public Route findRoute(
+      ForwardedSql sql, @Nullable Object[] arguments, List<List<TableDefinition>> definitions) {
+    Plans cached = sql.plans;
+    if (cached == null || !cached.definitions().equals(definitions)) {
+      cached =
+          new Plans(
+              definitions,
+              requireAgreement(
+                  sql, listCombinations(sql, definitions), versions -> createPlan(sql, versions)));
+      sql.plans = cached;
+    }
+    if (cached.plans().size() == 1) {
+      return new Route(cached.plans().getFirst().findDestination(arguments), definitions);
+    }
+    List<Destination> destinations =
+        requireAgreement(sql, cached.plans(), plan -> plan.findDestination(arguments));
+    if (destinations.stream().distinct().count() > 1
+        && !destinations.stream().allMatch(Destination.ManyShards.class::isInstance)) {
+      throw createMismatch(sql);
+    }
+    return new Route(destinations.getFirst(), definitions);
+  }
+
+  /** Throws error 9001 unless {@code route} also holds for one version of each table. */
+  public void confirmRoute(
+      ForwardedSql sql, @Nullable Object[] arguments, Route route, List<TableDefinition> versions) {
+    for (int index = 0; index < versions.size(); index++) {
+      if (!route.definitions().get(index).contains(versions.get(index))) {
+        try {
+          if (createPlan(sql, versions).findDestination(arguments).equals(route.destination())) {
+            return;
+          }
+        } catch (SqlException _) {
+          // A retry reports it, if all versions then have it.
+        }
+        throw createMismatch(sql);
+      }
+    }
+  }
+
+  /**
+   * Returns whether a column places the rows of {@code table}. Only the history can then route it,
+   * since a definition that MySQL shows does not tell which column had the rule's name.
+   */
+  public boolean isPlacedByColumn(String table) {
+    return placement.findRule(table) instanceof PlacementRule.ByColumn;
+  }
+
+  /** Returns the only shard that has {@code table}, or -1. */
+  public int findHomeShard(String table) {
+    return placement.findRule(table) instanceof PlacementRule.OnShard(int shard) ? shard : -1;
+  }
+
+  /**
+   * Returns the shard that answers a statement which reads no rows, or -1 if any does.
+   *
+   * @throws SqlException 9006 if no shard has all the tables that it may describe
+   */
+  public int findDescribingShard(ForwardedSql sql) {
+    String described = sql.findDescribedTable();
+    if (described != null) {
+      return Math.max(0, findHomeShard(described));
+    }
+    if (!sql.readsMetadata()) {
+      return sql.getTables().stream().mapToInt(this::findHomeShard).max().orElse(-1);
+    }
+    if (homeShards.size() > 1) {
+      throw new SqlException(
+          SqlError.CROSS_SHARD_WRITE,
+          "The shards %s have tables of their own, so no shard has all metadata; name one, as in '%s:0'"
+              .formatted(homeShards, database));
+    }
+    return homeShards.isEmpty() ? 0 : homeShards.getFirst();
+  }
+
+  /**
+   * Throws error 9006 if a statement for the target {@code shard} stores a row of another shard.
+   */
+  public void checkStoredRows(
+      ForwardedSql sql,
+      @Nullable Object[] arguments,
+      int shard,
+      List<List<TableDefinition>> definitions) {
+    Statement.Insert insert = sql.findInsert();
+    if (insert == null
+        || insert.query() != null
+        || sql.getTables().size() > 1
+        || !isPlacedByColumn(sql.getTables().getFirst())) {
+      return;
+    }
+    Destination destination;
+    try {
+      destination = findRoute(sql, arguments, definitions).destination();
+    } catch (SqlException _) {
+      return; // Naming a shard is the way to store a row whose placement is not evident.
+    }
+    if (!destination.equals(new Destination.OneShard(shard))) {
+      throw new SqlException(
+          SqlError.CROSS_SHARD_WRITE,
+          "The statement stores a row of table '%s' that does not belong on shard %d"
+              .formatted(sql.getTables().getFirst(), shard));
+    }
+  }
+
+  private RoutingPlan createPlan(ForwardedSql sql, List<TableDefinition> versions) {
+    return RoutingPlan.create(
+        sql.getStatement(),
+        database,
+        placement,
+        table -> versions.get(sql.getTables().indexOf(table)));
+  }
+
+  private static List<List<TableDefinition>> listCombinations(
+      ForwardedSql sql, List<List<TableDefinition>> definitions) {
+    List<List<TableDefinition>> combinations = List.of(List.of());
+    for (List<TableDefinition> versions : definitions) {
+      List<List<TableDefinition>> extended = new ArrayList<>();
+      for (List<TableDefinition> combination : combinations) {
+        for (TableDefinition version : versions) {
+          List<TableDefinition> longer = new ArrayList<>(combination);
+          longer.add(version);
+          extended.add(longer);
+        }
+      }
+      if (extended.size() > MAX_PLAN_COUNT) {
+        throw createMismatch(sql);
+      }
+      combinations = extended;
+    }
+    return combinations;
+  }
+
+  /** Maps each of {@code inputs}. An error is the statement's own only if every input has one. */
+  private static <T, R> List<R> requireAgreement(
+      ForwardedSql sql, List<T> inputs, Function<T, R> mapper) {
+    List<R> results = new ArrayList<>(inputs.size());
+    SqlException failure = null;
+    for (T input : inputs) {
+      try {
+        results.add(mapper.apply(input));
+      } catch (SqlException e) {
+        failure = e;
+      }
+    }
+    if (failure != null) {
+      throw results.isEmpty() ? failure : createMismatch(sql);
+    }
+    return results;
+  }
+
+  private static SqlException createMismatch(ForwardedSql sql) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The statement's shard depends on the version of %s, which is being changed; retry when the change has reached all shards"
+            .formatted(sql.getTables()));
+  }
+}

@@ -1,0 +1,73 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.plan.PlanKind;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** What the statements of all backends share: their admission, their deadline and their metrics. */
+abstract class AdmittedStatement {
+  /** Error 9004 is sent no sooner after the statement arrived, so that retries cannot spin. */
+  static final Duration MIN_REFUSAL_DELAY = Duration.ofMillis(50);
+
+  final QueryRouter router;
+  final RoutingContext context;
+  private final long startNanos;
+
+  AdmittedStatement(QueryRouter router) {
+    this.router = router;
+    this.context = router.getContext();
+    this.startNanos = context.loop().nanoTime();
+  }
+
+  /** Routes the statement, once {@link Admission} allows. */
+  abstract void start();
+
+  /** Ends the statement with {@code error}, unless it has ended. */
+  abstract void fail(SqlException error);
+
+  /** Ends a statement that has waited too long for admission. */
+  void shed() {
+    fail(RoutingErrors.createShed());
+  }
+
+  final long getStartNanos() {
+    return startNanos;
+  }
+
+  final long getDeadlineNanos() {
+    return startNanos + context.settings().queryTimeout().toNanos();
+  }
+
+  /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */
+  final void runGuarded(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException e) {
+      fail(RoutingErrors.toSqlException(e));
+    }
+  }
+
+  final void recordSuccess(PlanKind kind) {
+    context.metrics().countQuery(kind, context.loop().nanoTime() - startNanos);
+  }
+
+  /**
+   * Counts {@code error}, rolls back if it is retryable, and runs {@code sender} when it is due.
+   */
+  final void reportFailure(
+      PlanKind kind, SqlError error, @Nullable Transaction transaction, Runnable sender) {
+    long elapsedNanos = context.loop().nanoTime() - startNanos;
+    context.metrics().countQuery(kind, elapsedNanos);
+    context.metrics().countError(error);
+    if (transaction != null && error.isRetryable()) {
+      transaction.rollBack();
+    }
+    if (error == SqlError.OVERLOADED && elapsedNanos < MIN_REFUSAL_DELAY.toNanos()) {
+      context.loop().schedule(MIN_REFUSAL_DELAY.minusNanos(elapsedNanos), sender);
+    } else {
+      sender.run();
+    }
+  }
+}

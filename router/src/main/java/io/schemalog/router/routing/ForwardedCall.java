@@ -1,0 +1,281 @@
+package io.schemalog.router.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.server.ResultPackets;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.plan.Refusals;
+import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.query.ShardKeyLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement on one MySQL shard, through any of its executors. MySQL cannot recognize a repeated
+ * write, so a statement is sent again only if it has certainly had no effect. It runs for as long
+ * as MySQL lets it: {@code query_timeout} limits only its wait for an executor, and that one's
+ * silence.
+ */
+final class ForwardedCall extends ShardCall {
+  /** A repeatable statement moves to another executor after this silence. */
+  private static final long MAX_SILENT_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** The ticks between two attempts while a change of a sharded table is unsaved. */
+  private static final int MISMATCH_RETRY_TICKS = 2;
+
+  /** A deadlock, and a lock wait under {@code innodb_rollback_on_timeout}. */
+  private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1213, 1205);
+
+  private final ForwardedQuery query;
+  private final TablePlanner planner;
+  private final @Nullable Transaction transaction;
+  private final long shortCommandBytes;
+  private final ForwardedQuery.Receiver receiver;
+  private final byte[] payload;
+  private boolean readsReplica;
+  private int triedMembers;
+  private int replanCount;
+  private int nextAttemptTick;
+  private boolean hasChunks;
+  private boolean isWriteLost;
+  private boolean interrupted;
+
+  /** Why the call is held, which is its error at the deadline. */
+  private @Nullable SqlException obstacle;
+
+  ForwardedCall(
+      ShardClient shard,
+      ForwardedQuery query,
+      TablePlanner planner,
+      QueryOptions options,
+      long deadlineNanos,
+      ForwardedQuery.Receiver receiver) {
+    super(shard, deadlineNanos, outcome -> receiver.onFailure(((Outcome.Failed) outcome).error()));
+    this.query = query;
+    this.planner = planner;
+    this.transaction = options.transaction();
+    this.shortCommandBytes = options.shortCommandBytes();
+    this.receiver = receiver;
+    this.payload = query.payload().encode();
+    this.readsReplica = options.target().replica();
+  }
+
+  @Override
+  void attempt() {
+    Transaction.Branch branch = null;
+    if (transaction != null) {
+      transaction.discardUnestablishedBranch(shard.getNumber());
+      branch = transaction.findBranch(shard.getNumber());
+    }
+    if (isWriteLost) {
+      fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+    } else if (transaction != null
+        && (transaction.isEnded() || (branch != null && branch.isLost()))) {
+      fail(RoutingErrors.createExecutorLost(shard.getNumber(), "The transaction was rolled back"));
+    } else if (hasChunks) {
+      fail(RoutingErrors.createExecutorLost(shard.getNumber(), "The result is incomplete"));
+    } else if (interrupted) {
+      fail(Refusals.createInterrupted());
+    } else if (getTickCount() >= nextAttemptTick) {
+      ServerLink link = branch != null ? branch.link : shard.chooseExecutor(triedMembers);
+      if (link == null) {
+        // The next tick starts over with all of them.
+        triedMembers = 0;
+      } else if (link.isWritable()) {
+        send(link, branch);
+      }
+    }
+  }
+
+  private void send(ServerLink link, Transaction.@Nullable Branch branch) {
+    try {
+      List<PlannedTable> tables = planner.planTables(readsReplica);
+      long transactionId = QueryRequest.AUTOCOMMIT;
+      if (transaction != null) {
+        link.extendKeepAlive();
+        transactionId = (branch == null ? transaction.beginBranch(shard, link) : branch).id;
+      }
+      link.send(
+          new QueryRequest.Execute(
+              beginAttempt(link),
+              tables,
+              /* viewSchemaIndex= */ 0,
+              readsReplica ? ReadMode.REPLICA : ReadMode.READ_INDEX,
+              /* requestId= */ null,
+              transactionId,
+              /* beginsTransaction= */ transaction != null && branch == null,
+              query.settings(),
+              payload,
+              ShardKeyLimits.NONE));
+    } catch (SqlException e) {
+      fail(e);
+    } catch (IllegalArgumentException e) {
+      fail(
+          new SqlException(
+              SqlError.LIMIT_EXCEEDED, "The statement is too large: " + e.getMessage(), e));
+    }
+  }
+
+  @Override
+  public void onChunk(byte[] content, Runnable onConsumed) {
+    hasChunks = true;
+    receiver.onChunk(content, onConsumed);
+  }
+
+  @Override
+  void handleResponse(ServerLink source, QueryResponse response) {
+    switch (response) {
+      case QueryResponse.LastChunk last when endsTransactionUnexpectedly(last) ->
+          fail(
+              RoutingErrors.createExecutorLost(
+                  shard.getNumber(), "The transaction was rolled back"));
+      case QueryResponse.LastChunk last -> {
+        updateTransaction(source, last);
+        cancel();
+        receiver.onLastChunk(last.content());
+      }
+      case QueryResponse.DefinitionDiffers differs -> replan(differs);
+      case QueryResponse.Unavailable(_, String reason) -> {
+        obstacle =
+            new SqlException(
+                SqlError.NO_PRIMARY,
+                "Shard %d could not run the statement within query_timeout: %s"
+                    .formatted(shard.getNumber(), reason));
+        if (hasEstablishedBranch()) {
+          fail(
+              new SqlException(
+                  SqlError.NO_PRIMARY,
+                  "The transaction was rolled back on shard %d: %s"
+                      .formatted(shard.getNumber(), reason)));
+        } else {
+          triedMembers |= source.getMemberBit();
+          source.avoid();
+          retry(RoutingMetrics.Retry.NOT_PRIMARY);
+        }
+      }
+      default -> handleCommonResponse(response);
+    }
+  }
+
+  /**
+   * After any other error that ends a transaction, a direct connection would be closed. A client
+   * that kept this one would run the rest of its transaction in autocommit.
+   */
+  private boolean endsTransactionUnexpectedly(QueryResponse.LastChunk last) {
+    return !last.isTransactionOpen()
+        && hasEstablishedBranch()
+        && (hasChunks || !ROLLBACK_ERRORS.contains(ResultPackets.readErrorNumber(last.content())));
+  }
+
+  private void updateTransaction(ServerLink source, QueryResponse.LastChunk last) {
+    Transaction.Branch branch =
+        transaction == null ? null : transaction.findBranch(shard.getNumber());
+    if (branch != null && last.isTransactionOpen()) {
+      source.extendKeepAlive();
+      branch.established = true;
+      branch.needsCommit |= query.sql().getKind() != PlanKind.SELECT;
+    } else if (branch != null && branch.established) {
+      requireNonNull(transaction).rollBack();
+    }
+  }
+
+  private void replan(QueryResponse.DefinitionDiffers differs) {
+    if (readsReplica) {
+      // A definition alone does not show whether a replica's names mean what they do in the view.
+      readsReplica = false;
+      retry(RoutingMetrics.Retry.SERVER_BEHIND);
+      return;
+    }
+    try {
+      if (!planner.recordDefinition(differs.table(), differs.definition())) {
+        nextAttemptTick = getTickCount() + MISMATCH_RETRY_TICKS;
+        obstacle = RoutingErrors.createUnsavedChange(differs.table(), shard.getNumber());
+      } else if (++replanCount > PlannedCall.MAX_REPLAN_COUNT) {
+        fail(RoutingErrors.createTooManyChanges(differs.table(), shard.getNumber()));
+      } else {
+        retry(RoutingMetrics.Retry.ROUTER_BEHIND);
+      }
+    } catch (SqlException e) {
+      fail(e);
+    }
+  }
+
+  @Override
+  void interrupt() {
+    interrupted = true;
+    super.interrupt();
+  }
+
+  @Override
+  void onAttemptEnded(boolean answered) {
+    if (!answered) {
+      getLatestLink().cancelRead(getCorrelationId());
+    }
+  }
+
+  @Override
+  void onAttemptLost() {
+    isWriteLost = isAutocommitWrite();
+  }
+
+  @Override
+  boolean isOutcomeUnknown() {
+    return isWriteLost;
+  }
+
+  @Override
+  boolean isSuperseded(ServerLink current) {
+    if (transaction != null && transaction.isEnded()) {
+      return true;
+    }
+    return current.getSilentNanos() >= MAX_SILENT_NANOS
+        && !current.isResponsive()
+        && !isAutocommitWrite()
+        && !hasChunks
+        && !hasEstablishedBranch()
+        && shard.chooseExecutor(current.getMemberBit()) != null;
+  }
+
+  @Override
+  boolean needsLeader() {
+    return false;
+  }
+
+  @Override
+  SqlException createTimeoutError() {
+    return obstacle != null
+        ? obstacle
+        : new SqlException(
+            SqlError.NO_PRIMARY,
+            "No server of shard " + shard.getNumber() + " has answered within query_timeout");
+  }
+
+  @Override
+  long getShortCommandBytes() {
+    return shortCommandBytes;
+  }
+
+  @Override
+  void onFinished() {
+    if (transaction != null) {
+      transaction.discardUnestablishedBranch(shard.getNumber());
+    }
+  }
+
+  private boolean isAutocommitWrite() {
+    return transaction == null && query.payload().kind().isWrite();
+  }
+
+  private boolean hasEstablishedBranch() {
+    Transaction.Branch branch =
+        transaction == null ? null : transaction.findBranch(shard.getNumber());
+    return branch != null && branch.established;
+  }
+}

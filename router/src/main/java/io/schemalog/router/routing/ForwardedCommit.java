@@ -1,0 +1,71 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.function.Consumer;
+
+/** Commits one branch on MySQL. It is sent once, since no server could tell its outcome later. */
+final class ForwardedCommit extends ShardCall {
+  private final Transaction.Branch branch;
+  private boolean isLost;
+  private boolean isCommitted;
+
+  ForwardedCommit(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener) {
+    super(branch.shard, deadlineNanos, listener);
+    this.branch = branch;
+  }
+
+  @Override
+  void attempt() {
+    if (isLost) {
+      fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+    } else if (branch.isLost()) {
+      fail(RoutingErrors.createExecutorLost(shard.getNumber(), "The transaction was rolled back"));
+    } else {
+      branch.link.send(new QueryRequest.Commit(beginAttempt(branch.link), branch.id, null));
+    }
+  }
+
+  @Override
+  void handleResponse(ServerLink source, QueryResponse response) {
+    isCommitted = response instanceof QueryResponse.Written;
+    if (response instanceof QueryResponse.Unavailable(_, String reason)) {
+      fail(
+          new SqlException(
+              SqlError.NO_PRIMARY,
+              "The transaction was rolled back on shard %d: %s"
+                  .formatted(shard.getNumber(), reason)));
+    } else {
+      handleCommonResponse(response);
+    }
+  }
+
+  @Override
+  void onAttemptLost() {
+    isLost = true;
+  }
+
+  @Override
+  boolean isOutcomeUnknown() {
+    return isLost;
+  }
+
+  @Override
+  boolean isSuperseded(ServerLink current) {
+    return false;
+  }
+
+  @Override
+  boolean needsLeader() {
+    return false;
+  }
+
+  @Override
+  void onFinished() {
+    if (!isLost && !isCommitted) {
+      branch.rollBack();
+    }
+  }
+}

@@ -1,0 +1,226 @@
+package io.schemalog.sql.dml;
+
+import io.schemalog.sql.dml.DmlStatement.Feature;
+import io.schemalog.sql.dml.Expression.Star;
+import io.schemalog.sql.dml.Query.CommonTable;
+import io.schemalog.sql.dml.Query.Item;
+import io.schemalog.sql.dml.Query.Select;
+import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.parser.Token.Kind;
+import io.schemalog.sql.parser.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Parses queries: common tables, set operations, query blocks and their final clauses. */
+final class QueryExpressionParser {
+  private static final String[] SELECT_OPTIONS = {
+    "ALL",
+    "DISTINCT",
+    "DISTINCTROW",
+    "HIGH_PRIORITY",
+    "STRAIGHT_JOIN",
+    "SQL_SMALL_RESULT",
+    "SQL_BIG_RESULT",
+    "SQL_BUFFER_RESULT",
+    "SQL_NO_CACHE",
+    "SQL_CALC_FOUND_ROWS"
+  };
+
+  private final ParserState state;
+  private final TokenCursor cursor;
+
+  QueryExpressionParser(ParserState state, TokenCursor cursor) {
+    this.state = state;
+    this.cursor = cursor;
+  }
+
+  /** Returns whether the next parentheses hold a query, and not an expression or a join of one. */
+  boolean isAtSubquery() {
+    int openCount = 0;
+    while (cursor.peekToken(openCount).matches("(")) {
+      openCount++;
+    }
+    Token first = cursor.peekToken(openCount);
+    if (openCount == 0
+        || !(first.matches("SELECT")
+            || first.matches("WITH")
+            || first.matches("TABLE")
+            || (first.matches("VALUES") && cursor.peekToken(openCount + 1).matches("ROW")))) {
+      return false;
+    }
+    int level = openCount;
+    for (int distance = openCount; openCount > 1; distance++) {
+      Token token = cursor.peekToken(distance);
+      level += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      if (token.kind() == Kind.END) {
+        return false;
+      }
+      if (level < openCount) {
+        openCount--;
+        if (Stream.of("UNION", "EXCEPT", "INTERSECT", "ORDER", "LIMIT", ")", "FOR", "LOCK")
+            .noneMatch(cursor.peekToken(distance + 1)::matches)) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  Query parseSubquery() {
+    cursor.expect("(");
+    Query query = parseQuery();
+    cursor.expect(")");
+    return query;
+  }
+
+  Query parseQuery() {
+    int outerNameCount = state.commonTableNames.size();
+    Query query = state.parseNested(() -> parseQuery(parseCommonTables()));
+    state.commonTableNames.subList(outerNameCount, state.commonTableNames.size()).clear();
+    return query;
+  }
+
+  /** Parses the query that follows {@code commonTables}. */
+  Query parseQuery(List<CommonTable> commonTables) {
+    List<Query.Term> terms = new ArrayList<>(List.of(parseTerm()));
+    while (cursor.acceptAny("UNION", "EXCEPT", "INTERSECT")) {
+      cursor.acceptAny("DISTINCT", "ALL");
+      terms.add(parseTerm());
+    }
+    List<Expression> orderBy = parseOrderAndLimit();
+    while (parseInto() || parseLockingClause()) {
+      // These clauses come in any order.
+    }
+    return new Query(commonTables, terms, orderBy);
+  }
+
+  /** Parses a {@code WITH} clause if one is next, and makes its names visible. */
+  List<CommonTable> parseCommonTables() {
+    if (!cursor.accept("WITH")) {
+      return List.of();
+    }
+    boolean isRecursive = cursor.accept("RECURSIVE");
+    return cursor.readList(() -> {
+      String name = state.foldName(cursor.readIdentifier());
+      List<String> columnNames = cursor.isAt("(") ? state.readNameList() : List.of();
+      cursor.expect("AS");
+      if (isRecursive) {
+        state.commonTableNames.add(name);
+      }
+      Query query = parseSubquery();
+      state.commonTableNames.add(name);
+      return new CommonTable(name, columnNames, query);
+    });
+  }
+
+  /** Parses the optional {@code ORDER BY} and {@code LIMIT}, and returns the sort keys. */
+  List<Expression> parseOrderAndLimit() {
+    List<Expression> orderBy = state.expressions.parseOrderBy();
+    if (cursor.accept("LIMIT")) {
+      do {
+        if (cursor.accept("?")) {
+          state.parameterCount++;
+        } else {
+          cursor.readInteger();
+        }
+      } while (cursor.acceptAny(",", "OFFSET"));
+    }
+    return orderBy;
+  }
+
+  @Nullable Expression parseWhere() {
+    return cursor.accept("WHERE") ? state.expressions.parseExpression() : null;
+  }
+
+  private Query.Term parseTerm() {
+    if (cursor.isAt("(")) {
+      return new Query.Nested(parseSubquery());
+    }
+    if (cursor.accept("TABLE")) {
+      return new Select(
+          List.of(new Item(new Star(null), null)),
+          state.joins.createReference(state.readTableName(), null),
+          null,
+          List.of(),
+          List.of());
+    }
+    if (cursor.accept("VALUES")) {
+      return new Query.Values(cursor.readList(state.expressions::parseRow));
+    }
+    cursor.expect("SELECT");
+    while (cursor.isAtAny(SELECT_OPTIONS)) {
+      if (cursor.readToken().matches("SQL_CALC_FOUND_ROWS")) {
+        state.features.add(Feature.CALC_FOUND_ROWS);
+      }
+    }
+    List<Item> items = cursor.readList(this::parseItem);
+    parseInto();
+    TableReference from =
+        cursor.accept("FROM") && !cursor.accept("DUAL") ? state.joins.parseTableList() : null;
+    Expression where = parseWhere();
+    List<Expression> groupBy =
+        cursor.accept("GROUP", "BY") ? parseGroupingKeys() : List.<Expression>of();
+    return new Select(items, from, where, groupBy, parseHavingAndWindows());
+  }
+
+  private List<Expression> parseGroupingKeys() {
+    List<Expression> keys = cursor.readList(state.expressions::parseExpression);
+    if (cursor.accept("WITH", "ROLLUP")) {
+      state.features.add(Feature.ROLLUP);
+    }
+    return keys;
+  }
+
+  private List<Expression> parseHavingAndWindows() {
+    List<Expression> expressions = new ArrayList<>();
+    if (cursor.accept("HAVING")) {
+      expressions.add(state.expressions.parseExpression());
+    }
+    if (cursor.accept("WINDOW")) {
+      do {
+        cursor.readIdentifier();
+        cursor.expect("AS");
+        expressions.addAll(state.expressions.parseWindow());
+      } while (cursor.accept(","));
+    }
+    return expressions;
+  }
+
+  private Item parseItem() {
+    if (cursor.accept("*")) {
+      return new Item(new Star(null), null);
+    }
+    Expression value = state.expressions.parseExpression();
+    boolean hasAlias = cursor.accept("AS") || cursor.isAtIdentifier() || cursor.isAt(Kind.STRING);
+    return new Item(value, hasAlias ? state.readName() : null);
+  }
+
+  private boolean parseInto() {
+    if (!cursor.accept("INTO")) {
+      return false;
+    }
+    if (cursor.isAtAny("OUTFILE", "DUMPFILE")) {
+      throw DmlParser.createRefusal("SELECT ... INTO a file");
+    }
+    state.features.add(Feature.INTO);
+    cursor.readList(state.expressions::parseOperand);
+    return true;
+  }
+
+  private boolean parseLockingClause() {
+    if (cursor.accept("FOR", "UPDATE") || cursor.accept("FOR", "SHARE")) {
+      if (cursor.accept("OF")) {
+        cursor.readList(state::readTableName);
+      }
+      if (!cursor.accept("NOWAIT")) {
+        cursor.accept("SKIP", "LOCKED");
+      }
+    } else if (!cursor.accept("LOCK", "IN", "SHARE", "MODE")) {
+      return false;
+    }
+    state.features.add(Feature.LOCKING_READ);
+    return true;
+  }
+}
