@@ -5,12 +5,12 @@ import io.schemalog.protocol.rpc.Futures;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** Signals processes, which need not be children of this one, and waits for their exit. */
 final class Processes {
@@ -64,12 +64,16 @@ final class Processes {
 
   /**
    * A process that has exited stays "alive" until it is reaped, which in a container may be never.
+   * Its sockets are closed only when its last thread is a zombie; its executable and command line
+   * disappear earlier.
    */
   private static boolean isRunning(ProcessHandle process) {
-    try (Stream<Path> threads =
-        Files.list(Path.of("/proc", Long.toString(process.pid()), "task"))) {
-      return threads.count() > 1 || process.info().command().isPresent();
-    } catch (IOException | UncheckedIOException _) {
+    try {
+      String status =
+          Files.readString(
+              Path.of("/proc", Long.toString(process.pid()), "status"), StandardCharsets.ISO_8859_1);
+      return !status.contains("\nState:\tZ") || !status.contains("\nThreads:\t1\n");
+    } catch (IOException _) {
       return process.isAlive();
     }
   }
