@@ -8,6 +8,10 @@
   </parent>
   <artifactId>schemalog-binlog</artifactId>
   <description>The backend that follows the binary log of MySQL 8.4.</description>
+  <properties>
+    <!-- Most tests wait for a mysqld, of which each JVM starts its own. -->
+    <forkCount>0.25C</forkCount>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>io.schemalog</groupId>
