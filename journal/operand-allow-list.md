@@ -30,10 +30,12 @@ Deleted: `CoalescedParameters`, `DateText`, numeric prefixes, zero dates, the fl
 
 With the final list, no accepted statement differs.
 
+Two differences stay, since the stand-in's answer is the right one. For the prepared `TIME` list, MySQL contradicts its own result for the same literals. For a long numeric string beside a `DECIMAL`, MySQL has two answers, an exact one through an index and a rounded one without; the stand-in always gives the exact one.
+
 ## Wrong guesses
 
 - Refusing that last form too looked harmless, but `DmlDifferentialTest` uses it as an ordinary query.
 - The reference table first had an index. MySQL then rounds `'10:29:59.999999'` to the column's scale and contradicts its own scan, so only the stand-in's table has one.
 - Converting a string argument by any number beside it changed `label = COALESCE(?, ?)` with `'03'` and 5. Another argument gives no type.
 
-**Cost.** One pass over a statement's lists, and a bit set for each prepared execution. Not measured. Reads that only compare columns with constants skip the check.
+**Cost.** One pass over a statement's lists, and a bit set for each prepared execution. Not measured. Reads that only compare numeric or string columns with constants skip the check. Temporal columns first skipped it too, so `day = '2020-02-30'` returned no row instead of error 1525 if it met no date.

@@ -71,7 +71,8 @@ final class Processes {
     try {
       String status =
           Files.readString(
-              Path.of("/proc", Long.toString(process.pid()), "status"), StandardCharsets.ISO_8859_1);
+              Path.of("/proc", Long.toString(process.pid()), "status"),
+              StandardCharsets.ISO_8859_1);
       return !status.contains("\nState:\tZ") || !status.contains("\nThreads:\t1\n");
     } catch (IOException _) {
       return process.isAlive();

@@ -1,5 +1,6 @@
 package io.schemalog.plan;
 
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.TypeKind;
 import java.time.LocalDateTime;
 import java.util.List;
@@ -38,7 +39,8 @@ public final class OperandCheck {
           (call.operator().isComparison() && !hasField(call.operands()))
               || (call.operator().isComparison()
                   && call.operands().stream()
-                      .anyMatch(operand -> Alternatives.hasColumnOf(operand, TypeKind.TIME)))
+                      .anyMatch(
+                          operand -> Alternatives.hasColumn(operand, OperandCheck::isTemporal)))
               || call.operands().stream().anyMatch(OperandCheck::appliesTo);
     };
   }
@@ -195,8 +197,10 @@ public final class OperandCheck {
       } else if (kind == OperandKind.TIME && operand.isConstant()) {
         constants.checkTimeScale(operand, typed);
       }
-      if (evaluator.isWrite() && !typed.isConstant() && FixedScaleEquality.isLiteral(operand)) {
-        // MySQL fails a write for an invalid constant even if it compares no row with it.
+      if ((evaluator.isWrite() || kind != OperandKind.NUMBER)
+          && !typed.isConstant()
+          && FixedScaleEquality.isLiteral(operand)) {
+        // MySQL fails the statement for an invalid constant even if it compares no row with it.
         Comparisons.checkConstant(
             evaluator.evaluate(operand, FieldValues.NONE), kind, Evaluator.findType(typed));
       }
@@ -317,6 +321,12 @@ public final class OperandCheck {
 
   private OperandKind inferKind(Expression operand) {
     return OperandKind.inferKind(operand, evaluator);
+  }
+
+  private static boolean isTemporal(ColumnType type) {
+    return type.family() == TypeKind.Family.DATE
+        || type.family() == TypeKind.Family.DATETIME
+        || type.family() == TypeKind.Family.TIME;
   }
 
   private static boolean hasField(List<Expression> operands) {

@@ -306,6 +306,19 @@ class OperandDifferentialTest {
     }
   }
 
+  /** The row with id 2 has only NULLs, and no row has id 3. */
+  @ParameterizedTest
+  @ValueSource(strings = {"day = '2020-02-30'", "added < '2020-13-01'", "'' >= day"})
+  void readWithAnInvalidDateFailsWhicheverRowsItReads(String condition) {
+    createOffers();
+    for (int id = 1; id <= 3; id++) {
+      String sql = "SELECT id FROM offer WHERE id = " + id + " AND " + condition;
+      assertThat(engine.execute(sql))
+          .isEqualTo(StatementOutcome.ofError(1525))
+          .isEqualTo(reference.execute(sql));
+    }
+  }
+
   private void createOffers() {
     engine.assertSameOutcomes(
         """
