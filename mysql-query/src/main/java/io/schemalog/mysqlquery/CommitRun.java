@@ -7,17 +7,22 @@ import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import java.io.IOException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Commits one transaction, releases its connection, and waits until a failover would keep it.
  *
+ * @param isAwaited whether the router has certainly not reported an unknown outcome yet
  * @param onFinished gets null after a success, a retryable error if the transaction was rolled
  *     back, and otherwise error 9005
  */
 record CommitRun(
-    ShardMonitor monitor, Transaction transaction, Consumer<@Nullable SqlException> onFinished) {
+    ShardMonitor monitor,
+    Transaction transaction,
+    BooleanSupplier isAwaited,
+    Consumer<@Nullable SqlException> onFinished) {
   /** Commits only on a server that is still the primary, where the outcome can become known. */
   void confirmAndCommit() {
     if (!transaction.needsConfirmation) {
@@ -40,6 +45,11 @@ record CommitRun(
     MysqlChannel channel = transaction.connection.getChannel();
     if (!channel.isOpen()) {
       reportRollback("its connection to MySQL has ended");
+      return;
+    }
+    if (!isAwaited.getAsBoolean()) {
+      transaction.rollBackAndRelease();
+      reportRollback("its router no longer waits for the commit");
       return;
     }
     channel.sendQuery("COMMIT", this::onReply);

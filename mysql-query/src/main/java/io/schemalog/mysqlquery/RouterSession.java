@@ -7,8 +7,10 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,11 @@ final class RouterSession implements StatementExecutor.Session {
 
   /** The transactions that have no running statement. */
   private final Map<Long, Transaction> idleTransactions = new HashMap<>();
+
+  /** The correlation ids of the commits that have neither an outcome nor been cancelled. */
+  private final Set<Long> awaitedCommits = new HashSet<>();
+
+  private long leaseEndNanos = Long.MIN_VALUE;
 
   RouterSession(MysqlExecutor executor, RouterChannel channel, Consumer<RouterSession> onClose) {
     this.executor = executor;
@@ -45,7 +52,11 @@ final class RouterSession implements StatementExecutor.Session {
             executor,
             channel,
             request,
+            this::hasCommitLease,
             (response, open) -> finishStatement(request, response, open));
+    if (run.isAutocommitWrite() && tryRefuseWithoutLease(request.correlationId())) {
+      return;
+    }
     runs.put(request.correlationId(), run);
     if (transactionId != QueryRequest.AUTOCOMMIT) {
       runsByTransaction.put(transactionId, run);
@@ -56,21 +67,28 @@ final class RouterSession implements StatementExecutor.Session {
   @Override
   public void commit(QueryRequest.Commit request) {
     long correlationId = request.correlationId();
+    if (tryRefuseWithoutLease(correlationId)) {
+      return;
+    }
     Transaction transaction = idleTransactions.remove(request.transactionId());
     if (transaction == null) {
       channel.respond(createLossResponse(correlationId));
       return;
     }
+    awaitedCommits.add(correlationId);
     new CommitRun(
             executor.servers.monitor,
             transaction,
-            failure ->
-                channel.respond(
-                    failure == null
-                        ? new QueryResponse.Written(correlationId, 0, 0)
-                        : failure.error().isRetryable()
-                            ? new QueryResponse.RolledBack(correlationId, failure)
-                            : new QueryResponse.Failed(correlationId, failure)))
+            () -> awaitedCommits.contains(correlationId) && hasCommitLease(),
+            failure -> {
+              awaitedCommits.remove(correlationId);
+              channel.respond(
+                  failure == null
+                      ? new QueryResponse.Written(correlationId, 0, 0)
+                      : failure.error().isRetryable()
+                          ? new QueryResponse.RolledBack(correlationId, failure)
+                          : new QueryResponse.Failed(correlationId, failure));
+            })
         .confirmAndCommit();
   }
 
@@ -94,6 +112,7 @@ final class RouterSession implements StatementExecutor.Session {
 
   @Override
   public void cancel(long correlationId) {
+    awaitedCommits.remove(correlationId);
     StatementRun run = runs.get(correlationId);
     if (run != null) {
       run.cancel();
@@ -111,8 +130,18 @@ final class RouterSession implements StatementExecutor.Session {
   @Override
   public void close() {
     onClose.accept(this);
+    awaitedCommits.clear();
     rollBackAll();
     List.copyOf(runs.values()).forEach(StatementRun::cancel);
+  }
+
+  @Override
+  public boolean handleOther(QueryRequest request) {
+    if (request instanceof QueryRequest.CommitLease(long endNanos)) {
+      leaseEndNanos = endNanos;
+      return true;
+    }
+    return false;
   }
 
   boolean hasIdleTransactions() {
@@ -126,6 +155,19 @@ final class RouterSession implements StatementExecutor.Session {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::rollBack);
+  }
+
+  private boolean hasCommitLease() {
+    return executor.loop.getDeadlineClockNanos() < leaseEndNanos;
+  }
+
+  /** The refusal is a new reading of the clock, with which the router can renew the lease. */
+  private boolean tryRefuseWithoutLease(long correlationId) {
+    if (hasCommitLease()) {
+      return false;
+    }
+    channel.respond(new QueryResponse.Clock(correlationId, executor.loop.getDeadlineClockNanos()));
+    return true;
   }
 
   private void finishStatement(

@@ -53,7 +53,7 @@ final class ShardServers {
     List<Address> addresses = current.shards().get(shard);
     for (Address address : List.copyOf(pools.keySet())) {
       if (addresses.contains(address)) {
-        getPool(address).expireWaiters();
+        getPool(address).refresh();
       } else {
         getPool(address).close();
         pools.remove(address);

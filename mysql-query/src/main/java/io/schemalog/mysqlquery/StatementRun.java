@@ -27,6 +27,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,6 +44,7 @@ final class StatementRun implements ServerPool.Borrower {
   private final ShardMonitor monitor;
   private final RouterChannel router;
   private final QueryRequest.Execute request;
+  private final BooleanSupplier hasCommitLease;
   private final ConnectionSettings settings;
   private final StatementPayload statement;
   private final List<String> tableNames;
@@ -69,11 +71,13 @@ final class StatementRun implements ServerPool.Borrower {
       MysqlExecutor executor,
       RouterChannel router,
       QueryRequest.Execute request,
+      BooleanSupplier hasCommitLease,
       BiConsumer<QueryResponse, @Nullable Transaction> onFinished) {
     this.executor = executor;
     this.monitor = executor.servers.monitor;
     this.router = router;
     this.request = request;
+    this.hasCommitLease = hasCommitLease;
     this.settings = ConnectionSettings.decode(request.plan());
     this.statement = StatementPayload.decode(request.parameters());
     this.tableNames = request.tables().stream().map(PlannedTable::name).toList();
@@ -99,6 +103,10 @@ final class StatementRun implements ServerPool.Borrower {
       open.connection.changeSettings(
           settings, this::startAttempt, failure -> onOutcome(new Failed(failure)));
     }
+  }
+
+  boolean isAutocommitWrite() {
+    return isAutocommit() && statement.kind().isWrite();
   }
 
   void cancel() {
@@ -273,7 +281,7 @@ final class StatementRun implements ServerPool.Borrower {
   }
 
   private void concludeWithReply(Reply reply) {
-    if (!isAutocommit() || !statement.kind().isWrite() || reply.findFailure() != null) {
+    if (!isAutocommitWrite() || reply.findFailure() != null) {
       if (transaction != null && tableNames.isEmpty()) {
         // ROLLBACK TO SAVEPOINT can release metadata locks.
         transaction.lockedTables.clear();
@@ -287,6 +295,7 @@ final class StatementRun implements ServerPool.Borrower {
       new CommitRun(
               monitor,
               requireNonNull(transaction),
+              hasCommitLease,
               failure ->
                   onFinished.accept(
                       failure == null

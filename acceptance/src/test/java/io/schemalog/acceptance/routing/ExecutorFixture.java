@@ -49,6 +49,7 @@ import java.util.stream.Stream;
 final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMessage> {
   static final ConnectionSettings SETTINGS =
       new ConnectionSettings("shop", false, List.of(), Set.of());
+  private static final NodeName EXECUTOR = NodeName.server(0, 1);
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   /** A statement, which by default is a text statement in autocommit on the primary. */
@@ -142,9 +143,9 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
     nodes.waitUntilServing(TIMEOUT);
     loop = NettyEventLoop.start(cluster, Credential.NODE, "router0");
     DatagramEndpoint endpoint = DatagramEndpoint.open(loop, NodeName.router(0));
-    loop.execute(
-        () -> connection = endpoint.connect(NodeName.server(0, 1), QueryMessage.PROTOCOL, this));
+    loop.execute(() -> connection = endpoint.connect(EXECUTOR, QueryMessage.PROTOCOL, this));
     loop.execute(this::sendKeepAlive);
+    sendMessage(new QueryRequest.CommitLease(Long.MAX_VALUE));
     waitUntilServing();
   }
 
@@ -208,6 +209,14 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
   QueryResponse commit(long transactionId) {
     long id = createId();
     return call(id, new QueryRequest.Commit(id, transactionId, null)).await().response();
+  }
+
+  void setPaused(boolean isPaused) {
+    if (isPaused) {
+      nodes.pause(EXECUTOR);
+    } else {
+      nodes.resume(EXECUTOR);
+    }
   }
 
   void sendMessage(QueryRequest request) {

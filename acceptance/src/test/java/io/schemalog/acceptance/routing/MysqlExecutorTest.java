@@ -287,6 +287,42 @@ final class MysqlExecutorTest {
     assertSucceeds(new Request("INSERT INTO unsaved VALUES (2, 'a')", table));
   }
 
+  @Test
+  void writeIsNotCommittedAfterItsLease() throws Exception {
+    PlannedTable table = fixture.createTable("leased", COLUMNS);
+    Request write = new Request("INSERT INTO leased VALUES (1, 'a')", table);
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      session.execute("LOCK TABLES orders.leased WRITE");
+      Call blocked = fixture.send(write);
+      waitUntil(
+          "SELECT COUNT(*) FROM information_schema.processlist WHERE state LIKE '%metadata lock'");
+      fixture.sendMessage(new QueryRequest.CommitLease(Long.MIN_VALUE));
+      assertThat(fixture.send(write).await().response()).isInstanceOf(QueryResponse.Clock.class);
+      session.execute("UNLOCK TABLES");
+      assertThat(blocked.await().response()).isInstanceOf(QueryResponse.Unavailable.class);
+    } finally {
+      fixture.sendMessage(new QueryRequest.CommitLease(Long.MAX_VALUE));
+    }
+    assertThat(queryPrimary("SELECT COUNT(*) FROM orders.leased FOR SHARE")).isEqualTo("0");
+  }
+
+  @Test
+  void mysqlRollsBackTheTransactionOfAPausedExecutor() throws Exception {
+    PlannedTable table = fixture.createTable("paused", COLUMNS);
+    long id = fixture.createId();
+    assertSucceeds(
+        new Request("INSERT INTO paused VALUES (1, 'late')", table).inTransaction(id, true));
+    fixture.setPaused(true);
+    try {
+      fixture.executeDirectly("INSERT INTO paused VALUES (1, 'direct')");
+    } finally {
+      fixture.setPaused(false);
+    }
+    assertThat(fixture.commit(id)).isNotInstanceOf(QueryResponse.Written.class);
+    assertThat(fixture.execute(new Request("SELECT name FROM paused", table)).getValues())
+        .containsExactly("direct");
+  }
+
   private static ConnectionSettings setMode(String mode, String... syntaxModes) {
     return new ConnectionSettings(
         "shop", false, List.of("sql_mode = '" + mode + "'"), Set.of(syntaxModes));

@@ -303,6 +303,25 @@ class RoutedMysqlTest {
     }
   }
 
+  @Test
+  void pausedExecutorAppliesNoWriteAfterItsUnknownOutcome() throws Exception {
+    String select = "SELECT id FROM item WHERE seller_id = 54 FOR SHARE";
+    List<NodeName> servers = NodeName.serversOf(0);
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO item (seller_id, id) VALUES (54, 1)");
+      servers.forEach(fleet.getNodes()::pause);
+      try {
+        assertThatThrownBy(() -> execute(connection, "UPDATE item SET id = 2 WHERE seller_id = 54"))
+            .extracting("errorCode")
+            .isIn(9002, 9005);
+      } finally {
+        servers.forEach(fleet.getNodes()::resume);
+      }
+      execute(connection, "INSERT INTO item (seller_id, id) VALUES (54, 3)");
+      assertThat(queryRows(connection, select)).containsExactly("1", "3");
+    }
+  }
+
   /** Each value names its physical column, so a statement on a swapped definition shows. */
   @Test
   void directDdlUnderRoutedStatementsGivesNoWrongAnswer() throws Exception {

@@ -101,6 +101,12 @@ public final class MysqlChannel extends ByteToMessageDecoder {
     beginCommand(Command.STMT_CLOSE).writeInt4(statementId).endPacket();
   }
 
+  /** Restarts MySQL's {@code wait_timeout}. No statement has the id 0, and nothing is answered. */
+  public void sendHeartbeat() {
+    sendCloseStatement(0);
+    flush();
+  }
+
   public void flush() {
     Channel target = requireNonNull(channel);
     if (!isOpen()) {
@@ -204,7 +210,12 @@ public final class MysqlChannel extends ByteToMessageDecoder {
     if (reply == null) {
       readLoginPacket(input, length);
     } else if (reply.readControlPacket(input, length)) {
-      replies.remove().complete();
+      if (reply.hasError(MysqlException.IDLE_TIMEOUT)) {
+        // MySQL has sent it before the command arrived.
+        close(requireNonNull(reply.findFailure()));
+      } else {
+        replies.remove().complete();
+      }
     }
     return true;
   }

@@ -13,6 +13,7 @@ public final class MysqlException extends IOException {
   public static final int DEADLOCK = 1213;
   public static final int READ_ONLY_SERVER = 1290;
   public static final int TOO_MANY_PREPARED_STATEMENTS = 1461;
+  public static final int IDLE_TIMEOUT = 4031;
 
   private static final long serialVersionUID = 1L;
 

@@ -10,6 +10,7 @@ import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.query.QueryRequest.CommitLease;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -42,6 +43,8 @@ public final class ServerPool {
 
   private static final Duration FULL_SERVER_DELAY = Duration.ofSeconds(1);
 
+  private static final Duration HEARTBEAT_INTERVAL = CommitLease.MYSQL_IDLE_TIMEOUT.dividedBy(5);
+
   /** A statement that needs a connection. It gets one call of either method. */
   public interface Borrower {
     void onConnection(PooledConnection connection);
@@ -69,6 +72,7 @@ public final class ServerPool {
   private int statementCount;
   private int maxStatementCount = Integer.MAX_VALUE;
   private long nextOpeningNanos;
+  private long heartbeatNanos;
   private boolean isDispatchScheduled;
   private boolean isClosed;
 
@@ -82,6 +86,7 @@ public final class ServerPool {
     this.dialer = dialer;
     this.timeout = timeout;
     this.nextOpeningNanos = loop.nanoTime();
+    this.heartbeatNanos = nextOpeningNanos;
   }
 
   /**
@@ -112,9 +117,13 @@ public final class ServerPool {
     scheduleDispatch();
   }
 
-  /** Ends the waits that are overdue. Called periodically. */
-  public void expireWaiters() {
+  /** Sends heartbeats, and ends the waits that are overdue. Called periodically. */
+  public void refresh() {
     long now = loop.nanoTime();
+    if (now - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos()) {
+      heartbeatNanos = now;
+      connections.forEach(connection -> connection.getChannel().sendHeartbeat());
+    }
     List<Waiter> expired =
         waiters.stream().filter(waiter -> now - waiter.deadlineNanos > 0).toList();
     for (Waiter waiter : expired) {

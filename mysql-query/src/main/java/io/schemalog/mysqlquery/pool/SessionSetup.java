@@ -8,6 +8,7 @@ import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.protocol.query.QueryRequest.CommitLease;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,10 @@ final class SessionSetup {
       """
       SET autocommit = 1, completion_type = 0, sql_quote_show_create = 1,
         session_track_gtids = OWN_GTID, session_track_schema = 0, session_track_state_change = 0,
-        session_track_system_variables = '', session_track_transaction_info = OFF\
-      """;
+        session_track_system_variables = '', session_track_transaction_info = OFF,
+        wait_timeout = %d\
+      """
+          .formatted(CommitLease.MYSQL_IDLE_TIMEOUT.toSeconds());
 
   /** As binary strings, which {@code character_set_results} leaves alone. */
   private static final String FACTS_QUERY =

@@ -45,6 +45,11 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryRequest.Credit.class,
               QueryRequest.Credit::encode,
               QueryRequest.Credit::decode)
+          .add(
+              20,
+              QueryRequest.CommitLease.class,
+              QueryRequest.CommitLease::encode,
+              QueryRequest.CommitLease::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

@@ -201,6 +201,26 @@ public sealed interface QueryRequest extends QueryMessage {
     public static final Duration INTERVAL = Duration.ofSeconds(2);
   }
 
+  /**
+   * Lets an executor send commits to MySQL for this connection until its {@link
+   * QueryResponse.Clock} reads {@code endNanos}. Without a lease, it answers an autocommit write or
+   * a {@link Commit} with that clock. It has no response. See journal/late-writes.md.
+   */
+  record CommitLease(long endNanos) implements QueryRequest {
+    public static final Duration DURATION = Duration.ofSeconds(4);
+
+    /** MySQL closes the connections of an executor that has sent nothing for this long. */
+    public static final Duration MYSQL_IDLE_TIMEOUT = Duration.ofSeconds(5);
+
+    void encode(ByteWriter writer) {
+      writer.writeLong(endNanos);
+    }
+
+    static CommitLease decode(ByteReader reader) {
+      return new CommitLease(reader.readLong());
+    }
+  }
+
   /** Tells a replica that a statement is waiting for the primary. It has no response. */
   record CheckPrimary() implements QueryRequest {}
 

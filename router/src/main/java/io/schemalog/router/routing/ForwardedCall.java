@@ -249,6 +249,11 @@ final class ForwardedCall extends ShardCall {
   }
 
   @Override
+  boolean needsCommitLease() {
+    return isAutocommitWrite();
+  }
+
+  @Override
   SqlException createTimeoutError() {
     return obstacle != null
         ? obstacle

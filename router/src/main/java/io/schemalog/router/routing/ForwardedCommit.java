@@ -43,6 +43,18 @@ final class ForwardedCommit extends ShardCall {
   }
 
   @Override
+  boolean needsCommitLease() {
+    return true;
+  }
+
+  @Override
+  void onAttemptEnded(boolean answered) {
+    if (!answered) {
+      getLatestLink().cancelRead(getCorrelationId());
+    }
+  }
+
+  @Override
   void onAttemptLost() {
     isLost = true;
   }

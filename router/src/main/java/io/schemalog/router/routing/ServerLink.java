@@ -8,6 +8,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryRequest.CommitLease;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
 import io.schemalog.protocol.transport.Backoff;
@@ -77,6 +78,8 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private int silentTicks;
   private long avoidanceEndNanos;
   private long keepAliveEndNanos;
+  private long leaseRenewalNanos;
+  private long fenceNanos;
   private boolean isKeepAliveScheduled;
 
   /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
@@ -89,6 +92,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     this.shard = shard;
     this.pingDelay = pingDelay;
     this.avoidanceEndNanos = shard.getContext().loop().nanoTime();
+    this.fenceNanos = avoidanceEndNanos;
   }
 
   /**
@@ -191,6 +195,22 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
   }
 
+  /** Lets the executor commit for a while longer, unless it has stopped answering. */
+  void renewCommitLease() {
+    long nowNanos = shard.getContext().loop().nanoTime();
+    if (isResponsive() && nowNanos - leaseRenewalNanos >= 0) {
+      long endNanos = nowNanos + CommitLease.DURATION.toNanos();
+      send(new CommitLease(convertDeadline(endNanos)));
+      leaseRenewalNanos = nowNanos + CommitLease.DURATION.toNanos() / 8;
+      fenceNanos = endNanos + CommitLease.MYSQL_IDLE_TIMEOUT.toNanos();
+    }
+  }
+
+  /** Returns the time from which MySQL takes no commit under the leases so far. */
+  long getFenceNanos() {
+    return fenceNanos;
+  }
+
   /** Returns {@code routerNanos} as a {@link RequestId#deadlineNanos} for this server. */
   long convertDeadline(long routerNanos) {
 
@@ -275,6 +295,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     opened.send(new QueryRequest.Identify(shard.getSessionId()));
     long nowNanos = shard.getContext().loop().nanoTime();
     clock = new ServerClock(nowNanos);
+    leaseRenewalNanos = nowNanos;
     requestClockIfDue(nowNanos);
     if (isKeepAliveScheduled) {
       opened.send(new QueryRequest.KeepAlive());
@@ -320,7 +341,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
       throw new MalformedDataException(node + " sent a request to a router");
     }
     if (response instanceof QueryResponse.Clock reading) {
-      requireNonNull(clock).recordReading(reading.nanos(), shard.getContext().loop().nanoTime());
+      long nowNanos = shard.getContext().loop().nanoTime();
+      requireNonNull(clock).recordReading(reading.nanos(), nowNanos);
+      leaseRenewalNanos = nowNanos;
     }
     Receiver receiver =
         response instanceof QueryResponse.Chunk

@@ -39,6 +39,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   private long correlationId;
   private long attemptTerm;
   private int tickCount;
+  private long fenceNanos;
 
   ShardCall(ShardClient shard, long deadlineNanos, Consumer<CallOutcome> listener) {
     this.shard = shard;
@@ -69,6 +70,14 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
    */
   boolean needsLeader() {
     return true;
+  }
+
+  /**
+   * Returns whether the request commits on MySQL. If its answer is lost, the call then ends only
+   * when the executor's lease can no longer give it an effect.
+   */
+  boolean needsCommitLease() {
+    return false;
   }
 
   /** Returns the error of a call without effect that no server has answered by its deadline. */
@@ -132,7 +141,9 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
   /** Sends a held call, or moves one whose server is superseded. */
   void resume() {
     if (state == State.HELD) {
-      runGuarded(this::attempt);
+      if (!awaitsFence()) {
+        runGuarded(this::attempt);
+      }
     } else if (state == State.IN_FLIGHT && isSuperseded(requireNonNull(link))) {
       link.removeReceiver(correlationId);
       onConnectionLost();
@@ -159,7 +170,13 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   final void onTick(long nowNanos) {
     tickCount++;
-    if (state == State.FINISHED || nowNanos - deadlineNanos < 0 || outlastsDeadline()) {
+    if (state == State.IN_FLIGHT) {
+      renewCommitLease();
+    }
+    if (state == State.FINISHED
+        || nowNanos - deadlineNanos < 0
+        || outlastsDeadline()
+        || awaitsFence()) {
       resume();
       return;
     }
@@ -174,6 +191,19 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     } else {
       fail(createTimeoutError());
     }
+  }
+
+  private void renewCommitLease() {
+    if (needsCommitLease()) {
+      requireNonNull(link).renewCommitLease();
+      fenceNanos = link.getFenceNanos();
+    }
+  }
+
+  private boolean awaitsFence() {
+    return needsCommitLease()
+        && (state == State.IN_FLIGHT || isOutcomeUnknown())
+        && shard.getContext().loop().nanoTime() - fenceNanos < 0;
   }
 
   private boolean outlastsDeadline() {
@@ -199,7 +229,10 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
       state = State.HELD;
       onAttemptEnded(false);
       onAttemptLost();
-      retry(RoutingMetrics.Retry.ATTEMPT_LOST);
+      fenceNanos = requireNonNull(link).getFenceNanos();
+      if (!awaitsFence()) {
+        retry(RoutingMetrics.Retry.ATTEMPT_LOST);
+      }
     }
   }
 
@@ -251,6 +284,7 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
     state = State.IN_FLIGHT;
     link = target;
     attemptTerm = shard.getTerm();
+    renewCommitLease();
     correlationId = target.addReceiver(this);
     return correlationId;
   }

@@ -59,6 +59,20 @@ class ForwardingTest {
   }
 
   @Test
+  void lostWriteIsReportedOnlyWhenMysqlCanNoLongerCommitIt() {
+    Reply reply = forward(WRITE);
+    executor.takeExecute();
+    fixture.loop.runFor(Duration.ofSeconds(30));
+    Duration remainingLease = Duration.ofNanos(executor.leaseEndNanos - executor.readClockNanos());
+    assertThat(remainingLease).isPositive();
+    executor.closeQueryConnection();
+    fixture.loop.runFor(remainingLease.plus(QueryRequest.CommitLease.MYSQL_IDLE_TIMEOUT));
+    assertThat(reply.failure).isNull();
+    fixture.loop.runFor(Duration.ofSeconds(1));
+    assertThat(reply.getError()).isEqualTo(SqlError.OUTCOME_UNKNOWN);
+  }
+
+  @Test
   void writeOnASilentExecutorIsUnknownAndNeverRepeated() {
     executor.silent = true;
     Reply reply = forward(WRITE);

@@ -43,6 +43,7 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
   int primaryCheckCount;
   int confirmationCount;
   int keepAliveCount;
+  long leaseEndNanos;
   TableIdentity identity;
   long reservedKey;
   Duration confirmationDelay = Duration.ZERO;
@@ -157,6 +158,10 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
     }
     if (message instanceof QueryRequest.KeepAlive) {
       keepAliveCount++;
+      return;
+    }
+    if (message instanceof QueryRequest.CommitLease lease) {
+      leaseEndNanos = lease.endNanos();
       return;
     }
     if (message instanceof QueryRequest.CheckPrimary) {
