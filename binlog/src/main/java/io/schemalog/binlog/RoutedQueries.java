@@ -35,7 +35,8 @@ final class RoutedQueries {
             dialer,
             shard::getSources,
             shard.shard(),
-            shard.directory().config().settings());
+            shard.directory().config().settings(),
+            (_, _, _, listener) -> listener.accept(null));
     this.service =
         new QueryService(
             context.loop(),

@@ -24,6 +24,7 @@ public final class MysqlExecutor implements StatementExecutor {
 
   final EventLoop loop;
   final ShardServers servers;
+  final VersionResolver versions;
   private final Set<RouterSession> sessions = new HashSet<>();
 
   /** When each table last gave a result that could not be held until its sentinel's reply. */
@@ -38,7 +39,9 @@ public final class MysqlExecutor implements StatementExecutor {
       MysqlDialer dialer,
       Supplier<MysqlSources> sources,
       int shard,
-      Settings settings) {
+      Settings settings,
+      VersionResolver versions) {
+    this.versions = versions;
     this.loop = loop;
     this.servers = new ShardServers(loop, dialer, sources, shard, settings);
   }

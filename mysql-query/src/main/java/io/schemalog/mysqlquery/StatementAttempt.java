@@ -11,6 +11,7 @@ import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.protocol.query.TableProvenance;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -36,7 +37,9 @@ final class StatementAttempt implements TableGuard.Listener {
   record Answered(Reply reply) implements Outcome {}
 
   /** MySQL has {@code definition}, or no such table. The statement has changed nothing. */
-  record Mismatched(String table, @Nullable TableDefinition definition) implements Outcome {}
+  record Mismatched(
+      String table, @Nullable TableDefinition definition, @Nullable TableProvenance provenance)
+      implements Outcome {}
 
   /** The result of a read without a transaction was too large, and the connection is closed. */
   record Overflowed() implements Outcome {}
@@ -65,6 +68,7 @@ final class StatementAttempt implements TableGuard.Listener {
       PooledConnection connection,
       @Nullable Transaction transaction,
       List<PlannedTable> tables,
+      VersionResolver versions,
       StatementPayload statement,
       Consumer<Reply> onProgress,
       Consumer<Outcome> onFinished) {
@@ -80,7 +84,8 @@ final class StatementAttempt implements TableGuard.Listener {
           case LOCKING_READ, WRITE -> Pin.Purpose.WRITE;
           case PLACED_WRITE -> Pin.Purpose.PLACED_WRITE;
         };
-    this.guard = new TableGuard(connection, tables, purpose, statement.kind().isWrite(), this);
+    this.guard =
+        new TableGuard(connection, tables, versions, purpose, statement.kind().isWrite(), this);
   }
 
   void start() {
@@ -92,7 +97,7 @@ final class StatementAttempt implements TableGuard.Listener {
       guard.pinTables(() -> {
         guard.sendSentinels(() -> {
           for (PlannedTable table : guard.tables()) {
-            transaction.lockedTables.put(guard.getKey(table), table.fingerprint());
+            transaction.lockedTables.put(guard.getKey(table), table.getStrictestFingerprint());
           }
           prepareIfNeeded();
         });
@@ -107,8 +112,9 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   @Override
-  public void onMismatch(String table, @Nullable TableDefinition definition) {
-    onFinished.accept(new Mismatched(table, definition));
+  public void onMismatch(
+      String table, @Nullable TableDefinition definition, @Nullable TableProvenance provenance) {
+    onFinished.accept(new Mismatched(table, definition, provenance));
   }
 
   @Override
@@ -129,8 +135,8 @@ final class StatementAttempt implements TableGuard.Listener {
 
   private boolean holdsLocks(Transaction open) {
     return guard.tables().stream()
-            .allMatch(
-                table -> table.fingerprint().equals(open.lockedTables.get(guard.getKey(table))))
+            .allMatch(table ->
+                table.getStrictestFingerprint().equals(open.lockedTables.get(guard.getKey(table))))
         // The pin says whether the table may be written.
         && (!guard.isWrite() || guard.tables().stream().allMatch(this::isKnownTransactional));
   }

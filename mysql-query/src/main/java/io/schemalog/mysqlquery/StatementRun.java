@@ -195,6 +195,7 @@ final class StatementRun implements ServerPool.Borrower {
             requireNonNull(connection),
             transaction,
             request.tables(),
+            executor.versions,
             statement,
             this::forwardRows,
             this::onOutcome);
@@ -261,7 +262,8 @@ final class StatementRun implements ServerPool.Borrower {
       case Mismatched _ when beganHere && !isOnPrimary -> retry();
       case Mismatched mismatch ->
           respond(
-              new QueryResponse.DefinitionDiffers(getId(), mismatch.table(), mismatch.definition()),
+              new QueryResponse.DefinitionDiffers(
+                  getId(), mismatch.table(), mismatch.definition(), mismatch.provenance()),
               !beganHere);
       case Failed(SqlException error) -> {
         boolean isLost = !beganHere && isTransactionAbandoned;

@@ -5,11 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.query.GuardFingerprint;
+import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.protocol.query.ResolvedVersion;
+import io.schemalog.protocol.query.TableProvenance;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +26,18 @@ import org.jspecify.annotations.Nullable;
 record TableGuard(
     PooledConnection connection,
     List<PlannedTable> tables,
+    VersionResolver versions,
     Pin.Purpose purpose,
     boolean isWrite,
     Listener listener) {
   /** Receives the outcome of a step, unless that is a success. */
   interface Listener {
-    /** MySQL has {@code definition}, or no such table, instead of the planned one. */
-    void onMismatch(String table, @Nullable TableDefinition definition);
+    /**
+     * MySQL has {@code definition}, or no such table, instead of the planned one. {@code
+     * provenance} is null unless the version was required, and could be resolved.
+     */
+    void onMismatch(
+        String table, @Nullable TableDefinition definition, @Nullable TableProvenance provenance);
 
     /** DDL has committed since a table was pinned. The pin is discarded. */
     void onStalePin();
@@ -40,12 +50,12 @@ record TableGuard(
     for (int index = 0; index < tables.size(); index++) {
       PlannedTable table = tables.get(index);
       Pin pin = connection.findPin(getKey(table));
-      if (pin == null || !pin.fingerprint().equals(table.fingerprint())) {
+      if (!isPinned(table, pin)) {
         // The pin may be the outdated side, so only a new one can refuse the plan.
         connection.pinTable(getKey(table), index, new PinOutcome(this, table, onPinned));
         return;
       }
-      if (isWrite && !pin.isTransactional()) {
+      if (isWrite && !requireNonNull(pin).isTransactional()) {
         listener.onFailure(
             new SqlException(
                 SqlError.NOT_SUPPORTED,
@@ -79,6 +89,12 @@ record TableGuard(
     return new Pin.Key(table.name(), purpose);
   }
 
+  private static boolean isPinned(PlannedTable table, @Nullable Pin pin) {
+    return pin != null
+        && pin.fingerprint().equals(table.fingerprint())
+        && (table.version() == null || table.version().equals(pin.version()));
+  }
+
   private void checkReplies(Reply[] replies, Runnable onProven) {
     boolean isStale = false;
     for (int index = 0; index < replies.length; index++) {
@@ -103,11 +119,48 @@ record TableGuard(
       implements PooledConnection.PinListener {
     @Override
     public void onPinned(@Nullable TableDefinition definition) {
-      Pin pin = guard.connection.findPin(guard.getKey(table));
-      if (pin != null && pin.fingerprint().equals(table.fingerprint())) {
+      if (definition == null || table.version() == null) {
+        comparePin(definition, null);
+        return;
+      }
+      // The set is read after the pin and before its sentinel, so it has the table's last change.
+      MysqlChannel channel = guard.connection.getChannel();
+      channel.sendQuery(
+          "SELECT CAST(@@global.gtid_executed AS BINARY) AS gtids LIMIT 1",
+          reply -> {
+            if (reply.findFailure() != null) {
+              onFailure(reply.findFailure());
+              return;
+            }
+            guard.versions.resolveVersion(
+                table.name(),
+                guard.connection.getServerUuid(),
+                requireNonNull(reply.decodeRows().getFirst().get("gtids")),
+                version -> onResolved(definition, version));
+          });
+      channel.flush();
+    }
+
+    private void onResolved(TableDefinition shown, @Nullable ResolvedVersion version) {
+      if (!guard.connection.getChannel().isOpen()) {
+        onFailure(new IOException("the connection was closed"));
+      } else if (version == null
+          || !GuardFingerprint.compute(version.definition())
+              .equals(GuardFingerprint.compute(shown))) {
+        comparePin(shown, null);
+      } else {
+        guard.connection.setPinVersion(
+            guard.getKey(table), version.provenance().computeVersion(version.definition()));
+        comparePin(version.definition(), version.provenance());
+      }
+    }
+
+    private void comparePin(
+        @Nullable TableDefinition definition, @Nullable TableProvenance provenance) {
+      if (isPinned(table, guard.connection.findPin(guard.getKey(table)))) {
         guard.pinTables(onPinned);
       } else {
-        guard.listener.onMismatch(table.name(), definition);
+        guard.listener.onMismatch(table.name(), definition, provenance);
       }
     }
 

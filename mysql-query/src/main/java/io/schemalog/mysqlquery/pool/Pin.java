@@ -1,7 +1,9 @@
 package io.schemalog.mysqlquery.pool;
 
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.sql.ddl.render.SqlText;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sentinel: a prepared statement on one table, whose text parses only under {@link #SQL_MODE}.
@@ -11,8 +13,13 @@ import io.schemalog.sql.ddl.render.SqlText;
  *
  * @param fingerprint of the definition that was read after the sentinel was prepared
  * @param isTransactional whether a rollback undoes writes to the table
+ * @param version null until a statement needs it; see {@link PlannedTable#version}
  */
-public record Pin(String statementName, Fingerprint fingerprint, boolean isTransactional) {
+public record Pin(
+    String statementName,
+    Fingerprint fingerprint,
+    boolean isTransactional,
+    @Nullable Fingerprint version) {
   static final String SQL_MODE = "'ANSI_QUOTES,HIGH_NOT_PRECEDENCE'";
 
   /** What a connection pins. */
@@ -25,6 +32,10 @@ public record Pin(String statementName, Fingerprint fingerprint, boolean isTrans
     WRITE,
     /** As {@link #WRITE}, and no trigger or cascade of the table escapes the placement. */
     PLACED_WRITE
+  }
+
+  Pin withVersion(Fingerprint resolved) {
+    return new Pin(statementName, fingerprint, isTransactional, resolved);
   }
 
   public String formatExecution() {

@@ -3,6 +3,7 @@ package io.schemalog.mysqlquery.pool;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -112,6 +113,11 @@ public final class PooledConnection {
     return pins.get(key);
   }
 
+  /** Records the {@link Pin#version} of the pin of {@code key}, if that still exists. */
+  public void setPinVersion(Pin.Key key, Fingerprint version) {
+    pins.computeIfPresent(key, (_, pin) -> pin.withVersion(version));
+  }
+
   public void discardPin(Pin.Key key) {
     Pin pin = pins.remove(key);
     if (pin != null) {
@@ -219,7 +225,7 @@ public final class PooledConnection {
       boolean isTransactional =
           definition.constraints().stream()
               .noneMatch(constraint -> constraint.kind() == Constraint.Kind.ENGINE);
-      pins.put(key, new Pin(name, GuardFingerprint.compute(definition), isTransactional));
+      pins.put(key, new Pin(name, GuardFingerprint.compute(definition), isTransactional, null));
       pool.addStatementCount(1);
     } else if (preparation.findFailure() == null) {
       channel.sendQuery("DEALLOCATE PREPARE " + name, _ -> {});

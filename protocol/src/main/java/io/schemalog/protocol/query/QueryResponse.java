@@ -132,18 +132,27 @@ public sealed interface QueryResponse extends QueryMessage {
    * effect, and a transaction that it was to begin has not begun.
    *
    * @param definition what the executor found, or null if the table does not exist
+   * @param provenance null unless {@code definition} is a {@link ResolvedVersion}'s
    */
-  record DefinitionDiffers(long correlationId, String table, @Nullable TableDefinition definition)
+  record DefinitionDiffers(
+      long correlationId,
+      String table,
+      @Nullable TableDefinition definition,
+      @Nullable TableProvenance provenance)
       implements QueryResponse {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeString(table);
       writer.writeNullable(definition, TableDefinition::encode);
+      writer.writeNullable(provenance, TableProvenance::encode);
     }
 
     static DefinitionDiffers decode(ByteReader reader) {
       return new DefinitionDiffers(
-          reader.readVarLong(), reader.readString(), reader.readNullable(TableDefinition::decode));
+          reader.readVarLong(),
+          reader.readString(),
+          reader.readNullable(TableDefinition::decode),
+          reader.readNullable(TableProvenance::decode));
     }
   }
 

@@ -298,7 +298,8 @@ class ForwardingTest {
 
   private QueryRequest.Execute refuse(TableDefinition found) {
     QueryRequest.Execute request = executor.takeExecute();
-    executor.respond(new QueryResponse.DefinitionDiffers(request.correlationId(), "item", found));
+    executor.respond(
+        new QueryResponse.DefinitionDiffers(request.correlationId(), "item", found, null));
     return request;
   }
 
