@@ -63,6 +63,10 @@ public final class MysqlExecutor implements StatementExecutor {
     servers.close();
   }
 
+  int countReservations() {
+    return sessions.stream().mapToInt(RouterSession::getReservationCount).sum();
+  }
+
   void startIfNeeded() {
     if (!isStarted) {
       isStarted = true;

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +20,8 @@ final class RouterSession implements StatementExecutor.Session {
   private final MysqlExecutor executor;
   private final RouterChannel channel;
   private final Consumer<RouterSession> onClose;
-  private final Map<Long, StatementRun> runs = new HashMap<>();
-  private final Map<Long, StatementRun> runsByTransaction = new HashMap<>();
+  private final Map<Long, RequestRun> runs = new HashMap<>();
+  private final Map<Long, RequestRun> runsByTransaction = new HashMap<>();
 
   /** The transactions that have no running statement. */
   private final Map<Long, Transaction> idleTransactions = new HashMap<>();
@@ -29,6 +30,7 @@ final class RouterSession implements StatementExecutor.Session {
   private final Set<Long> awaitedCommits = new HashSet<>();
 
   private long leaseEndNanos = Long.MIN_VALUE;
+  private final Map<Long, Reservation> reservations = new HashMap<>();
 
   RouterSession(MysqlExecutor executor, RouterChannel channel, Consumer<RouterSession> onClose) {
     this.executor = executor;
@@ -47,14 +49,17 @@ final class RouterSession implements StatementExecutor.Session {
       channel.respond(createLossResponse(request.correlationId()));
       return;
     }
-    StatementRun run =
-        new StatementRun(
-            executor,
-            channel,
-            request,
-            this::hasCommitLease,
-            (response, open) -> finishStatement(request, response, open));
+    BiConsumer<QueryResponse, @Nullable Transaction> onFinished =
+        (response, open) -> finishStatement(request, response, open);
+    RequestRun run =
+        request.session().length == 0
+            ? new StatementRun(executor, channel, request, this::hasCommitLease, onFinished)
+            : new SessionRun(
+                executor, channel, request, reservations, this::hasCommitLease, onFinished);
     if (run.isAutocommitWrite() && tryRefuseWithoutLease(request.correlationId())) {
+      if (transaction != null) {
+        idleTransactions.put(transactionId, transaction);
+      }
       return;
     }
     runs.put(request.correlationId(), run);
@@ -98,7 +103,11 @@ final class RouterSession implements StatementExecutor.Session {
     if (transaction != null) {
       transaction.rollBackAndRelease();
     }
-    StatementRun run = runsByTransaction.remove(transactionId);
+    Reservation reservation = reservations.remove(transactionId);
+    if (reservation != null) {
+      reservation.close();
+    }
+    RequestRun run = runsByTransaction.remove(transactionId);
     if (run != null) {
       run.abandonTransaction();
     }
@@ -106,6 +115,7 @@ final class RouterSession implements StatementExecutor.Session {
 
   @Override
   public void rollBackAll() {
+    List.copyOf(reservations.keySet()).forEach(this::rollBack);
     List.copyOf(idleTransactions.keySet()).forEach(this::rollBack);
     List.copyOf(runsByTransaction.keySet()).forEach(this::rollBack);
   }
@@ -113,7 +123,7 @@ final class RouterSession implements StatementExecutor.Session {
   @Override
   public void cancel(long correlationId) {
     awaitedCommits.remove(correlationId);
-    StatementRun run = runs.get(correlationId);
+    RequestRun run = runs.get(correlationId);
     if (run != null) {
       run.cancel();
     }
@@ -121,7 +131,7 @@ final class RouterSession implements StatementExecutor.Session {
 
   @Override
   public void resumeReply(long correlationId) {
-    StatementRun run = runs.get(correlationId);
+    RequestRun run = runs.get(correlationId);
     if (run != null) {
       run.resumeReply();
     }
@@ -132,7 +142,11 @@ final class RouterSession implements StatementExecutor.Session {
     onClose.accept(this);
     awaitedCommits.clear();
     rollBackAll();
-    List.copyOf(runs.values()).forEach(StatementRun::cancel);
+    List.copyOf(runs.values()).forEach(RequestRun::cancel);
+  }
+
+  int getReservationCount() {
+    return (int) reservations.values().stream().filter(Reservation::isOpen).count();
   }
 
   @Override

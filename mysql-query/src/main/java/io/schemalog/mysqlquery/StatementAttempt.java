@@ -170,7 +170,7 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   private void sendStatement(@Nullable Integer statementId, byte @Nullable [] arguments) {
-    Consumer<Reply> onReply = isProven() ? this::finishWith : _ -> {};
+    Consumer<Reply> onReply = isProven() ? this::finishProvenStatement : _ -> {};
     Reply reply =
         statementId == null || arguments == null
             ? channel.sendQuery(statement.sql(), onReply)
@@ -184,9 +184,44 @@ final class StatementAttempt implements TableGuard.Listener {
           channel.close(new IOException("the result is too large to hold"));
         }
       });
-      guard.sendSentinels(() -> finishWith(reply));
+      // The sentinels clear the warnings.
+      Reply warnings =
+          connection.expectsWarnings() ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}) : null;
+      guard.sendSentinels(() -> finishHeldRead(reply, warnings));
     }
     channel.flush();
+  }
+
+  /** A read whose warnings were not expected is repeated, to get their text. */
+  private void finishHeldRead(Reply reply, @Nullable Reply warnings) {
+    if (reply.getWarningCount() > 0) {
+      connection.onWarnings();
+      if (warnings == null) {
+        prepareIfNeeded();
+        return;
+      }
+      FollowUp.setReport(reply, warnings, null);
+    }
+    finishWith(reply);
+  }
+
+  private void finishProvenStatement(Reply reply) {
+    boolean isWrite = statement.kind().isWrite();
+    if (isDisconnection(reply) || !FollowUp.isNeeded(reply, isWrite)) {
+      finishWith(reply);
+      return;
+    }
+    FollowUp.run(
+        channel,
+        reply,
+        isWrite,
+        failure -> {
+          if (failure == null) {
+            finishWith(reply);
+          } else {
+            onFailure(failure);
+          }
+        });
   }
 
   /** Returns whether the definitions are certain before the statement runs. */

@@ -7,7 +7,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.query.StatementPayload;
-import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysqlquery.StatementAttempt.Answered;
 import io.schemalog.mysqlquery.StatementAttempt.Failed;
 import io.schemalog.mysqlquery.StatementAttempt.Mismatched;
@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * <p>An autocommit write runs in a transaction of its own, which commits only after the statement
  * and the confirmation. Every earlier failure therefore has no effect.
  */
-final class StatementRun implements ServerPool.Borrower {
+final class StatementRun implements RequestRun, ServerPool.Borrower {
   private static final int CHUNK_BYTES = 32 << 10;
 
   private final MysqlExecutor executor;
@@ -84,8 +84,8 @@ final class StatementRun implements ServerPool.Borrower {
     this.onFinished = onFinished;
   }
 
-  /** {@code open} is the client's transaction, unless this is its first statement. */
-  void start(@Nullable Transaction open) {
+  @Override
+  public void start(@Nullable Transaction open) {
     if (open == null) {
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
         replicas.addAll(monitor.listReplicas());
@@ -105,11 +105,13 @@ final class StatementRun implements ServerPool.Borrower {
     }
   }
 
-  boolean isAutocommitWrite() {
+  @Override
+  public boolean isAutocommitWrite() {
     return isAutocommit() && statement.kind().isWrite();
   }
 
-  void cancel() {
+  @Override
+  public void cancel() {
     if (isCancelled) {
       return;
     }
@@ -128,12 +130,14 @@ final class StatementRun implements ServerPool.Borrower {
     }
   }
 
-  void abandonTransaction() {
+  @Override
+  public void abandonTransaction() {
     isTransactionAbandoned = true;
     cancel();
   }
 
-  void resumeReply() {
+  @Override
+  public void resumeReply() {
     if (connection != null) {
       connection.getChannel().setReading(true);
     }
@@ -273,11 +277,8 @@ final class StatementRun implements ServerPool.Borrower {
                 : new QueryResponse.Failed(getId(), error),
             true);
       }
-      case Failed(MysqlException error) when !isServerRefusal(error) -> {
-        PacketWriter packet = new PacketWriter().setSequence(1);
-        packet.beginPacket().writeBytes(error.getPayload()).endPacket();
-        respondWithContent(packet.toByteArray());
-      }
+      case Failed(MysqlException error) when !isServerRefusal(error) ->
+          respondWithContent(ResultPackets.frame(error.getPayload()), ResultPackets.NO_BYTES);
       case Failed(Exception cause) -> concludeWithoutServer(cause);
     }
   }
@@ -288,7 +289,7 @@ final class StatementRun implements ServerPool.Borrower {
         // ROLLBACK TO SAVEPOINT can release metadata locks.
         transaction.lockedTables.clear();
       }
-      respondWithContent(reply.takeContent());
+      respondWithContent(reply.takeContent(), reply.getReport());
     } else if (isCancelled) {
       respond(new QueryResponse.Failed(getId(), createInterruption()), false);
     } else {
@@ -301,7 +302,8 @@ final class StatementRun implements ServerPool.Borrower {
               failure ->
                   onFinished.accept(
                       failure == null
-                          ? new QueryResponse.LastChunk(getId(), reply.takeContent(), false)
+                          ? new QueryResponse.LastChunk(
+                              getId(), reply.takeContent(), false, reply.getReport())
                           : failure.error().isRetryable()
                               ? new QueryResponse.Unavailable(getId(), failure.getMessage())
                               : new QueryResponse.Failed(getId(), failure),
@@ -334,8 +336,8 @@ final class StatementRun implements ServerPool.Borrower {
     }
   }
 
-  private void respondWithContent(byte[] content) {
-    respond(new QueryResponse.LastChunk(getId(), content, canKeepTransaction()), true);
+  private void respondWithContent(byte[] content, byte[] report) {
+    respond(new QueryResponse.LastChunk(getId(), content, canKeepTransaction(), report), true);
   }
 
   private void respond(QueryResponse response, boolean keepsTransaction) {

@@ -49,7 +49,8 @@ final class ConnectionMemory {
 
   /** Charges a decoded request until {@link #releaseRequest}, and returns whether it had room. */
   boolean tryHoldRequest(QueryRequest.Execute request, StatementExecutor.Session session) {
-    long byteCount = (long) request.plan().length + request.parameters().length;
+    long byteCount =
+        (long) request.plan().length + request.parameters().length + request.session().length;
     if (byteCount < MIN_CHARGED_REQUEST_BYTES) {
       return true;
     }

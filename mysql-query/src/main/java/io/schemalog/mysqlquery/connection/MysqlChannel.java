@@ -72,11 +72,16 @@ public final class MysqlChannel extends ByteToMessageDecoder {
 
   /** Sends a statement whose failure leaves the session in an unknown state, and so closes it. */
   public void sendRequiredQuery(String sql) {
+    sendRequiredQuery(sql.getBytes(UTF_8), sql);
+  }
+
+  /** {@code description} stands for {@code sql} in the cause of the connection's end. */
+  public void sendRequiredQuery(byte[] sql, String description) {
     sendQuery(
         sql,
         reply -> {
           if (reply.findFailure() != null) {
-            close(new IOException(sql + " failed: " + reply.findFailure().getMessage()));
+            close(new IOException(description + " failed: " + reply.findFailure().getMessage()));
           }
         });
   }

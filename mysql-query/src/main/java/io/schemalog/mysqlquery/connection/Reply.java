@@ -2,6 +2,7 @@ package io.schemalog.mysqlquery.connection;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.StatusFlag;
@@ -33,6 +34,9 @@ public final class Reply {
 
   private @Nullable IOException failure;
   private int statusFlags;
+  private int warningCount;
+  private long insertId;
+  private byte[] report = ResultPackets.NO_BYTES;
   private int statementId;
   private @Nullable String gtid;
 
@@ -57,6 +61,23 @@ public final class Reply {
 
   public boolean isInTransaction() {
     return (statusFlags & StatusFlag.IN_TRANSACTION) != 0;
+  }
+
+  public int getWarningCount() {
+    return warningCount;
+  }
+
+  public long getInsertId() {
+    return insertId;
+  }
+
+  /** Returns the encoded {@link io.schemalog.mysql.query.SessionReport}, which is mostly empty. */
+  public byte[] getReport() {
+    return report;
+  }
+
+  public void setReport(byte[] encoded) {
+    report = encoded;
   }
 
   public int getStatementId() {
@@ -148,18 +169,23 @@ public final class Reply {
     boolean isColumnCount = packetCount == 1 && marker != Marker.OK;
     if (!isColumnCount) {
       readStatus(packet);
+      if ((statusFlags & StatusFlag.MORE_RESULTS) != 0) {
+        // The results of one CALL are one reply.
+        packetCount = 0;
+        return false;
+      }
     }
     return !isColumnCount;
   }
 
   private void readStatus(PacketReader packet) {
     packet.readLengthEncodedInteger();
-    packet.readLengthEncodedInteger();
+    insertId = packet.readLengthEncodedInteger();
     statusFlags = packet.readInt2();
+    warningCount = packet.readInt2();
     if ((statusFlags & SESSION_STATE_CHANGED) == 0) {
       return;
     }
-    packet.skip(2);
     packet.skip(packet.readLength());
     packet.readLength();
     while (packet.remaining() > 0) {

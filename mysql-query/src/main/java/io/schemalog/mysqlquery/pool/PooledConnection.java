@@ -29,6 +29,8 @@ public final class PooledConnection {
   /** Bounds the statement texts that one connection keeps in the executor's heap. */
   private static final int MAX_STATEMENT_BYTES = 256 << 10;
 
+  private static final int WARNING_MEMORY_READ_COUNT = 16;
+
   /** Receives the outcome of {@link #pinTable}. */
   public interface PinListener {
     /** {@code definition} is null, and nothing is pinned, if the table does not exist. */
@@ -46,6 +48,8 @@ public final class PooledConnection {
 
   private ConnectionSettings settings;
   private SessionSetup.Facts facts;
+  private @Nullable Runnable holder;
+  private int warningCountdown;
   private boolean isReusable = true;
   private int statementBytes;
   private long pinCount;
@@ -75,7 +79,30 @@ public final class PooledConnection {
 
   /** Returns the connection to its pool. A transaction must have been ended, or its end sent. */
   public void release() {
-    pool.release(this);
+    if (holder == null) {
+      pool.release(this);
+    } else {
+      holder.run();
+    }
+  }
+
+  public @Nullable Runnable findHolder() {
+    return holder;
+  }
+
+  /** Makes {@link #release} call {@code onRelease} instead, unless that is null. */
+  public void setHolder(@Nullable Runnable onRelease) {
+    holder = onRelease;
+  }
+
+  /** Counts a read, and returns whether one of the latest has had warnings. */
+  public boolean expectsWarnings() {
+    warningCountdown = Math.max(0, warningCountdown - 1);
+    return warningCountdown > 0;
+  }
+
+  public void onWarnings() {
+    warningCountdown = WARNING_MEMORY_READ_COUNT;
   }
 
   /** Interrupts the running statement from another connection, and then calls {@code onDone}. */

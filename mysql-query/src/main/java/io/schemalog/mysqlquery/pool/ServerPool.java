@@ -294,7 +294,10 @@ public final class ServerPool {
   private void connect(
       ConnectionSettings settings, Consumer<MysqlChannel> onOpen, Consumer<IOException> onFailure) {
     int capabilities =
-        Capability.SESSION_TRACK | (settings.countsFoundRows() ? Capability.FOUND_ROWS : 0);
+        Capability.SESSION_TRACK
+            | Capability.MULTI_RESULTS
+            | Capability.PS_MULTI_RESULTS
+            | (settings.countsFoundRows() ? Capability.FOUND_ROWS : 0);
     dialer.connect(
         address,
         settings.account(),

@@ -2,6 +2,7 @@ package io.schemalog.mysql.server;
 
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
+import io.schemalog.mysql.wire.PacketWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -37,6 +38,13 @@ public final class ResultPackets {
   public static int readErrorNumber(byte[] reply) {
     PacketReader last = readPayload(reply, findLastPacket(reply));
     return last.readInt1() == Marker.ERROR ? last.readInt2() : 0;
+  }
+
+  /** Returns the reply that consists of one packet with {@code payload}. */
+  public static byte[] frame(byte[] payload) {
+    PacketWriter packet = new PacketWriter().setSequence(1);
+    packet.beginPacket().writeBytes(payload).endPacket();
+    return packet.toByteArray();
   }
 
   public static byte[] copyLastPacket(byte[] reply) {

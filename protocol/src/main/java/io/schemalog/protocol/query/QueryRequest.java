@@ -13,6 +13,9 @@ public sealed interface QueryRequest extends QueryMessage {
   /** The transaction id of an autocommit statement. */
   long AUTOCOMMIT = 0;
 
+  /** The {@code session} of a statement that uses no state of its session. */
+  byte[] NO_SESSION = {};
+
   /** A server rolls back a transaction that has had no statement for this long. */
   Duration TRANSACTION_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
@@ -28,6 +31,7 @@ public sealed interface QueryRequest extends QueryMessage {
    * @param plan the part of the executor's payload that executions can share; opaque
    * @param parameters the rest of the payload; opaque
    * @param reservedKeys each {@link QueryResponse.TableState#reservedKey} that the write relies on
+   * @param session the state of the client's session that the statement uses; opaque
    */
   record Execute(
       long correlationId,
@@ -39,8 +43,35 @@ public sealed interface QueryRequest extends QueryMessage {
       boolean beginsTransaction,
       byte[] plan,
       byte[] parameters,
-      ShardKeyLimits reservedKeys)
+      ShardKeyLimits reservedKeys,
+      byte[] session)
       implements QueryRequest {
+    /** Creates a request with {@link #NO_SESSION}. */
+    public Execute(
+        long correlationId,
+        List<PlannedTable> tables,
+        long viewSchemaIndex,
+        ReadMode readMode,
+        @Nullable RequestId requestId,
+        long transactionId,
+        boolean beginsTransaction,
+        byte[] plan,
+        byte[] parameters,
+        ShardKeyLimits reservedKeys) {
+      this(
+          correlationId,
+          tables,
+          viewSchemaIndex,
+          readMode,
+          requestId,
+          transactionId,
+          beginsTransaction,
+          plan,
+          parameters,
+          reservedKeys,
+          NO_SESSION);
+    }
+
     /** Returns the name of the first table. */
     public String table() {
       return tables.getFirst().name();
@@ -66,6 +97,10 @@ public sealed interface QueryRequest extends QueryMessage {
       writer.writeBytes(parameters);
       writer.writeNullable(
           reservedKeys.valuesByShard().isEmpty() ? null : reservedKeys, ShardKeyLimits::encode);
+      writer.writeBoolean(session.length > 0);
+      if (session.length > 0) {
+        writer.writeBytes(session);
+      }
     }
 
     static Execute decode(ByteReader reader) {
@@ -79,7 +114,8 @@ public sealed interface QueryRequest extends QueryMessage {
           reader.readBoolean(),
           reader.readBytes(),
           reader.readBytes(),
-          reader.readBoolean() ? ShardKeyLimits.decode(reader) : ShardKeyLimits.NONE);
+          reader.readBoolean() ? ShardKeyLimits.decode(reader) : ShardKeyLimits.NONE,
+          reader.readBoolean() ? reader.readBytes() : NO_SESSION);
     }
   }
 

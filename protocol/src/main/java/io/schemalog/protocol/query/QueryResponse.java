@@ -113,17 +113,25 @@ public sealed interface QueryResponse extends QueryMessage {
    * credit, and contains the whole last packet.
    *
    * @param isTransactionOpen whether the request's transaction exists after the statement
+   * @param report the state that the statement has left for its session; opaque, and mostly empty
    */
-  record LastChunk(long correlationId, byte[] content, boolean isTransactionOpen)
+  record LastChunk(long correlationId, byte[] content, boolean isTransactionOpen, byte[] report)
       implements QueryResponse {
+    /** Creates a chunk without a report. */
+    public LastChunk(long correlationId, byte[] content, boolean isTransactionOpen) {
+      this(correlationId, content, isTransactionOpen, QueryRequest.NO_SESSION);
+    }
+
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
       writer.writeBytes(content);
       writer.writeBoolean(isTransactionOpen);
+      writer.writeBytes(report);
     }
 
     static LastChunk decode(ByteReader reader) {
-      return new LastChunk(reader.readVarLong(), reader.readBytes(), reader.readBoolean());
+      return new LastChunk(
+          reader.readVarLong(), reader.readBytes(), reader.readBoolean(), reader.readBytes());
     }
   }
 

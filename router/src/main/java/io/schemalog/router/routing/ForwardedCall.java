@@ -36,6 +36,7 @@ final class ForwardedCall extends ShardCall {
   private final ForwardedQuery query;
   private final TablePlanner planner;
   private final @Nullable Transaction transaction;
+  private final @Nullable SessionLink session;
   private final long shortCommandBytes;
   private final ForwardedQuery.Receiver receiver;
   private final byte[] payload;
@@ -61,6 +62,7 @@ final class ForwardedCall extends ShardCall {
     this.query = query;
     this.planner = planner;
     this.transaction = options.transaction();
+    this.session = options.session();
     this.shortCommandBytes = options.shortCommandBytes();
     this.receiver = receiver;
     this.payload = query.payload().encode();
@@ -74,8 +76,12 @@ final class ForwardedCall extends ShardCall {
       transaction.discardUnestablishedBranch(shard.getNumber());
       branch = transaction.findBranch(shard.getNumber());
     }
+    Transaction.Branch reservation =
+        session == null ? null : session.findReservation(shard, transaction != null);
     if (isWriteLost) {
       fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
+    } else if (reservation != null && reservation.isLost()) {
+      fail(new SqlException(SqlError.CONNECTION_ABORTED, "its Schemalog server was lost"));
     } else if (transaction != null
         && (transaction.isEnded() || (branch != null && branch.isLost()))) {
       fail(RoutingErrors.createExecutorLost(shard.getNumber(), "The transaction was rolled back"));
@@ -84,7 +90,8 @@ final class ForwardedCall extends ShardCall {
     } else if (interrupted) {
       fail(Refusals.createInterrupted());
     } else if (getTickCount() >= nextAttemptTick) {
-      ServerLink link = branch != null ? branch.link : shard.chooseExecutor(triedMembers);
+      Transaction.Branch owner = branch != null ? branch : reservation;
+      ServerLink link = owner != null ? owner.link : shard.chooseExecutor(triedMembers);
       if (link == null) {
         // The next tick starts over with all of them.
         triedMembers = 0;
@@ -97,6 +104,10 @@ final class ForwardedCall extends ShardCall {
   private void send(ServerLink link, Transaction.@Nullable Branch branch) {
     try {
       List<PlannedTable> tables = planner.planTables(readsReplica);
+      byte[] sessionState =
+          session == null
+              ? QueryRequest.NO_SESSION
+              : session.encodeRequest(shard, link, transaction != null);
       long transactionId = QueryRequest.AUTOCOMMIT;
       if (transaction != null) {
         link.extendKeepAlive();
@@ -113,7 +124,8 @@ final class ForwardedCall extends ShardCall {
               /* beginsTransaction= */ transaction != null && branch == null,
               query.settings(),
               payload,
-              ShardKeyLimits.NONE));
+              ShardKeyLimits.NONE,
+              sessionState));
     } catch (SqlException e) {
       fail(e);
     } catch (IllegalArgumentException e) {
@@ -138,6 +150,9 @@ final class ForwardedCall extends ShardCall {
                   shard.getNumber(), "The transaction was rolled back"));
       case QueryResponse.LastChunk last -> {
         updateTransaction(source, last);
+        if (session != null && last.report().length > 0) {
+          session.onReport(shard, last.report());
+        }
         cancel();
         receiver.onLastChunk(last.content());
       }
@@ -148,7 +163,10 @@ final class ForwardedCall extends ShardCall {
                 SqlError.NO_PRIMARY,
                 "Shard %d could not run the statement within query_timeout: %s"
                     .formatted(shard.getNumber(), reason));
-        if (hasEstablishedBranch()) {
+        if (hasReservation()) {
+          // Only this server has the session's state.
+          fail(obstacle);
+        } else if (hasEstablishedBranch()) {
           fail(
               new SqlException(
                   SqlError.NO_PRIMARY,
@@ -171,6 +189,7 @@ final class ForwardedCall extends ShardCall {
   private boolean endsTransactionUnexpectedly(QueryResponse.LastChunk last) {
     return !last.isTransactionOpen()
         && hasEstablishedBranch()
+        && !isDirect()
         && (hasChunks || !ROLLBACK_ERRORS.contains(ResultPackets.readErrorNumber(last.content())));
   }
 
@@ -240,6 +259,7 @@ final class ForwardedCall extends ShardCall {
         && !isAutocommitWrite()
         && !hasChunks
         && !hasEstablishedBranch()
+        && !hasReservation()
         && shard.chooseExecutor(current.getMemberBit()) != null;
   }
 
@@ -275,7 +295,15 @@ final class ForwardedCall extends ShardCall {
   }
 
   private boolean isAutocommitWrite() {
-    return transaction == null && query.payload().kind().isWrite();
+    return (transaction == null && query.payload().kind().isWrite()) || isDirect();
+  }
+
+  private boolean isDirect() {
+    return session != null && session.isDirect();
+  }
+
+  private boolean hasReservation() {
+    return session != null && session.findReservation(shard, transaction != null) != null;
   }
 
   private boolean hasEstablishedBranch() {

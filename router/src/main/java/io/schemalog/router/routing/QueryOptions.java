@@ -9,9 +9,19 @@ import org.jspecify.annotations.Nullable;
  * @param countFoundRows whether UPDATE reports the rows it matched rather than those it changed
  * @param shortCommandBytes the memory that a short statement holds until its reply; 0 for a long
  *     one
+ * @param session null on stand-ins, and for a statement that is no part of a session
  */
 public record QueryOptions(
     Target target,
     @Nullable Transaction transaction,
     boolean countFoundRows,
-    long shortCommandBytes) {}
+    long shortCommandBytes,
+    @Nullable SessionLink session) {
+  public QueryOptions(
+      Target target,
+      @Nullable Transaction transaction,
+      boolean countFoundRows,
+      long shortCommandBytes) {
+    this(target, transaction, countFoundRows, shortCommandBytes, null);
+  }
+}
