@@ -7,4 +7,8 @@ public final class LaunchException extends RuntimeException {
   public LaunchException(String message) {
     super(message);
   }
+
+  public LaunchException(String message, Throwable cause) {
+    super(message, cause);
+  }
 }

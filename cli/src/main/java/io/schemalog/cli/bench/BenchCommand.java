@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
     footer =
         "%nExample:%n  schemalog bench prepare%n  schemalog bench run --rate 10000 --duration 1m",
     subcommands = {
+      FleetCommand.class,
       PrepareCommand.class,
       RunCommand.class,
       ConsumeCommand.class,

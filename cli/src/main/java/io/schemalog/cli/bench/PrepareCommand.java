@@ -47,7 +47,7 @@ final class PrepareCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--sessions must be at least 1");
     }
     ClusterDirectory directory = cluster.open();
-    Dataset dataset = new Dataset(directory.config().shardCount(), tableCount, rowsPerShard);
+    Dataset dataset = Dataset.create(directory.config(), tableCount, rowsPerShard);
     List<Integer> shards =
         IntStream.range(0, dataset.getShardCount())
             .filter(shard -> shard % share.getCount() == share.getIndex())
@@ -55,7 +55,7 @@ final class PrepareCommand implements Callable<Integer> {
             .toList();
     long startNanos = System.nanoTime();
     try (IoThread loop = new IoThread("loader")) {
-      DatasetLoader loader = new DatasetLoader(loop, share.getRouters(directory), dataset);
+      DatasetLoader loader = new DatasetLoader(loop, share.getTarget(directory, loop), dataset);
       Runnable printProgress =
           () ->
               System.err.println(

@@ -1,17 +1,17 @@
 package io.schemalog.cli.bench;
 
 import io.schemalog.cli.ClusterOption;
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.dataset.DatasetLoader;
 import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.LoadGenerator;
 import io.schemalog.workload.load.LoadSettings;
+import io.schemalog.workload.load.TableRange;
 import io.schemalog.workload.load.Workload;
+import io.schemalog.workload.route.LoadTarget;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -85,6 +85,14 @@ final class RunCommand implements Callable<Integer> {
   private boolean skipPrepare;
 
   @Option(
+      names = "--table-range",
+      arity = "2",
+      paramLabel = "INDEX",
+      description =
+          "Uses and audits only the tables from the first index to the second (default: all).")
+  private int @Nullable [] tableIndexes;
+
+  @Option(
       names = "--changing-tables",
       paramLabel = "N",
       description = "How many of the busiest tables are reported as changing (default: 10).")
@@ -113,7 +121,7 @@ final class RunCommand implements Callable<Integer> {
     }
     measurement.checkOutput();
     ClusterDirectory directory = cluster.open();
-    List<MysqlEndpoint> routers = share.getRouters(directory);
+
     LoadSettings settings =
         new LoadSettings(
             workload,
@@ -121,19 +129,16 @@ final class RunCommand implements Callable<Integer> {
             threadCount,
             new ClientSettings(
                 connectionCount, poolSize, poolTimeout, !skipOverloadRetry, !skipPrepare),
+            tableIndexes == null
+                ? TableRange.ALL
+                : new TableRange(tableIndexes[0], tableIndexes[1]),
             changingTableCount,
             0,
             share.getIndex(),
             share.getCount(),
             seed);
     try (IoThread loop = new IoThread("progress");
-        LoadGenerator generator =
-            new LoadGenerator(
-                routers,
-                DatasetLoader.readDataset(
-                    loop, routers.getFirst(), directory.config().shardCount()),
-                settings,
-                _ -> {})) {
+        LoadGenerator generator = createGenerator(directory, loop, settings)) {
       generator.setSurgeFactor(surgeFactor);
       if (!skipAudit) {
         generator.beginAudit();
@@ -154,5 +159,12 @@ final class RunCommand implements Callable<Integer> {
       loop.getNettyLoop().scheduleAtFixedRate(printProgress, 10, 10, TimeUnit.SECONDS);
       return measurement.publish(generator.awaitMeasurements());
     }
+  }
+
+  private LoadGenerator createGenerator(
+      ClusterDirectory directory, IoThread loop, LoadSettings settings) {
+    LoadTarget target = share.getTarget(directory, loop);
+    return new LoadGenerator(
+        target, DatasetLoader.readDataset(loop, target, directory.config()), settings, _ -> {});
   }
 }

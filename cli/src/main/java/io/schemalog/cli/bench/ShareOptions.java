@@ -1,14 +1,18 @@
 package io.schemalog.cli.bench;
 
 import io.schemalog.client.MysqlEndpoint;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.workload.route.LoadTarget;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that divide one job between processes on several machines. */
+/** The options that say where a job sends its statements, and divide it between processes. */
 final class ShareOptions {
   private static final Pattern SHARE = Pattern.compile("(\\d{1,6})/(\\d{1,6})");
 
@@ -25,6 +29,24 @@ final class ShareOptions {
       description = "The routers to use (default: all).")
   private List<NodeName> routers = List.of();
 
+  @Option(
+      names = "--direct",
+      description = "Sends each statement to its MySQL server instead of a router, for comparison.")
+  private boolean isDirect;
+
+  @Option(
+      names = "--port-offset",
+      paramLabel = "N",
+      description = "With --direct, adds N to each server's port, to reach a TCP proxy before it.")
+  private int portOffset;
+
+  @Option(
+      names = "--proxy",
+      paramLabel = "HOST:PORT",
+      description =
+          "Sends the load to another sharding proxy of the MySQL servers, for comparison.")
+  private @Nullable String proxy;
+
   int getIndex() {
     return parseShare(1);
   }
@@ -33,7 +55,18 @@ final class ShareOptions {
     return parseShare(2);
   }
 
-  List<MysqlEndpoint> getRouters(ClusterDirectory cluster) {
+  LoadTarget getTarget(ClusterDirectory cluster, IoThread loop) {
+    if (isDirect ? proxy != null : portOffset != 0) {
+      throw new IllegalArgumentException("--port-offset needs --direct, which excludes --proxy");
+    }
+    LoadTarget target = LoadTarget.ofRouters(cluster, getRouters(cluster));
+    if (isDirect || proxy != null) {
+      target = target.bypassRouters(cluster, loop, portOffset);
+    }
+    return proxy == null ? target : target.useProxy(cluster, Address.parse(proxy));
+  }
+
+  private List<MysqlEndpoint> getRouters(ClusterDirectory cluster) {
     if (routers.stream().anyMatch(NodeName::isServer)) {
       throw new IllegalArgumentException("--routers " + routers + " names a server");
     }

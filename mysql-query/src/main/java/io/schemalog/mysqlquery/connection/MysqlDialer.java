@@ -91,25 +91,25 @@ public final class MysqlDialer {
       Address address, InetSocketAddress resolved, @Nullable String account) {
     try {
       Access access = accessReader.readAccess(account);
-      return new Preparation(access, createTlsContext(address, access), resolved);
+      return new Preparation(
+          access, createTlsContext(address, access.authority, access.sslMode), resolved);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  private static @Nullable SslContext createTlsContext(Address address, Access access)
-      throws IOException {
+  /** Returns null if a connection to {@code address} needs no TLS. */
+  public static @Nullable SslContext createTlsContext(
+      Address address, @Nullable String authority, MysqlSslMode sslMode) throws IOException {
     SslContextBuilder builder =
         SslContextBuilder.forClient()
             .endpointIdentificationAlgorithm(
-                access.sslMode == MysqlSslMode.VERIFY_IDENTITY ? "HTTPS" : null);
-    if (access.sslMode == MysqlSslMode.REQUIRED) {
+                sslMode == MysqlSslMode.VERIFY_IDENTITY ? "HTTPS" : null);
+    if (sslMode == MysqlSslMode.REQUIRED) {
       return builder.trustManager(InsecureTrustManagerFactory.INSTANCE).build();
     }
-    if (access.authority != null) {
-      return builder
-          .trustManager(new ByteArrayInputStream(access.authority.getBytes(UTF_8)))
-          .build();
+    if (authority != null) {
+      return builder.trustManager(new ByteArrayInputStream(authority.getBytes(UTF_8))).build();
     }
     if (!address.isLoopback()) {
       throw new IOException("its certificate cannot be verified without a ca_file");

@@ -1,7 +1,10 @@
 package io.schemalog.workload.dataset;
 
 import io.schemalog.catalog.ColumnType;
-import io.schemalog.catalog.row.ShardHash;
+import io.schemalog.catalog.placement.PlacementRule;
+import io.schemalog.catalog.placement.ShardFunction;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.MysqlSources;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,20 +16,28 @@ import java.util.stream.IntStream;
  * the skew over keys. Immutable.
  */
 public final class Dataset {
+  private static final ShardFunction STAND_IN_FUNCTION = new ShardFunction.Hash(null);
   private final int shardCount;
+  private final ShardFunction function;
   private final int rowsPerShard;
   private final List<Table> tables;
   private final int[] firstRowOffsets;
   private final long[][] idsByShard;
 
-  /** Each table has at least one row on each shard, and {@code rowsPerShard} is approximate. */
+  /** Creates a dataset that is placed as on stand-ins. */
   public Dataset(int shardCount, int tableCount, int rowsPerShard) {
+    this(shardCount, STAND_IN_FUNCTION, tableCount, rowsPerShard);
+  }
+
+  /** Each table has at least one row on each shard, and {@code rowsPerShard} is approximate. */
+  private Dataset(int shardCount, ShardFunction function, int tableCount, int rowsPerShard) {
     if (tableCount < 1 || rowsPerShard < tableCount || (long) shardCount * rowsPerShard > 1 << 30) {
       throw new IllegalArgumentException(
           "expected 1 <= tables <= rows per shard and at most 2^30 rows in all, got %d tables and %d rows on each of %d shards"
               .formatted(tableCount, rowsPerShard, shardCount));
     }
     this.shardCount = shardCount;
+    this.function = function;
     this.rowsPerShard = rowsPerShard;
     this.tables = IntStream.range(0, tableCount).mapToObj(Table::ofIndex).toList();
     double totalWeight =
@@ -38,6 +49,25 @@ public final class Dataset {
           firstRowOffsets[table] + (int) Math.max(1, Math.round(share * rowsPerShard));
     }
     idsByShard = findLowestIds(getRowCount(0));
+  }
+
+  /** Creates a dataset whose rows are placed by the rules of {@code config}. */
+  public static Dataset create(ClusterConfig config, int tableCount, int rowsPerShard) {
+    MysqlSources mysql = config.findMysql();
+    if (mysql == null || config.shardCount() == 1) {
+      return new Dataset(config.shardCount(), tableCount, rowsPerShard);
+    }
+    PlacementRule rule = mysql.placement().findRule(DatasetLoader.PARAMETER_TABLE);
+    if (rule instanceof PlacementRule.ByColumn(String column, ShardFunction function)
+        && column.equals(DatasetColumn.ID.getName())
+        && (function.equals(STAND_IN_FUNCTION) || function instanceof ShardFunction.Modulo)
+        && IntStream.range(0, tableCount)
+            .allMatch(
+                index -> rule.equals(mysql.placement().findRule(Table.ofIndex(index).name())))) {
+      return new Dataset(config.shardCount(), function, tableCount, rowsPerShard);
+    }
+    throw new IllegalArgumentException(
+        "the benchmark's tables need one placement rule with 'column: id' and the function modulo or hash, such as {tables: [\"*\"], column: id, function: modulo}");
   }
 
   public int getShardCount() {
@@ -76,7 +106,7 @@ public final class Dataset {
   }
 
   public int findShard(long id) {
-    return ShardHash.computeShard(id, ColumnType.BIGINT, shardCount);
+    return function.computeShard(id, ColumnType.BIGINT, shardCount);
   }
 
   private long[][] findLowestIds(int idCount) {

@@ -1,11 +1,13 @@
 package io.schemalog.workload.dataset;
 
 import io.schemalog.client.BlockingSession;
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.ParallelTasks;
 import io.schemalog.client.StatementException;
-import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.workload.route.LoadTarget;
+import io.schemalog.workload.route.Route;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,36 +22,44 @@ public final class DatasetLoader {
   /** Holds one row on each completely loaded shard, with the dataset's parameters. */
   public static final String PARAMETER_TABLE = "bench_dataset";
 
+  public static final String CREATE_PARAMETER_TABLE =
+      "CREATE TABLE IF NOT EXISTS "
+          + PARAMETER_TABLE
+          + " (id BIGINT PRIMARY KEY, table_count INT NOT NULL, rows_per_shard INT NOT NULL)";
+
   private static final int ROWS_PER_INSERT = 100;
   private static final int DUPLICATE_KEY_ERROR = 1062;
 
   private final IoThread loop;
-  private final List<MysqlEndpoint> routers;
+  private final LoadTarget target;
   private final Dataset dataset;
   private final AtomicLong loadedTableCount = new AtomicLong();
 
-  public DatasetLoader(IoThread loop, List<MysqlEndpoint> routers, Dataset dataset) {
+  public DatasetLoader(IoThread loop, LoadTarget target, Dataset dataset) {
     this.loop = loop;
-    this.routers = routers;
+    this.target = target;
     this.dataset = dataset;
   }
 
   /** Returns the dataset that was loaded into the cluster. */
-  public static Dataset readDataset(IoThread loop, MysqlEndpoint router, int shardCount) {
-    try (BlockingSession session = new BlockingSession(loop, router, ClusterDirectory.DATABASE)) {
-      List<List<String>> rows =
-          session.executeIdempotent("SHOW TABLES").contains(List.of(PARAMETER_TABLE))
-              ? session.executeIdempotent(
-                  "SELECT table_count, rows_per_shard FROM " + PARAMETER_TABLE)
-              : List.of();
-      if (rows.size() != shardCount || Set.copyOf(rows).size() != 1) {
-        throw new IllegalArgumentException(
-            "%d of %d shards are loaded, with %d different datasets; run `schemalog bench prepare`"
-                .formatted(rows.size(), shardCount, Set.copyOf(rows).size()));
+  public static Dataset readDataset(IoThread loop, LoadTarget target, ClusterConfig config) {
+    List<List<String>> rows = new ArrayList<>();
+    for (Route route : target.auditRoutes()) {
+      try (BlockingSession session = route.openSession(loop, 0)) {
+        if (session.executeIdempotent("SHOW TABLES").contains(List.of(PARAMETER_TABLE))) {
+          rows.addAll(
+              session.executeIdempotent(
+                  "SELECT table_count, rows_per_shard FROM " + PARAMETER_TABLE));
+        }
       }
-      List<String> row = rows.getFirst();
-      return new Dataset(shardCount, Integer.parseInt(row.get(0)), Integer.parseInt(row.get(1)));
     }
+    if (rows.size() != config.shardCount() || Set.copyOf(rows).size() != 1) {
+      throw new IllegalArgumentException(
+          "%d of %d shards are loaded, with %d different datasets; run `schemalog bench prepare`"
+              .formatted(rows.size(), config.shardCount(), Set.copyOf(rows).size()));
+    }
+    List<String> row = rows.getFirst();
+    return Dataset.create(config, Integer.parseInt(row.get(0)), Integer.parseInt(row.get(1)));
   }
 
   /** Returns how many (table, shard) pairs are loaded. Thread-safe. */
@@ -78,10 +88,9 @@ public final class DatasetLoader {
       AtomicInteger nextTable = new AtomicInteger();
       ParallelTasks.runInParallel(
           sessionCount, index -> loadTables(shard, index, nextTable, existingTables));
-      session.executeIdempotent(
-          "CREATE TABLE IF NOT EXISTS "
-              + PARAMETER_TABLE
-              + " (id BIGINT PRIMARY KEY, table_count INT NOT NULL, rows_per_shard INT NOT NULL)");
+      if (!existingTables.contains(List.of(PARAMETER_TABLE))) {
+        session.executeIdempotent(CREATE_PARAMETER_TABLE);
+      }
       insertIfAbsent(
           session,
           "INSERT INTO %s VALUES (%d, %d, %d)"
@@ -109,10 +118,7 @@ public final class DatasetLoader {
   }
 
   private BlockingSession openSession(int shard, int sessionIndex) {
-    return new BlockingSession(
-        loop,
-        routers.get((shard + sessionIndex) % routers.size()),
-        ClusterDirectory.DATABASE + ":" + shard);
+    return target.shardRoutes().get(shard).openSession(loop, shard + sessionIndex);
   }
 
   /**

@@ -2,7 +2,6 @@ package io.schemalog.workload.faults;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.client.BlockingSession;
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -26,12 +25,14 @@ import io.schemalog.workload.load.ClientSettings;
 import io.schemalog.workload.load.LoadGenerator;
 import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.SellerNames;
+import io.schemalog.workload.load.TableRange;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.Metric;
 import io.schemalog.workload.result.Report;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
+import io.schemalog.workload.route.LoadTarget;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -57,7 +58,7 @@ public final class CheckedRun implements AutoCloseable {
   private final NettyEventLoop loop;
   private final ControlClient control;
   private final RolloutClient rollouts;
-  private final List<MysqlEndpoint> routers;
+  private final LoadTarget target;
   private final Dataset dataset;
   private final DatasetLoader loader;
   private final LoadSettings settings;
@@ -73,8 +74,8 @@ public final class CheckedRun implements AutoCloseable {
     loop = NettyEventLoop.start(cluster, Credential.ADMIN, "checked-run");
     control = new ControlClient(loop);
     rollouts = new RolloutClient(loop, cluster.config());
-    routers = MysqlEndpoint.ofAllRouters(cluster);
-    dataset = new Dataset(cluster.config().shardCount(), TABLE_COUNT, ROWS_PER_SHARD);
+    target = LoadTarget.ofAllRouters(cluster);
+    dataset = Dataset.create(cluster.config(), TABLE_COUNT, ROWS_PER_SHARD);
     if (!control
         .callPrimary(0, new ControlRequest.ListTables(), ControlResponse.Tables.class)
         .tables()
@@ -82,7 +83,7 @@ public final class CheckedRun implements AutoCloseable {
       throw new IllegalStateException(
           "the history is checked from its start, so the cluster must have no tables");
     }
-    loader = new DatasetLoader(loop.getThread(), routers, dataset);
+    loader = new DatasetLoader(loop.getThread(), target, dataset);
     loader.loadShards(IntStream.range(0, dataset.getShardCount()).boxed().toList(), 2);
     settings =
         new LoadSettings(
@@ -90,12 +91,13 @@ public final class CheckedRun implements AutoCloseable {
             requestsPerSecond,
             1,
             ClientSettings.createCapped(CONNECTION_COUNT),
+            TableRange.ALL,
             CHANGING_TABLE_COUNT,
             1,
             0,
             1,
             seed);
-    generator = new LoadGenerator(routers, dataset, settings, history::addOperation);
+    generator = new LoadGenerator(target, dataset, settings, history::addOperation);
     generator.beginAudit();
     startPositions = new FinalStateReader(this).readPositions();
     generator.pollViews(VIEW_POLL_INTERVAL, history::addViewSample);
@@ -210,10 +212,7 @@ public final class CheckedRun implements AutoCloseable {
   }
 
   BlockingSession openSession(int routerIndex, int shard) {
-    return new BlockingSession(
-        loop.getThread(),
-        routers.get(routerIndex % routers.size()),
-        ClusterDirectory.DATABASE + ":" + shard);
+    return target.shardRoutes().get(shard).openSession(loop.getThread(), routerIndex);
   }
 
   History getHistory() {

@@ -3,6 +3,7 @@ package io.schemalog.workload.load;
 import io.schemalog.client.MysqlConnection;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.protocol.transport.IoThread;
+import io.schemalog.workload.route.Route;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -34,16 +35,11 @@ final class ConnectionPool {
   private boolean dispatching;
   private boolean closed;
 
-  ConnectionPool(
-      IoThread loop,
-      List<MysqlEndpoint> routers,
-      int firstRouterIndex,
-      String database,
-      RequestTracker tracker) {
+  ConnectionPool(IoThread loop, Route route, int firstRouterIndex, RequestTracker tracker) {
     this.loop = loop;
-    this.routers = routers;
+    this.routers = route.endpoints();
     this.firstRouterIndex = firstRouterIndex;
-    this.database = database;
+    this.database = route.database();
     this.tracker = tracker;
     this.idleSessions = routers.stream().map(_ -> new ArrayDeque<LoadSession>()).toList();
   }

@@ -1,9 +1,8 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.result.Violations;
-import java.util.List;
+import io.schemalog.workload.route.LoadTarget;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
@@ -12,7 +11,7 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  * @param committedRevisions for each row index, a revision that is known to be committed
  */
 record LoadContext(
-    List<MysqlEndpoint> routers,
+    LoadTarget target,
     Dataset dataset,
     LoadSettings settings,
     AtomicIntegerArray committedRevisions,

@@ -1,6 +1,5 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.StatementException;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.dataset.Dataset;
@@ -9,6 +8,7 @@ import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.Metric;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
+import io.schemalog.workload.route.LoadTarget;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final LongAdder completedCount = new LongAdder();
   private final LoadSettings settings;
   private final Dataset dataset;
-  private final List<MysqlEndpoint> routers;
+  private final LoadTarget target;
   private final List<GeneratorThread> threads = new ArrayList<>();
   private final List<ViewPoller> pollers = new ArrayList<>();
   private final ShardTimeline timeline;
@@ -45,19 +45,20 @@ public final class LoadGenerator implements AutoCloseable {
 
   /** {@code listener} is called on the generator's threads and must not block. */
   public LoadGenerator(
-      List<MysqlEndpoint> routers,
+      LoadTarget target,
       Dataset dataset,
       LoadSettings settings,
       Consumer<CompletedOperation> listener) {
     this.settings = settings;
-    this.routers = routers;
+    this.target = target;
     this.dataset = dataset;
     this.timeline =
-        new ShardTimeline(routers, dataset.getShardCount(), measurements.getViolations());
+        new ShardTimeline(
+            target.routers().endpoints(), dataset.getShardCount(), measurements.getViolations());
     this.sellerNames = new SellerNames(settings.changingTableCount());
     LoadContext context =
         new LoadContext(
-            routers,
+            target,
             dataset,
             settings,
             new AtomicIntegerArray(dataset.getTotalRowCount()),
@@ -77,19 +78,23 @@ public final class LoadGenerator implements AutoCloseable {
   public void beginAudit() {
     List<Table> auditedTables =
         dataset.getTables().stream()
-            .limit(dataset.getTables().size() - settings.readOnlyTableCount())
+            .skip(settings.tables().first())
+            .limit(
+                settings
+                    .tables()
+                    .countTables(dataset.getTables().size() - settings.readOnlyTableCount()))
             .filter(table -> table.index() % settings.generatorCount() == settings.generatorIndex())
             .toList();
-    audit = new TableAudit(controlLoop, routers, auditedTables);
+    audit = new TableAudit(controlLoop, target.auditRoutes(), auditedTables);
   }
 
   /** Polls each router's view until the run ends. {@code listener} is called on several threads. */
   public void pollViews(Duration interval, Consumer<ShardViewSample> listener) {
-    for (int index = 0; index < routers.size(); index++) {
+    for (int index = 0; index < target.routers().endpoints().size(); index++) {
       pollers.add(
           new ViewPoller(
               controlLoop,
-              routers.get(index),
+              target.routers().endpoints().get(index),
               index,
               interval,
               listener.andThen(timeline::addSample)));

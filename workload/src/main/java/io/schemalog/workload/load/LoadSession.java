@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs one attempt of an operation at a time on one connection. Owned by one generator thread. */
 final class LoadSession implements ResponseHandler {
-  /**
-   * Statements on the busiest tables are prepared and the others are text. With 5,000 tables that
-   * is about half of the traffic each, and at most 8 statements per such table and connection.
-   */
-  private static final int PREPARED_TABLE_COUNT = 64;
-
   private enum Step {
     STATEMENT,
     BEGIN,
@@ -152,11 +146,8 @@ final class LoadSession implements ResponseHandler {
     return finished;
   }
 
-  /** One request in seven on a prepared table is sent as text, so a small dataset has both. */
   private void send(Operation current, SqlTemplate template, long[] values) {
-    if (tracker.preparesStatements()
-        && current.table.index() < PREPARED_TABLE_COUNT
-        && current.intendedNanos % 7 != 0) {
+    if (tracker.preparesStatements(current)) {
       connection.sendPrepared(template, values, this);
     } else {
       connection.sendText(template, values, this);

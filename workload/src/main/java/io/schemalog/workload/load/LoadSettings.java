@@ -4,6 +4,7 @@ package io.schemalog.workload.load;
  * The parameters of one generator process.
  *
  * @param requestsPerSecond this process's mean arrival rate
+ * @param tables those that get requests and are audited
  * @param changingTableCount how many of the busiest tables are reported as changing
  * @param readOnlyTableCount how many of the least busy tables get no writes, so that they can be
  *     swapped with their shadow tables
@@ -14,6 +15,7 @@ public record LoadSettings(
     double requestsPerSecond,
     int threadCount,
     ClientSettings clients,
+    TableRange tables,
     int changingTableCount,
     int readOnlyTableCount,
     int generatorIndex,

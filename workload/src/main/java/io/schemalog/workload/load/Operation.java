@@ -23,6 +23,12 @@ final class Operation {
   final int[] minRevisions;
 
   @Nullable ConnectionPool pool;
+
+  /** The multi-shard read of which this is a {@link #createPart part}. */
+  @Nullable Operation parent;
+
+  int unfinishedPartCount;
+  boolean hasFailedPart;
   long intendedNanos;
 
   /** When the wait for the next attempt's connection began. */
@@ -48,6 +54,23 @@ final class Operation {
     this.rowIndexes = rowIndexes;
     this.onReplica = onReplica;
     this.minRevisions = new int[ids.length];
+  }
+
+  /** Returns the read of one key of this multi-shard read, which is on {@code keyShard}. */
+  Operation createPart(int key, int keyShard) {
+    Operation part =
+        new Operation(
+            kind.selectsAllColumns()
+                ? OperationKind.READ_ALL_COLUMNS
+                : OperationKind.READ_NAMED_COLUMNS,
+            table,
+            keyShard,
+            new long[] {ids[key]},
+            new int[] {rowIndexes[key]},
+            onReplica);
+    part.parent = this;
+    part.intendedNanos = intendedNanos;
+    return part;
   }
 
   CompletedOperation toCompleted(RequestOutcome outcome, long completedNanos) {

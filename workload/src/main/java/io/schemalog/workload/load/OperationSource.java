@@ -21,6 +21,8 @@ final class OperationSource {
 
   private final Dataset dataset;
   private final Workload workload;
+  private final int firstTable;
+  private final int tableCount;
   private final int writableTableCount;
   private final SplittableRandom random;
   private final ZipfDistribution zipf;
@@ -32,7 +34,10 @@ final class OperationSource {
   OperationSource(Dataset dataset, LoadSettings settings, SplittableRandom random) {
     this.dataset = dataset;
     this.workload = settings.workload();
-    this.writableTableCount = dataset.getTables().size() - settings.readOnlyTableCount();
+    this.firstTable = settings.tables().first();
+    this.tableCount = settings.tables().countTables(dataset.getTables().size());
+    this.writableTableCount =
+        settings.tables().countTables(dataset.getTables().size() - settings.readOnlyTableCount());
     this.random = random;
     this.zipf = new ZipfDistribution(Math.max(dataset.getTables().size(), dataset.getRowCount(0)));
     this.meanIntervalNanos = 1e9 * settings.threadCount() / settings.requestsPerSecond();
@@ -47,15 +52,19 @@ final class OperationSource {
     if (workload == Workload.SCANS) {
       int shard = random.nextInt(dataset.getShardCount());
       return createPointOperation(
-          OperationKind.SCAN, 0, shard, random.nextInt(dataset.getRowCount(0)), false);
+          OperationKind.SCAN,
+          firstTable,
+          shard,
+          random.nextInt(dataset.getRowCount(firstTable)),
+          false);
     } else if (workload == Workload.LOCKED_ROW) {
       return createPointOperation(
-          OperationKind.TRANSACTION, 0, 0, dataset.getRowCount(0) - 1, false);
+          OperationKind.TRANSACTION, firstTable, 0, dataset.getRowCount(firstTable) - 1, false);
     } else if (isBurst(elapsedNanos) && random.nextBoolean()) {
       OperationKind kind =
           random.nextBoolean() ? OperationKind.UPDATE : OperationKind.READ_ALL_COLUMNS;
       return createPointOperation(
-          kind, 0, random.nextInt(HOT_ROW_COUNT) % dataset.getShardCount(), 0, false);
+          kind, firstTable, random.nextInt(HOT_ROW_COUNT) % dataset.getShardCount(), 0, false);
     }
     double point = random.nextDouble();
     if (point < workload.autocommitWriteShare) {
@@ -85,10 +94,12 @@ final class OperationSource {
   }
 
   private Operation drawPointOperation(OperationKind kind) {
-    int table =
-        zipf.sample(random, kind.isWrite() ? writableTableCount : dataset.getTables().size());
+    int table = firstTable + zipf.sample(random, kind.isWrite() ? writableTableCount : tableCount);
     int shard = workload == Workload.HOT_SHARD ? 0 : random.nextInt(dataset.getShardCount());
-    boolean onReplica = !kind.isWrite() && random.nextDouble() < REPLICA_SHARE_OF_READS;
+    boolean onReplica =
+        !kind.isWrite()
+            && workload != Workload.POINT_SELECTS
+            && random.nextDouble() < REPLICA_SHARE_OF_READS;
     return createPointOperation(
         kind, table, shard, zipf.sample(random, dataset.getRowCount(table)), onReplica);
   }
@@ -101,7 +112,7 @@ final class OperationSource {
   }
 
   private Operation drawMultiShardRead() {
-    int table = zipf.sample(random, writableTableCount);
+    int table = firstTable + zipf.sample(random, writableTableCount);
     int firstShard = random.nextInt(dataset.getShardCount());
     long[] ids = new long[Math.min(MULTI_SHARD_KEY_COUNT, dataset.getShardCount())];
     int[] rowIndexes = new int[ids.length];
@@ -130,7 +141,7 @@ final class OperationSource {
     do {
       id = nextInsertedId++;
     } while (workload == Workload.HOT_SHARD && dataset.findShard(id) != 0);
-    Table table = dataset.getTables().get(zipf.sample(random, writableTableCount));
+    Table table = dataset.getTables().get(firstTable + zipf.sample(random, writableTableCount));
     int[] rowIndexes = {Operation.NO_ROW_INDEX};
     return new Operation(
         OperationKind.INSERT, table, dataset.findShard(id), new long[] {id}, rowIndexes, false);

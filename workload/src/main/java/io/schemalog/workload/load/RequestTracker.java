@@ -36,6 +36,12 @@ final class RequestTracker {
   /** An attempt without an answer is abandoned this long after the intended send time. */
   static final Duration ANSWER_TIMEOUT = Duration.ofSeconds(12);
 
+  /**
+   * Statements on the busiest tables are prepared and the others are text. With 5,000 tables that
+   * is about half of the traffic each, and at most 8 statements per such table and connection.
+   */
+  private static final int PREPARED_TABLE_COUNT = 64;
+
   private static final int MAX_BACKOFF_EXPONENT = 6;
   private static final long LOCK_HOLD_MILLIS = 2;
 
@@ -128,8 +134,13 @@ final class RequestTracker {
     applications.enforceTimeouts(System.nanoTime());
   }
 
-  boolean preparesStatements() {
-    return clients.prepareStatements();
+  /** Returns whether the statements of {@code operation} are prepared. */
+  boolean preparesStatements(Operation operation) {
+    // One request in seven on a prepared table is sent as text, so a small dataset has both.
+    return clients.prepareStatements()
+        && (workload == Workload.POINT_SELECTS
+            || (operation.table.index() < PREPARED_TABLE_COUNT
+                && operation.intendedNanos % 7 != 0));
   }
 
   /** Runs a transaction's next statement, after the application's own work if it has any. */
@@ -169,6 +180,13 @@ final class RequestTracker {
   }
 
   void submit(Operation operation) {
+    if (applications.routesByShard() && operation.kind.isMultiShard()) {
+      operation.unfinishedPartCount = operation.ids.length;
+      for (int key = 0; key < operation.ids.length; key++) {
+        submit(operation.createPart(key, dataset.findShard(operation.ids[key])));
+      }
+      return;
+    }
     unfinishedCount++;
     operation.queuedNanos = operation.intendedNanos;
     operation.pool = applications.drawPool(operation);
@@ -227,7 +245,7 @@ final class RequestTracker {
     } else if (outcome == RequestOutcome.SUCCEEDED && operation.kind == OperationKind.INSERT) {
       source.onInsertAcknowledged(operation);
     }
-    listener.accept(operation.toCompleted(outcome, System.nanoTime()));
+    reportOutcome(operation, outcome);
     unfinishedCount--;
     int queueIndex = getAdmissionQueueIndex(operation);
     Operation next = admissionQueues.get(queueIndex).poll();
@@ -235,6 +253,19 @@ final class RequestTracker {
       admittedCounts[queueIndex]--;
     } else {
       submitToPool(next);
+    }
+  }
+
+  private void reportOutcome(Operation operation, RequestOutcome outcome) {
+    Operation parent = operation.parent;
+    if (parent == null) {
+      listener.accept(operation.toCompleted(outcome, System.nanoTime()));
+      return;
+    }
+    parent.hasFailedPart |= outcome != RequestOutcome.SUCCEEDED;
+    if (--parent.unfinishedPartCount == 0) {
+      reportOutcome(
+          parent, parent.hasFailedPart ? RequestOutcome.FAILED : RequestOutcome.SUCCEEDED);
     }
   }
 

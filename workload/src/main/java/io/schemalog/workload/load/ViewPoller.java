@@ -3,7 +3,6 @@ package io.schemalog.workload.load;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.MysqlEndpoint;
 import io.schemalog.client.StatementException;
-import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.transport.IoThread;
 import java.time.Duration;
 import java.util.List;
@@ -27,8 +26,7 @@ public final class ViewPoller implements AutoCloseable {
             .daemon()
             .name("view-poller-" + router.name())
             .start(() -> {
-              try (BlockingSession session =
-                  new BlockingSession(loop, router, ClusterDirectory.DATABASE)) {
+              try (BlockingSession session = new BlockingSession(loop, router, "")) {
                 while (!closed) {
                   pollOnce(session, routerIndex, listener);
                   LockSupport.parkNanos(interval.toNanos());

@@ -14,6 +14,8 @@ public enum Workload {
   MULTI_SHARD(0.10, 0, 0.50),
   /** Enough of every kind of request to check it during faults. */
   MIXED(0.25, 0.05, 0.05),
+  /** Only reads by key on primaries, either all prepared or all text. */
+  POINT_SELECTS(0, 0, 0),
   /** Only reads of one row of table 0 that use no index, and so scan it on every shard. */
   SCANS(0, 0, 0),
   /** Only transactions on one row of table 0, each of which holds its lock for 2 ms more. */

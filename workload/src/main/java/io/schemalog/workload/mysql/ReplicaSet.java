@@ -26,10 +26,18 @@ public final class ReplicaSet implements AutoCloseable {
   public static final String USER = "schemalog";
   public static final String PASSWORD = "temporary";
 
-  private static final int SERVER_COUNT = 3;
+  static final int SERVER_COUNT = 3;
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
 
+  private static final List<String> SEMI_SYNCHRONOUS_OPTIONS =
+      List.of(
+          "--plugin-load-add=semisync_source.so;semisync_replica.so",
+          "--rpl-semi-sync-replica-enabled=ON",
+          // After this timeout, a primary would commit without any replica.
+          "--rpl-semi-sync-source-timeout=4000000000");
+
   private final Path directory;
+  private final boolean isSemiSynchronous;
   private final List<String> serverOptions;
   private final List<LocalMysql> servers = new CopyOnWriteArrayList<>();
   private final List<LocalMysql> unlistedServers = new CopyOnWriteArrayList<>();
@@ -38,19 +46,29 @@ public final class ReplicaSet implements AutoCloseable {
 
   /** Starts nothing. Sets that share {@code directory} share one initialization. */
   public ReplicaSet(Path directory, String... serverOptions) {
-    this.serverOptions = List.of(serverOptions);
+    this(directory, /* isSemiSynchronous= */ false, List.of(serverOptions));
+  }
+
+  /** A semi-synchronous primary commits once a replica has the transaction. */
+  ReplicaSet(Path directory, boolean isSemiSynchronous, List<String> serverOptions) {
+    this.serverOptions = serverOptions;
+    this.isSemiSynchronous = isSemiSynchronous;
     this.directory = directory;
   }
 
   /** Starts a primary and two replicas, with an empty database and an account for tracking. */
   public void start(String database) throws IOException, InterruptedException, SQLException {
-    int firstPort = FreePorts.reservePorts(SERVER_COUNT);
+    start(database, FreePorts.reservePorts(SERVER_COUNT));
+  }
+
+  void start(String database, int firstPort)
+      throws IOException, InterruptedException, SQLException {
     for (int index = 0; index < SERVER_COUNT; index++) {
       servers.add(startServer(firstPort + index));
     }
     getPrimary()
         .execute(
-            "CREATE DATABASE `" + database + "`",
+            "CREATE DATABASE IF NOT EXISTS `" + database + "`",
             "CREATE USER " + USER + " IDENTIFIED BY '" + PASSWORD + "'",
             "GRANT "
                 + String.join(", ", ServerRequirements.GLOBAL_PRIVILEGES)
@@ -65,6 +83,9 @@ public final class ReplicaSet implements AutoCloseable {
       replica.replicateFrom(getPrimary());
     }
     waitForReplicas();
+    if (isSemiSynchronous) {
+      configurePrimary(getPrimary());
+    }
   }
 
   /** Starts a further replica, which only {@link #close} covers, and waits until it is current. */
@@ -110,12 +131,33 @@ public final class ReplicaSet implements AutoCloseable {
   public LocalMysql failOver() throws SQLException {
     LocalMysql former = getPrimary();
     former.kill();
+    promoteMostAdvancedReplica();
+    return former;
+  }
+
+  /**
+   * Makes the primary read-only, promotes a replica that has caught up, and repoints the others.
+   */
+  public void switchOver() throws SQLException {
+    LocalMysql former = getPrimary();
+    former.execute("SET GLOBAL super_read_only = ON");
+    for (LocalMysql replica : getReplicas()) {
+      removeDelay(replica);
+    }
+    waitForReplicas();
+    promoteMostAdvancedReplica();
+    if (isSemiSynchronous) {
+      former.execute("SET GLOBAL rpl_semi_sync_source_enabled = OFF");
+    }
+    former.replicateFrom(getPrimary());
+  }
+
+  /** Does what {@link #failOver} does after the kill, without any statement on the primary. */
+  public void promoteMostAdvancedReplica() throws SQLException {
     List<LocalMysql> replicas = getReplicas();
     for (LocalMysql replica : replicas) {
       // CHANGE REPLICATION SOURCE deletes the relay log once both threads are stopped.
-      if (!queryReplicaStatus(replica, "SQL_Delay").equals("0")) {
-        setDelay(replica, 0);
-      }
+      removeDelay(replica);
       replica.execute("STOP REPLICA IO_THREAD", "START REPLICA SQL_THREAD");
     }
     for (LocalMysql replica : replicas) {
@@ -125,16 +167,12 @@ public final class ReplicaSet implements AutoCloseable {
         queryExecutedSet(replicas.get(0)).containsAll(queryExecutedSet(replicas.get(1))) ? 0 : 1;
     promote(replicas.get(best));
     replicas.get(1 - best).replicateFrom(getPrimary());
-    return former;
   }
 
   /** Makes {@code replica} writable and the primary, whatever it lacks. */
   public void promote(LocalMysql replica) throws SQLException {
-    replica.execute(
-        "STOP REPLICA",
-        "RESET REPLICA ALL",
-        "SET PERSIST super_read_only = OFF",
-        "SET PERSIST read_only = OFF");
+    replica.execute("STOP REPLICA", "RESET REPLICA ALL");
+    configurePrimary(replica);
     primaryIndex = servers.indexOf(replica);
   }
 
@@ -178,6 +216,24 @@ public final class ReplicaSet implements AutoCloseable {
     unlistedServers.forEach(LocalMysql::close);
   }
 
+  private void configurePrimary(LocalMysql server) throws SQLException {
+    if (isSemiSynchronous) {
+      // A restart leaves it read-only, since it may have been replaced by then.
+      server.execute(
+          "SET GLOBAL rpl_semi_sync_source_enabled = ON",
+          "SET PERSIST_ONLY super_read_only = ON",
+          "SET GLOBAL read_only = OFF");
+    } else {
+      server.execute("SET PERSIST super_read_only = OFF", "SET PERSIST read_only = OFF");
+    }
+  }
+
+  private static void removeDelay(LocalMysql replica) throws SQLException {
+    if (!queryReplicaStatus(replica, "SQL_Delay").equals("0")) {
+      setDelay(replica, 0);
+    }
+  }
+
   /** Returns the empty string if {@code replica} has no source. */
   private static String queryReplicaStatus(LocalMysql replica, String column) throws SQLException {
     try (Connection connection = replica.connect();
@@ -188,9 +244,11 @@ public final class ReplicaSet implements AutoCloseable {
   }
 
   private LocalMysql startServer(int port) throws IOException, InterruptedException {
-    List<String> options = new ArrayList<>(serverOptions);
+    List<String> options = new ArrayList<>(List.of("--relay-log-recovery=ON"));
+    options.addAll(isSemiSynchronous ? SEMI_SYNCHRONOUS_OPTIONS : List.of());
+    options.addAll(serverOptions);
     // A replica skips the events of its own server id, so a rebuilt server needs a new one.
-    options.addAll(List.of("--relay-log-recovery=ON", "--server-id=" + ++startCount));
+    options.add("--server-id=" + ++startCount);
     return LocalMysql.start(getServerDirectory(port), port, options.toArray(String[]::new));
   }
 

@@ -17,6 +17,7 @@ import io.schemalog.workload.load.LoadSettings;
 import io.schemalog.workload.load.OperationKind;
 import io.schemalog.workload.load.RequestOutcome;
 import io.schemalog.workload.load.ShardViewSample;
+import io.schemalog.workload.load.TableRange;
 import io.schemalog.workload.load.Workload;
 import io.schemalog.workload.result.Measurements;
 import io.schemalog.workload.result.ViolationKind;
@@ -41,7 +42,8 @@ final class HistoryCheckerTest {
   private static final long SECOND = 1_000_000_000;
   private static final Dataset DATASET = new Dataset(1, 3, 3);
   private static final LoadSettings SETTINGS =
-      new LoadSettings(Workload.MIXED, 1, 1, ClientSettings.createCapped(2), 1, 1, 0, 1, 0);
+      new LoadSettings(
+          Workload.MIXED, 1, 1, ClientSettings.createCapped(2), TableRange.ALL, 1, 1, 0, 1, 0);
   private static final String ALTERED = Table.ofIndex(0).name();
   private static final String SWAPPED = Table.ofIndex(2).name();
   private static final String SHADOW = SWAPPED + Table.SHADOW_SUFFIX;

@@ -48,7 +48,8 @@ final class OperationSourceTest {
     OperationSource source =
         new OperationSource(
             DATASET,
-            new LoadSettings(workload, 1000, 1, ClientSettings.createCapped(8), 1, 0, 0, 1, 1),
+            new LoadSettings(
+                workload, 1000, 1, ClientSettings.createCapped(8), TableRange.ALL, 1, 0, 0, 1, 1),
             new SplittableRandom(1));
     return Stream.generate(() -> source.drawOperation(0)).limit(DRAW_COUNT).toList();
   }
