@@ -16,6 +16,7 @@ import io.schemalog.binlog.change.ChangeExecutor;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.follow.LeaderTakeover;
 import io.schemalog.binlog.follow.Tailer;
+import io.schemalog.binlog.pending.SavedSchema;
 import io.schemalog.binlog.snapshot.AppliedLog;
 import io.schemalog.binlog.snapshot.SnapshotOpener;
 import io.schemalog.binlog.source.RowLimit;
@@ -59,6 +60,7 @@ final class MysqlBackend implements ShardBackend {
   private volatile SchemaHistory history;
   private volatile SystemRecords records;
   private volatile AppliedLog.State snapshotState;
+  private volatile SavedSchema savedSchema;
 
   MysqlBackend(AgentContext context, Environment environment) {
     this.context = context;
@@ -69,7 +71,8 @@ final class MysqlBackend implements ShardBackend {
         RowLimit.forHeap(environment.directory().config().settings().get(Settings.SERVER_HEAP));
     this.history = context.state().getHistory();
     this.records = context.state().getSystemRecords();
-    this.queries = new RoutedQueries(context, environment, shard);
+    this.savedSchema = captureSavedSchema();
+    this.queries = new RoutedQueries(context, environment, shard, () -> savedSchema);
     this.takeover = new LeaderTakeover(context, shard, environment.name());
     this.snapshotState = captureSnapshotState();
     this.snapshots =
@@ -88,6 +91,7 @@ final class MysqlBackend implements ShardBackend {
     records = context.state().getSystemRecords();
     applied = applied.advance(entry, record);
     snapshotState = captureSnapshotState();
+    savedSchema = captureSavedSchema();
   }
 
   @Override
@@ -260,6 +264,7 @@ final class MysqlBackend implements ShardBackend {
       records = context.state().getSystemRecords();
       applied = restored.limitSavingTimes(context.state().getAppliedIndex());
       snapshotState = captureSnapshotState();
+      savedSchema = captureSavedSchema();
     };
   }
 
@@ -292,6 +297,10 @@ final class MysqlBackend implements ShardBackend {
     setLeaderTerm(null);
     queries.close();
     snapshots.close();
+  }
+
+  private SavedSchema captureSavedSchema() {
+    return new SavedSchema(applied, history, context.state().getLineages());
   }
 
   private AppliedLog.State captureSnapshotState() {

@@ -3,6 +3,8 @@ package io.schemalog.binlog;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.query.QueryService;
+import io.schemalog.binlog.pending.PendingVersions;
+import io.schemalog.binlog.pending.SavedSchema;
 import io.schemalog.binlog.topology.MysqlLogin;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.monitoring.MetricRegistry;
@@ -14,6 +16,7 @@ import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts the executor of routers' statements in a member, whether that leads or not. */
@@ -21,10 +24,15 @@ final class RoutedQueries {
 
   private final MysqlShard shard;
   private final MysqlExecutor executor;
+  private final PendingVersions versions;
   private final QueryService service;
 
-  RoutedQueries(AgentContext context, ShardBackend.Environment environment, MysqlShard shard) {
-
+  RoutedQueries(
+      AgentContext context,
+      ShardBackend.Environment environment,
+      MysqlShard shard,
+      Supplier<SavedSchema> saved) {
+    this.versions = new PendingVersions(context.loop(), shard, saved);
     this.shard = shard;
     MysqlDialer dialer =
         new MysqlDialer(
@@ -36,7 +44,7 @@ final class RoutedQueries {
             shard::getSources,
             shard.shard(),
             shard.directory().config().settings(),
-            (_, _, _, listener) -> listener.accept(null));
+            versions);
     this.service =
         new QueryService(
             context.loop(),
@@ -47,6 +55,7 @@ final class RoutedQueries {
   }
 
   void register(ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {
+    versions.start();
     service.register(services, datagrams, metrics);
   }
 
@@ -56,6 +65,7 @@ final class RoutedQueries {
 
   void close() {
     executor.close();
+    versions.close();
   }
 
   private MysqlDialer.Access readAccess(@Nullable String account) throws IOException {

@@ -27,7 +27,7 @@ final class ForwardedCall extends ShardCall {
   /** A repeatable statement moves to another executor after this silence. */
   private static final long MAX_SILENT_NANOS = Duration.ofSeconds(1).toNanos();
 
-  /** The ticks between two attempts while a change of a sharded table is unsaved. */
+  /** The ticks between two attempts while the executor cannot resolve a version. */
   private static final int MISMATCH_RETRY_TICKS = 2;
 
   /** A deadlock, and a lock wait under {@code innodb_rollback_on_timeout}. */
@@ -213,7 +213,7 @@ final class ForwardedCall extends ShardCall {
       return;
     }
     try {
-      if (!planner.recordDefinition(differs.table(), differs.definition())) {
+      if (!planner.recordDefinition(differs)) {
         nextAttemptTick = getTickCount() + MISMATCH_RETRY_TICKS;
         obstacle = RoutingErrors.createUnsavedChange(differs.table(), shard.getNumber());
       } else if (++replanCount > PlannedCall.MAX_REPLAN_COUNT) {

@@ -56,10 +56,12 @@ public final class QueryRouter {
     this.hedges = new HedgeScheduler(context.loop(), admission, pollInterval);
     ReceiverTable receivers = new ReceiverTable();
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
+    FoundVersions foundVersions = new FoundVersions();
     this.shards =
         IntStream.range(0, context.settings().shardCount())
-            .mapToObj(
-                shard -> new ShardClient(context, shard, sessionId, hedges, receivers, pingDelay))
+            .mapToObj(shard ->
+                new ShardClient(
+                    context, shard, sessionId, hedges, receivers, pingDelay, foundVersions))
             .toList();
     this.lastAnyShard = Math.floorMod(sessionId, shards.size());
   }

@@ -81,7 +81,7 @@ final class ReadGatherer {
   private void mergeResults() {
     CompletableFuture<MergedResult> merge;
     try {
-      requireNoSwap();
+      requireNoSwap(query.getTableName(), tables);
       ResultMerger merger = new ResultMerger(query, List.of(results));
       merge =
           checkOmittedColumns()
@@ -108,10 +108,10 @@ final class ReadGatherer {
   /**
    * Throws if one shard has exchanged the table that another has read. A cut-over is no exchange.
    */
-  private void requireNoSwap() {
+  static void requireNoSwap(String name, Set<TableIdentity> tables) {
     for (TableIdentity table : tables) {
       if (!table.partners().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
-        throw RoutingErrors.createTableSwapped(query.getTableName());
+        throw RoutingErrors.createTableSwapped(name);
       }
     }
   }

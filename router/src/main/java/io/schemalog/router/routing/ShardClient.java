@@ -4,9 +4,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +33,7 @@ final class ShardClient {
   private final HedgeScheduler hedges;
   private final long sessionId;
   private final CallList calls = new CallList();
-  private final Map<String, TablePlanner.FoundDefinition> foundDefinitions = new HashMap<>();
+  private final FoundVersions foundVersions;
 
   /** Never lowered: {@link RequestId} relies on it. */
   private long term;
@@ -57,7 +55,9 @@ final class ShardClient {
       long sessionId,
       HedgeScheduler hedges,
       ReceiverTable receivers,
-      AdaptiveTimeout pingDelay) {
+      AdaptiveTimeout pingDelay,
+      FoundVersions foundVersions) {
+    this.foundVersions = foundVersions;
     this.context = context;
     this.number = number;
     this.links =
@@ -115,8 +115,8 @@ final class ShardClient {
         && context.resultBudget().exceedsShare(waitingBytes, shardCount);
   }
 
-  Map<String, TablePlanner.FoundDefinition> getFoundDefinitions() {
-    return foundDefinitions;
+  FoundVersions getFoundVersions() {
+    return foundVersions;
   }
 
   /**

@@ -1,8 +1,16 @@
 package io.schemalog.router.routing;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.router.forwarding.PlacementRouter;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +24,7 @@ final class ShardFanOut {
   private final QueryOptions options;
   private final long deadlineNanos;
   private final List<ForwardedCall> calls = new ArrayList<>();
+  private final List<TablePlanner> planners = new ArrayList<>();
   private boolean isCancelled;
 
   ShardFanOut(
@@ -41,9 +50,27 @@ final class ShardFanOut {
       ShardClient client = router.getShardForCall(shard);
       TablePlanner planner =
           new TablePlanner(client, placement, query, query.sql().getTables(), route);
+      planners.add(planner);
       calls.add(new ForwardedCall(client, query, planner, options, deadlineNanos, receiver));
       calls.getLast().start();
     }
+  }
+
+  /**
+   * Returns the distinct definitions of {@code table} on which the calls have run. Each call must
+   * have begun its reply, on a route to several shards.
+   *
+   * @throws SqlException 9001 if only some shards have exchanged the table with another
+   */
+  List<TableDefinition> listDefinitions(String table) {
+    Set<TableDefinition> definitions = new LinkedHashSet<>();
+    Set<TableIdentity> identities = new HashSet<>();
+    for (TablePlanner planner : planners) {
+      definitions.add(requireNonNull(planner.findPlannedDefinition(table)));
+      identities.add(requireNonNull(planner.findPlannedProvenance(table)).identity());
+    }
+    ReadGatherer.requireNoSwap(table, identities);
+    return List.copyOf(definitions);
   }
 
   /** Asks each unfinished call to end with error 1317. Its receiver still gets its outcome. */

@@ -8,21 +8,24 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.protocol.query.TableProvenance;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.sql.routing.Destination;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The router's side of the guard on MySQL: chooses the version of each table that one shard must
  * have. A primary can be ahead of its saved history, so a statement may be planned on what the
- * executor has found there, unless a column has chosen the shard. That moves no view.
+ * executor has found there. That moves no view.
+ *
+ * <p>A definition that MySQL shows does not tell which column or table had which name. So a
+ * statement on several shards, and one that a column of a changing table places, requires a version
+ * of the shard's saved or pending history.
  */
 final class TablePlanner {
-  /** A definition that a primary had while the shard's view had {@code saved}. */
-  record FoundDefinition(@Nullable TableDefinition saved, TableDefinition found) {}
-
   private static final Cache<TableDefinition, Fingerprint> GUARD_FINGERPRINTS =
       Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
 
@@ -32,6 +35,9 @@ final class TablePlanner {
   private final List<String> tables;
   private final PlacementRouter.@Nullable Route route;
   private final @Nullable TableDefinition[] planned;
+  private final @Nullable TableProvenance[] provenances;
+  private final boolean[] hasRequiredVersion;
+  private boolean requiresVersions;
 
   /** {@code route} is null if the shard was chosen without the tables' definitions. */
   TablePlanner(
@@ -46,6 +52,14 @@ final class TablePlanner {
     this.tables = tables;
     this.route = route;
     this.planned = new TableDefinition[tables.size()];
+    this.provenances = new TableProvenance[tables.size()];
+    this.hasRequiredVersion = new boolean[tables.size()];
+    this.requiresVersions = route != null && route.destination() instanceof Destination.ManyShards;
+  }
+
+  /** Requires a version of every table, whatever the route. */
+  void requireVersions() {
+    requiresVersions = true;
   }
 
   /** Returns the versions for the next attempt, or throws error 9001 if they need another shard. */
@@ -53,20 +67,11 @@ final class TablePlanner {
     List<PlannedTable> versions = new ArrayList<>(tables.size());
     List<TableDefinition> definitions = new ArrayList<>(tables.size());
     for (int index = 0; index < tables.size(); index++) {
-      String table = tables.get(index);
-      TableDefinition definition = shard.getContext().findTable(shard.getNumber(), table);
-      TableDefinition found = isForReplica ? null : findCurrent(table, definition);
-      if (found != null && isUsable(table)) {
-        definition = found;
-      } else if (definition == null && route != null) {
-        definition = route.definitions().get(index).getFirst();
-      }
-      planned[index] = definition;
-      if (definition == null) {
-        versions.add(new PlannedTable(table, PlannedTable.ABSENT, 0));
-      } else {
+      versions.add(planTable(index, isForReplica));
+      hasRequiredVersion[index] = versions.getLast().version() != null;
+      TableDefinition definition = planned[index];
+      if (definition != null) {
         definitions.add(definition);
-        versions.add(new PlannedTable(table, getFingerprint(definition), 0));
       }
     }
     if (route != null) {
@@ -75,25 +80,74 @@ final class TablePlanner {
     return versions;
   }
 
+  private PlannedTable planTable(int index, boolean isForReplica) {
+    String table = tables.get(index);
+    TableDefinition saved = shard.getContext().findTable(shard.getNumber(), table);
+    FoundVersions.Entry entry = shard.getFoundVersions().findEntry(shard.getNumber(), table, saved);
+    TableDefinition definition = entry != null && !isForReplica ? entry.definition() : saved;
+    if (definition == null && route != null) {
+      definition = route.definitions().get(index).getFirst();
+    }
+    planned[index] = definition;
+    provenances[index] = null;
+    if (definition == null) {
+      return new PlannedTable(table, PlannedTable.ABSENT, 0);
+    }
+    if (!requiresVersions && (definition.equals(saved) || !isPlacedByColumn(table))) {
+      return new PlannedTable(table, getFingerprint(definition), 0);
+    }
+    TableProvenance provenance =
+        entry == null ? shard.getFoundVersions().findUsualProvenance(table) : entry.provenance();
+    provenances[index] = provenance;
+    if (provenance == null && route != null) {
+      // No version matches, so the executor reports its own. A shown definition must not route.
+      planned[index] = saved != null ? saved : route.definitions().get(index).getFirst();
+    }
+    return new PlannedTable(
+        table,
+        getFingerprint(definition),
+        0,
+        provenance == null ? PlannedTable.ABSENT : provenance.computeVersion(definition));
+  }
+
   /** Returns the definition of the latest attempt, or null if it expected no table. */
   @Nullable TableDefinition findPlannedDefinition(String table) {
     return planned[tables.indexOf(table)];
   }
 
+  /** Returns null unless the latest attempt required a known version of {@code table}. */
+  @Nullable TableProvenance findPlannedProvenance(String table) {
+    return provenances[tables.indexOf(table)];
+  }
+
   /**
-   * Records what the primary has, and returns whether the next attempt can use it.
+   * Records what the primary has, and returns whether another attempt can follow at once.
    *
    * @throws SqlException if the table does not exist
    */
-  boolean recordDefinition(String table, @Nullable TableDefinition found) {
+  boolean recordDefinition(QueryResponse.DefinitionDiffers differs) {
     RoutingContext context = shard.getContext();
-    TableDefinition saved = context.findTable(shard.getNumber(), table);
+    String table = differs.table();
+    TableDefinition found = differs.definition();
     if (found != null) {
-      shard.getFoundDefinitions().put(table, new FoundDefinition(saved, found));
-      return isUsable(table)
-          || (saved != null && getFingerprint(saved).equals(getFingerprint(found)));
+      TableDefinition saved = context.findTable(shard.getNumber(), table);
+      boolean isSaved =
+          differs.provenance() == null
+              && saved != null
+              && getFingerprint(saved).equals(getFingerprint(found));
+      if (isSaved) {
+        shard.getFoundVersions().removeEntry(shard.getNumber(), table);
+      } else {
+        shard
+            .getFoundVersions()
+            .putEntry(
+                shard.getNumber(),
+                table,
+                new FoundVersions.Entry(saved, found, differs.provenance()));
+      }
+      return differs.provenance() != null || !hasRequiredVersion[tables.indexOf(table)];
     }
-    shard.getFoundDefinitions().remove(table);
+    shard.getFoundVersions().removeEntry(shard.getNumber(), table);
     if (route == null || placement.findHomeShard(table) >= 0) {
       throw RoutingErrors.createNoSuchTable(context.settings().database(), table);
     }
@@ -103,17 +157,8 @@ final class TablePlanner {
             .formatted(table, shard.getNumber()));
   }
 
-  private @Nullable TableDefinition findCurrent(String table, @Nullable TableDefinition saved) {
-    FoundDefinition entry = shard.getFoundDefinitions().get(table);
-    if (entry != null && !Objects.equals(entry.saved(), saved)) {
-      shard.getFoundDefinitions().remove(table);
-      return null;
-    }
-    return entry == null ? null : entry.found();
-  }
-
-  private boolean isUsable(String table) {
-    return route == null || !placement.isPlacedByColumn(table);
+  private boolean isPlacedByColumn(String table) {
+    return route != null && placement.isPlacedByColumn(table);
   }
 
   private static Fingerprint getFingerprint(TableDefinition definition) {

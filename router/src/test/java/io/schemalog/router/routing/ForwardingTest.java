@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.catalog.placement.ShardFunction;
@@ -14,9 +15,11 @@ import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.query.TableProvenance;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
@@ -161,13 +164,32 @@ class ForwardingTest {
   }
 
   @Test
-  void placedStatementWaitsUntilTheChangeIsSaved() {
+  void placedStatementRunsOnAPendingVersionWithoutMovingTheView() {
+    TableDefinition saved = fixture.router.findDefinition("item");
+    TableDefinition pending = define("(id INT PRIMARY KEY, a INT, extra INT)");
+    TableProvenance provenance =
+        TableProvenance.of(TableLineages.EMPTY.getIdentity("item"), List.of());
     Reply reply = forward(WRITE);
+    assertThat(refuse(pending).tables().getFirst().version()).isNull();
+    QueryRequest.Execute inquiry = executor.takeExecute();
+    assertThat(inquiry.tables().getFirst().version()).isEqualTo(PlannedTable.ABSENT);
+    executor.respond(
+        new QueryResponse.DefinitionDiffers(inquiry.correlationId(), "item", pending, provenance));
+    assertThat(complete(executor, false).tables().getFirst().version())
+        .isEqualTo(provenance.computeVersion(pending));
+    assertThat(reply.isComplete).isTrue();
+    assertThat(fixture.router.listDefinitions("item", Target.DEFAULT)).containsExactly(saved);
+  }
+
+  @Test
+  void placedStatementWithoutAPendingVersionWaitsUntilTheChangeIsSaved() {
+    Reply reply = forward(WRITE);
+    refuse(define("(id INT PRIMARY KEY, a INT, extra INT)"));
     refuse(define("(id INT PRIMARY KEY, a INT, extra INT)"));
     assertThat(countExecutes()).isZero();
     fixture.apply(1, "ALTER TABLE item ADD extra INT");
     TableDefinition saved = executor.history.catalog().find("item");
-    refuse(saved);
+    fixture.loop.runFor(QueryRouter.TICK.multipliedBy(3));
     assertThat(complete(executor, false).fingerprint()).isEqualTo(GuardFingerprint.compute(saved));
     assertThat(reply.isComplete).isTrue();
   }
@@ -187,7 +209,10 @@ class ForwardingTest {
     Reply reply = forward(READ);
     while (reply.failure == null) {
       if (countExecutes() > 0) {
-        assertThat(refuse(swapped).fingerprint()).isNotEqualTo(GuardFingerprint.compute(swapped));
+        assertThat(refuse(swapped).tables().getFirst())
+            .matches(table ->
+                !table.fingerprint().equals(GuardFingerprint.compute(swapped))
+                    || PlannedTable.ABSENT.equals(table.version()));
       }
       fixture.loop.runFor(Duration.ofMillis(30));
     }
