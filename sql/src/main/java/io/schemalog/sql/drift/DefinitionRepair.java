@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,8 +82,12 @@ final class DefinitionRepair {
     this.schema = schema;
     this.rules = rules;
     this.script = script;
-    shards.values().forEach(shard -> countShards(shard.tables().get(table), 1));
-    this.definitions = List.copyOf(shardCounts.keySet());
+    wholeShards.values().forEach(shard -> countShards(shard.tables().get(table), 1));
+    this.definitions =
+        shards.values().stream()
+            .flatMap(shard -> Stream.ofNullable(shard.tables().get(table)))
+            .distinct()
+            .toList();
   }
 
   /** Throws an {@link UnrepairableException} if the intended definition is in doubt. */
@@ -128,6 +133,9 @@ final class DefinitionRepair {
       boolean isSameTable,
       boolean hasCommonRollout) {
     TableDefinition actual = shard.tables().get(table);
+    // Until the script reaches a shard's renames, the name can belong to another table there.
+    countShards(requireNonNull(wholeShards.get(number)).tables().get(table), -1);
+    countShards(actual, 1);
     try {
       if (intended == null) {
         script.dropTables(number, actual == null ? List.of() : List.of(table));
@@ -275,33 +283,36 @@ final class DefinitionRepair {
   /**
    * Throws if a column that the repair drops or adds has had a name of one that stays. Shards that
    * add a column separately can give it the same id and lineage, so either could be the match. The
-   * first column to have its first name is exempt, if its match in the same table has its id.
+   * first column to have its first name is exempt, if its match in the same table has its id, unless the repair both drops and adds such a column, and so only shifts the values.
    */
   private static void requireUnrelatedNames(
       TableDefinition actual,
       TableDefinition intended,
       Map<String, String> columnNames,
       boolean hasCommonRollout) {
-    List<List<String>> unmatched =
-        Stream.concat(
-                actual.columns().stream()
-                    .map(Lineages::listNames)
-                    .filter(names -> !columnNames.containsKey(names.getLast())),
-                intended.columns().stream()
-                    .map(Lineages::listNames)
-                    .filter(names -> !columnNames.containsValue(names.getLast())))
+    List<List<String>> dropped =
+        actual.columns().stream()
+            .map(Lineages::listNames)
+            .filter(names -> !columnNames.containsKey(names.getLast()))
+            .toList();
+    List<List<String>> added =
+        intended.columns().stream()
+            .map(Lineages::listNames)
+            .filter(names -> !columnNames.containsValue(names.getLast()))
             .toList();
     for (String kept : columnNames.keySet()) {
       Column column = requireNonNull(actual.findColumn(kept));
       Column match = requireNonNull(intended.findColumn(requireNonNull(columnNames.get(kept))));
+      Predicate<List<String>> isRelated =
+          names -> !Collections.disjoint(Lineages.listNames(column), names);
       if (hasCommonRollout
           && column.id() == match.id()
-          && Lineages.getFirstName(column).generation() == 0) {
+          && Lineages.getFirstName(column).generation() == 0
+          && !(dropped.stream().anyMatch(isRelated) && added.stream().anyMatch(isRelated))) {
         continue;
       }
-      List<String> keptNames = Lineages.listNames(column);
-      for (List<String> names : unmatched) {
-        if (!Collections.disjoint(keptNames, names)) {
+      for (List<String> names : Stream.concat(dropped.stream(), added.stream()).toList()) {
+        if (isRelated.test(names)) {
           throw new UnrepairableException(
               "columns `%s` and `%s` have had the same name, so the repair could discard the wrong values; rename or drop the column yourself"
                   .formatted(kept, names.getLast()));

@@ -106,6 +106,7 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
             Origin::isConfirmedAs,
             (first, second) -> first.startsWithin(second) && second.startsWithin(first),
             (first, second) -> first.startsWithin(second) || second.startsWithin(first),
+            Origin::hasCommonRollout,
             Origin::hasLineageOf)) {
       for (String table : List.copyOf(unmatched)) {
         otherUnmatched.stream()
@@ -118,6 +119,15 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
             });
       }
     }
+    matches.forEach((table, match) -> {
+      Origin origin = getOrigin(table);
+      Origin otherOrigin = other.getOrigin(match);
+      // A new table has the first name and generation of a predecessor that a rename had named so.
+      if (!origin.isConfirmedAs(otherOrigin) && !origin.hasCommonRollout(otherOrigin)) {
+        other.requireNoPredecessor(table, origin, otherUnmatched);
+        requireNoPredecessor(match, otherOrigin, unmatched);
+      }
+    });
     for (String table : unmatched) {
       for (String candidate : otherUnmatched) {
         if (candidate.equals(table)) {
@@ -126,13 +136,26 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
                 getOrigin(table).names(), other.getOrigin(candidate).names())
             && !rulesOut(table, other.getOrigin(candidate))
             && !other.rulesOut(candidate, getOrigin(table))) {
-          throw new UnrepairableException(
-              "the history does not show whether table `%s` is named `%s` on other shards"
-                  .formatted(table, candidate));
+          throw createUnknownNameError(table, candidate);
         }
       }
     }
     return matches;
+  }
+
+  /** Throws if another shard's {@code table} of unknown creation may be in {@code candidates}. */
+  private void requireNoPredecessor(String table, Origin origin, Set<String> candidates) {
+    for (String candidate : candidates) {
+      if (origin.creation() == null && getOrigin(candidate).names().contains(table)) {
+        throw createUnknownNameError(table, candidate);
+      }
+    }
+  }
+
+  private static UnrepairableException createUnknownNameError(String table, String candidate) {
+    return new UnrepairableException(
+        "the history does not show whether table `%s` is named `%s` on other shards"
+            .formatted(table, candidate));
   }
 
   /**

@@ -46,11 +46,20 @@ class RepairModelTest {
 
   /** Each has drift that resembles another, whose repair discards other values. */
   @ParameterizedTest
-  @ValueSource(ints = {5130, 18411, 27197, 29313, 34436, 34747, 36435, 42542})
+  @ValueSource(ints = {5130, 18411, 27197, 29313, 34436, 34747, 36435, 42542, 73519, 75783, 88286})
   void ambiguousDriftLosesNoValue(int seed) {
     runSeed(new ModelCluster(), new Random(new Random(seed).nextLong()), UnaryOperator.identity());
 
     assertThat(completeCount).isLessThan(repairCount);
+  }
+
+  /** Each has two shards that add one column by separate statements, and one that renames it. */
+  @ParameterizedTest
+  @ValueSource(ints = {65060, 66404, 69656})
+  void separatelyAddedColumnFollowsItsRename(int seed) {
+    runSeed(new ModelCluster(), new Random(new Random(seed).nextLong()), UnaryOperator.identity());
+
+    assertThat(movedCount).isPositive();
   }
 
   @Test
@@ -107,6 +116,7 @@ class RepairModelTest {
       List<String> common = migrations.createScript(cluster.shards.getFirst().getTables());
       cluster.rollOut(ALL_SHARDS, common.toArray(String[]::new));
       file.addAll(common);
+      cluster.shards.forEach(ModelShard::forgetAdditions);
       List<Integer> order = new ArrayList<>(ALL_SHARDS);
       Collections.shuffle(order, random);
       if (random.nextInt(8) == 0) {
@@ -180,7 +190,8 @@ class RepairModelTest {
               movedCount++;
               assertThat(others)
                   .as("changed meaning: " + subject)
-                  .anyMatch(other -> address.equals(after.get(other).get(meaning)));
+                  .anyMatch(other -> 
+                      cluster.shards.get(shard).listEquivalentMeanings(meaning, cluster.shards.get(other)).stream().map(after.get(other)::get).anyMatch(address::equals));
             }
             for (int other : others) {
               Address otherAddress = after.get(other).get(meaning);
