@@ -15,3 +15,6 @@ The same tester found that a column's own foreign key hid such a child, so the r
 **Tests.** `MysqlInspectionTest.refusesAnInstantStatementThatBreaksAForeignKey` and `refusesARevert*`, `RepairFormsTest`, and both seeds.
 
 **Cost.** Not measured: two statements for each column that such a statement renames. The repair rebuilds the table.
+
+**Seed 1023** seemed to be a revert that left a table changed. It was this statement again, in the test's own rollout: MySQL applied it and reported 1146, so the test took it for rejected and planned no revert of it.
+A real rollout refuses it, which the seed now asserts. The test also fails by name if any rejected statement changes the history.

@@ -55,7 +55,8 @@ final class SeededRevertTest {
       Map.of(
           242, "ALTER TABLE t1 RENAME COLUMN `id` TO c8, ADD c6 TIMESTAMP(2) AFTER `n`",
           276, "ALTER TABLE `t0` DROP COLUMN `c8`, RENAME COLUMN `é 1` TO `id`",
-          506, "ALTER TABLE orders.t0 RENAME COLUMN `é 0` TO c0, RENAME COLUMN `id` TO `é 0`");
+          506, "ALTER TABLE orders.t0 RENAME COLUMN `é 0` TO c0, RENAME COLUMN `id` TO `é 0`",
+          1023, "ALTER TABLE orders.t3 DROP COLUMN `c5`, RENAME COLUMN `é 1` TO `é 0`");
 
   /** The seeds that have the check of {@link #mysqlExpandsATwoDigitYearToAnEquivalentCheck}. */
   private static final Set<Integer> TWO_DIGIT_YEAR_SEEDS = Set.of(146, 169);
@@ -94,7 +95,8 @@ final class SeededRevertTest {
     "276, false, false",
     "498, false, false",
     "506, false, false",
-    "574, false, false"
+    "574, false, false",
+    "1023, false, true"
   })
   void revertIsExactForSeedsThatOnceFailed(
       int seed, boolean usesUncommonText, boolean allowBreaking, FollowedDatabase database)
@@ -235,16 +237,24 @@ final class SeededRevertTest {
         assertRolloutIsRefused(sql, database);
       } else if (sql.matches("(?s)(" + pattern + ") .*")
           && !sql.matches("(?s).*(SELECT|PARTITION p0).*")) {
+        long knownIndex = database.history.knownIndex();
+        SQLException error = null;
         try {
           executor.execute(sql);
           executed.add(sql);
           remaining--;
         } catch (SQLNonTransientConnectionException crash) {
           throw new AssertionError("mysqld has crashed in " + sql, crash);
-        } catch (SQLException _) {
+        } catch (SQLException rejection) {
           // Another statement replaces it.
+          error = rejection;
         }
         database.follow(Integer.MAX_VALUE);
+        if (error != null) {
+          assertThat(database.history.getChangesAfter(knownIndex))
+              .as("mysqld has applied %s despite %s", sql, error)
+              .isEmpty();
+        }
       }
     }
   }
