@@ -19,9 +19,7 @@ Later swaps need equal origins, so a rollout aligns the tables that it renames.
 **Old data.** A timeline without evictions is replayed. Replaying the rest of an evicted one would be wrong: shards evict at different changes, so after daily swaps they would disagree on the parity and refuse a live table.
 Such a shard starts anew, at a log entry, since its servers' checkpoints are at different positions. Against it, a complete shard's swap counts only if it is later than that entry.
 
-**Left.** A swap that is unfinished at the upgrade of an evicted shard is not seen; its rollout aligns the tables when it ends, or they would conflict from then on.
-No attempt at it was built. Replaying the retained changes has the parity problem above. Comparing only those after both shards' last evictions needs each rename's time in the identity, and refuses a finished swap that one shard ran before that time and the other after it.
-The shard cannot ask whether the rollout is unfinished, since another shard has that record, and a swap outside a rollout has none. A shard without a checkpoint replays its whole log, and is not affected.
+**Left** at first: a swap that is unfinished at the upgrade of an evicted shard. [A later entry](swap-across-an-upgrade.md) replaces this handling of old data.
 
 **Repeated swaps after an online copy.** Names alone show only a first swap, so a later one outside a rollout mixed rows, even if just one origin differed. A table whose first rename replaces another now stores that one's root key, and the keys are compared after the origins.
 A swap in two statements starts like a cut-over, so the key is removed when the replaced table takes the copy's first name. If both shards have swapped tables that no key relates, the statement is refused.

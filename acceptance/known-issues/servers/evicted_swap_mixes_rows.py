@@ -1,10 +1,11 @@
 #!/usr/bin/env python3
-"""A swap that only one shard has run at the upgrade mixes both tables, if that shard's history has evicted changes.
+"""A swap that one shard ran outside a rollout, and that 0.4.1 has evicted from its history, still mixes both tables after the upgrade.
 
 SCHEMALOG_0_4_1 must name the launcher of 0.4.1. With --control no change is evicted.
 """
 import os
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime, timezone
 
 from temporary_cluster import SetupError, execute, run_script, try_execute, wait_until
 
@@ -20,14 +21,14 @@ def create_table(connection, table, origin):
         execute(connection, f"INSERT INTO {table} VALUES ({key}, '{origin}')")
 
 
-def evict_history(cluster, shard):
+def evict_history(cluster, shard, swap_time):
     connection = cluster.connect(f"orders:{shard}")
 
     def is_evicted():
         for _ in range(20):
             try_execute(connection, f"CREATE TABLE padding (id INT /* {'x' * 50_000} */ PRIMARY KEY)")
             try_execute(connection, "DROP TABLE padding")
-        return cluster.run_command("history", "--table", "price", "--shard", shard, check=False).returncode == PRUNED_STATUS
+        return cluster.run_command("schema", "show", "--table", "price", "--shard", shard, "--at", swap_time, check=False).returncode == PRUNED_STATUS
 
     wait_until(is_evicted, 120, f"the eviction on shard {shard}")
     # Without a checkpoint, the new release would replay the evicted changes from the log.
@@ -46,10 +47,11 @@ def check_swap(cluster, is_control):
         key = next((key for key in range(ROW_COUNT) if try_execute(cluster.connect(f"orders:{shard}"), f"INSERT INTO filler VALUES ({key}, '')") == 1), None)
         if key is None:
             raise SetupError(f"no key below {ROW_COUNT} belongs to shard {shard}")
+    execute(cluster.connect("orders:0"), SWAP)
+    swap_time = datetime.now(timezone.utc).isoformat()
     if not is_control:
         with ThreadPoolExecutor() as executor:
-            list(executor.map(lambda shard: evict_history(cluster, shard), (0, 1)))
-    cluster.run_command("rollout", "start", "--duration", "0s", "--wait", "--sql", SWAP, "--allow-breaking", "--pause-after", 1)
+            list(executor.map(lambda shard: evict_history(cluster, shard, swap_time), (0, 1)))
     cluster.run_command("cluster", "down")
     cluster.command = launcher
     cluster.run_command("cluster", "up")

@@ -1,2 +1,2 @@
-issue: 'If a swap of two tables is unfinished at the upgrade from 0.4.1 or earlier, and a shard has evicted changes from its history, statements on many shards can mix both tables until the swap ends. Finish it before the upgrade.'
+issue: 'If only some shards swapped two tables under 0.4.1 or earlier, and their histories have evicted the swap, and no rollout of it exists, the upgrade finds no record of it. Statements on many shards then mix both tables.'
 failure: 'actual: \[\(.new.,\), \(.old.,\)\]'

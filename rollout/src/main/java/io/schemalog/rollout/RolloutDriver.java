@@ -275,7 +275,6 @@ final class RolloutDriver {
   private Optional<SqlException> findDisagreement(List<ShardProgress> shards) {
     ShardAgreement agreement = store.findAgreement(id).orElse(null);
     if (agreement == null) {
-      TableAlignment.alignUpgradedTables(context, id, plan);
       return Optional.empty();
     }
     Map<Integer, SqlException> errors = agreement.findDifferingShards(context, plan, shards);

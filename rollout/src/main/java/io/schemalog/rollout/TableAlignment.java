@@ -29,20 +29,6 @@ final class TableAlignment {
 
   /** Can be repeated. Throws {@link java.io.UncheckedIOException} while a shard has no leader. */
   static void alignTables(RolloutContext context, String rolloutId, RolloutPlan plan) {
-    alignTables(context, rolloutId, plan, false);
-  }
-
-  /**
-   * Aligns the tables of a rollout that an earlier release has started, and that all shards have
-   * now saved. A lineage that starts at the upgrade lacks the renames that its shard had run by
-   * then.
-   */
-  static void alignUpgradedTables(RolloutContext context, String rolloutId, RolloutPlan plan) {
-    alignTables(context, rolloutId, plan, true);
-  }
-
-  private static void alignTables(
-      RolloutContext context, String rolloutId, RolloutPlan plan, boolean isUpgraded) {
     Set<Integer> shards = plan.scriptsByShard().keySet();
     Set<String> names = new TreeSet<>();
     Set<String> confirmedNames = new TreeSet<>();
@@ -83,9 +69,7 @@ final class TableAlignment {
             });
     Map<String, List<Long>> nameKeys = new TreeMap<>();
     identities.forEach((name, variants) -> {
-      if (confirmedNames.contains(name)
-          || (isUpgraded
-              && variants.stream().anyMatch(identity -> identity.knownSinceMillis() != 0))) {
+      if (confirmedNames.contains(name)) {
         nameKeys.put(name, List.of());
       } else if (needsAlignment(variants)) {
         nameKeys.put(

@@ -74,7 +74,7 @@ public final class CheckpointReader {
           latestTimeMillis,
           version >= LINEAGE_FORMAT_VERSION
               ? ShardLineages.decode(reader)
-              : ShardLineages.migrate(timeline, history));
+              : ShardLineages.migrate(timeline, history, archive));
     }
   }
 

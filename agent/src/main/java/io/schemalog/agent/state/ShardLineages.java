@@ -1,20 +1,25 @@
 package io.schemalog.agent.state;
 
 import io.schemalog.agent.log.LogRecord;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.history.RolloutArchive;
+import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.ControlRequest;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * A shard's table lineages, with the state of their migration from a checkpoint that has none.
  *
- * <p>The timeline gives the lineages unless it has evicted changes. In that case they start anew,
- * at a log entry, so that all servers forget the same renames.
+ * <p>The timeline gives the lineages. If it has evicted changes, it gives their ends, together with
+ * the rollout archive. They are then replayed at a log entry, so that all servers lack the same
+ * renames.
  */
 public record ShardLineages(TableLineages tables, Migration migration) {
   static final ShardLineages EMPTY = new ShardLineages(TableLineages.EMPTY, Migration.UNNEEDED);
@@ -26,12 +31,9 @@ public record ShardLineages(TableLineages tables, Migration migration) {
     DONE
   }
 
-  static ShardLineages migrate(Timeline timeline, SchemaHistory history) {
+  static ShardLineages migrate(Timeline timeline, SchemaHistory history, RolloutArchive archive) {
     return new ShardLineages(
-        timeline.findLastEvicted() == null
-            ? timeline.replayLineages(history)
-            : TableLineages.createUnknown(Long.MAX_VALUE),
-        Migration.PENDING);
+        replayLineages(timeline, history, archive, Long.MAX_VALUE), Migration.PENDING);
   }
 
   ShardLineages withTables(TableLineages newTables) {
@@ -39,10 +41,42 @@ public record ShardLineages(TableLineages tables, Migration migration) {
   }
 
   /** Applies a {@link LogRecord.LineagesInitialized}. */
-  ShardLineages initialize(Timeline timeline, long timeMillis) {
-    boolean startsAnew = migration != Migration.DONE && timeline.findLastEvicted() != null;
+  ShardLineages initialize(
+      Timeline timeline, SchemaHistory history, RolloutArchive archive, long timeMillis) {
+    boolean isReplayed = migration != Migration.DONE && timeline.findLastEvicted() != null;
     return new ShardLineages(
-        startsAnew ? TableLineages.createUnknown(timeMillis) : tables, Migration.DONE);
+        isReplayed ? replayLineages(timeline, history, archive, timeMillis) : tables,
+        Migration.DONE);
+  }
+
+  private static TableLineages replayLineages(
+      Timeline timeline, SchemaHistory history, RolloutArchive archive, long nowMillis) {
+    LogPosition evicted = timeline.findLastEvicted();
+    if (evicted == null) {
+      return timeline.replayLineages(TableLineages.EMPTY, history);
+    }
+    // Another shard may have run an evicted change at any time before this one's next change.
+    TableLineages lineages =
+        TableLineages.createUnknown(timeline.findFirstTime(history).orElse(nowMillis));
+    for (SavedChange change : archive.getChanges()) {
+      if (change.index() <= evicted.index() && change.rolloutId() != null) {
+        lineages =
+            lineages.apply(listArchivedSteps(change), change.rolloutId(), Timeline.UNKNOWN_TIME);
+      }
+    }
+    return timeline.replayLineages(lineages, history);
+  }
+
+  /** A creation only frees its name, since the archive lacks some of the later renames. */
+  private static List<TableLineages.Step> listArchivedSteps(SavedChange change) {
+    return change.tables().stream()
+        .map(table ->
+            new TableLineages.Step(
+                table.name(),
+                table.before() != null,
+                table.after() != null && (table.before() != null || table.sourceName() != null),
+                table.sourceName()))
+        .toList();
   }
 
   /** Skips a table that has changed since the rollout compared it. */

@@ -201,7 +201,8 @@ public final class ShardState {
       case LogRecord.RecordWrites(var writes) ->
           setSystemRecords(systemRecords.apply(writes.guard(), writes.updates(), index));
       case LogRecord.RolloutFence(String rolloutId, long epoch) -> fences.raise(rolloutId, epoch);
-      case LogRecord.LineagesInitialized _ -> lineages = lineages.initialize(timeline, timeMillis);
+      case LogRecord.LineagesInitialized _ ->
+          lineages = lineages.initialize(timeline, history, rolloutArchive, timeMillis);
       case LogRecord.LineagesAligned(var request) -> lineages = lineages.align(request, history);
       case LogRecord.RolloutsReleased(List<String> ids) -> {
         rolloutArchive = rolloutArchive.release(ids);

@@ -18,6 +18,7 @@ import io.schemalog.tracker.TableLineage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -183,9 +184,19 @@ public final class Timeline {
         : null;
   }
 
-  /** Returns the table lineages that all changes give. None may have been evicted. */
-  TableLineages replayLineages(SchemaHistory history) {
-    TableLineages lineages = TableLineages.EMPTY;
+  /** Returns the time of the oldest change that is kept with one. */
+  OptionalLong findFirstTime(SchemaHistory history) {
+    for (TimedChange change : getChangesAfter(history, 0)) {
+      if (change.timeMillis() != UNKNOWN_TIME) {
+        return OptionalLong.of(change.timeMillis());
+      }
+    }
+    return OptionalLong.empty();
+  }
+
+  /** Returns {@code initial} after all changes that are kept. */
+  TableLineages replayLineages(TableLineages initial, SchemaHistory history) {
+    TableLineages lineages = initial;
     for (TimedChange change : pruned.byIndex().values()) {
       List<TableLineages.Step> steps = new ArrayList<>();
       for (TimedChange.Table table : change.tables()) {

@@ -15,18 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param generation higher than that of each table with the same first name that existed when it
  *     was created
  * @param rollout the rollout that created or last aligned it
- * @param renamedMillis 0, or the time of its last rename
- * @param knownSinceMillis 0, or the time of the upgrade before which its renames are unknown
+ * @param knownSinceMillis 0, or the time through which its renames may be unknown
  * @param replacedKey 0, or the root key of the table that its first rename replaced
  */
 record StoredLineage(
     List<String> formerNames,
     int generation,
     @Nullable Rollout rollout,
-    long renamedMillis,
+    KnownRenames renames,
     long knownSinceMillis,
     long replacedKey) {
-  static final StoredLineage NEW = new StoredLineage(List.of(), 0, null, 0, 0, 0);
+  static final StoredLineage NEW = new StoredLineage(List.of(), 0, null, KnownRenames.NONE, 0, 0);
 
   private static final int MAX_FORMER_NAME_COUNT = 8;
   private static final long FNV_OFFSET = 0xcbf29ce484222325L;
@@ -60,7 +59,7 @@ record StoredLineage(
     return formerNames.isEmpty() ? currentName : formerNames.getFirst();
   }
 
-  StoredLineage withFormerName(String name, long timeMillis) {
+  StoredLineage withFormerName(String name, @Nullable String rolloutId, long timeMillis) {
     List<String> names = new ArrayList<>(formerNames);
     if (names.indexOf(name) != 0) {
       names.remove(name);
@@ -70,17 +69,21 @@ record StoredLineage(
       names.remove(1);
     }
     return new StoredLineage(
-        List.copyOf(names), generation, rollout, timeMillis, knownSinceMillis, replacedKey);
+        List.copyOf(names),
+        generation,
+        rollout,
+        renames.add(rolloutId, timeMillis),
+        knownSinceMillis,
+        replacedKey);
   }
 
   StoredLineage withRollout(Rollout newRollout) {
     return new StoredLineage(
-        formerNames, generation, newRollout, renamedMillis, knownSinceMillis, replacedKey);
+        formerNames, generation, newRollout, renames, knownSinceMillis, replacedKey);
   }
 
   StoredLineage withReplacedKey(long key) {
-    return new StoredLineage(
-        formerNames, generation, rollout, renamedMillis, knownSinceMillis, key);
+    return new StoredLineage(formerNames, generation, rollout, renames, knownSinceMillis, key);
   }
 
   TableIdentity.Origin computeOrigin(String currentName) {
@@ -105,7 +108,7 @@ record StoredLineage(
     writer.writeStrings(formerNames);
     writer.writeVarInt(generation);
     writer.writeNullable(rollout, Rollout::encode);
-    writer.writeVarLong(renamedMillis);
+    renames.encode(writer);
     writer.writeVarLong(knownSinceMillis);
     writer.writeLong(replacedKey);
   }
@@ -115,13 +118,13 @@ record StoredLineage(
         reader.readStrings(),
         reader.readVarInt(),
         reader.readNullable(Rollout::decode),
-        reader.readVarLong(),
+        KnownRenames.decode(reader),
         reader.readVarLong(),
         reader.readLong());
   }
 
   /** FNV-1a, after a round that spreads {@code seed}. */
-  private static long computeHash(long seed, String text) {
+  static long computeHash(long seed, String text) {
     long hash = seed * FNV_PRIME;
     for (int index = 0; index < text.length(); index++) {
       hash = (hash ^ text.charAt(index)) * FNV_PRIME;

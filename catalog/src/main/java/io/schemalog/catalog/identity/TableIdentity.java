@@ -10,15 +10,15 @@ import java.util.List;
  *
  * @param partners the tables with which this one has swapped or rotated names, while they exist
  * @param relatedNames hashes of its former names, and of the tables that have had its name
- * @param renamedMillis when it or a partner was last renamed; {@link Long#MAX_VALUE} if their
- *     lineages start at an upgrade, and 0 without partners
- * @param knownSinceMillis 0, or the time of the upgrade before which its renames are unknown
+ * @param renames its own, with the time of the first of it or a partner
+ * @param knownSinceMillis 0, or the time through which renames of it or a partner may be unknown,
+ *     because a release before 0.5.0 has evicted changes
  */
 public record TableIdentity(
     Origin origin,
     List<Partner> partners,
     List<Integer> relatedNames,
-    long renamedMillis,
+    KnownRenames renames,
     long knownSinceMillis) {
 
   /**
@@ -81,13 +81,15 @@ public record TableIdentity(
       return false;
     } else if (partners.stream().anyMatch(partner -> partner.origin.hasRolloutOf(other.origin))) {
       return true;
-    } else if (origin.hasNameOf(other.origin) || renamedMillis < other.knownSinceMillis) {
+    } else if (!hasComparableOrigins(other)) {
+      return !renames.endsLike(other.renames);
+    } else if (origin.hasNameOf(other.origin)) {
       return false;
     }
     // Origins can differ before a swap, as after an online copy on one shard. The names still show
     // that the other shard has never exchanged the two tables.
     if (partners.stream().anyMatch(partner -> partner.origin.hasNameOf(other.origin))
-        || partners.stream().noneMatch(partner -> other.relatedNames.contains(partner.nameHash))) {
+        || !isPartnerRelatedTo(other)) {
       return true;
     } else if (origin.rootKey == other.origin.rootKey) {
       return false;
@@ -95,6 +97,24 @@ public record TableIdentity(
     // If both shards have exchanged tables of unrelated origins, no fact shows which is which.
     return partners.stream().anyMatch(partner -> partner.origin.rootKey == other.origin.rootKey)
         || (!other.partners.isEmpty() && partners.stream().noneMatch(other::hasPartnerLike));
+  }
+
+  /**
+   * Returns false if one shard has recorded a swap of a time from which the other, or itself, may
+   * have evicted one. First names then depend on where each record starts.
+   */
+  private boolean hasComparableOrigins(TableIdentity other) {
+    if (other.partners.isEmpty() && other.knownSinceMillis == 0 && isPartnerRelatedTo(other)) {
+      // The other shard has replaced the table since, as an online copy does.
+      return true;
+    }
+    long sinceMillis = Math.max(knownSinceMillis, other.knownSinceMillis);
+    return sinceMillis == 0
+        || Math.min(renames.firstMillis(), other.renames.firstMillis()) > sinceMillis;
+  }
+
+  private boolean isPartnerRelatedTo(TableIdentity other) {
+    return partners.stream().anyMatch(partner -> other.relatedNames.contains(partner.nameHash));
   }
 
   private boolean hasPartnerLike(Partner other) {
@@ -112,7 +132,7 @@ public record TableIdentity(
           partner.origin.encode(output);
         });
     writer.writeList(relatedNames, (hash, output) -> output.writeInt(hash));
-    writer.writeVarLong(renamedMillis);
+    renames.encode(writer);
     writer.writeVarLong(knownSinceMillis);
   }
 
@@ -121,7 +141,7 @@ public record TableIdentity(
         Origin.decode(reader),
         reader.readList(input -> new Partner(input.readInt(), Origin.decode(input))),
         reader.readList(ByteReader::readInt),
-        reader.readVarLong(),
+        KnownRenames.decode(reader),
         reader.readVarLong());
   }
 }

@@ -65,13 +65,14 @@ public final class TableLineages {
   }
 
   /**
-   * Returns the lineages of existing tables whose renames before {@code timeMillis} are unknown.
+   * Returns the lineages of existing tables whose renames through {@code timeMillis} may be
+   * unknown.
    */
   public static TableLineages createUnknown(long timeMillis) {
     return new TableLineages(
         HashTreePMap.empty(),
         HashTreePMap.empty(),
-        new StoredLineage(List.of(), 0, null, 0, Math.max(1, timeMillis), 0),
+        new StoredLineage(List.of(), 0, null, KnownRenames.NONE, Math.max(1, timeMillis), 0),
         StoredLineage.NEW);
   }
 
@@ -114,7 +115,11 @@ public final class TableLineages {
               step.sourceName == null
                   ? defaultLineage
                   : computeRenamedLineage(
-                      step.sourceName, step.name, archivedNames.contains(step.name), timeMillis));
+                      step.sourceName,
+                      step.name,
+                      archivedNames.contains(step.name),
+                      rolloutId,
+                      timeMillis));
     }
     for (Step step : replacements) {
       if (step.exists && step.sourceName == null) {
@@ -141,7 +146,11 @@ public final class TableLineages {
     StoredLineage lineage = getLineage(table);
     return lineage.formerNames().isEmpty() && !successors.containsKey(table)
         ? new TableIdentity(
-            lineage.computeOrigin(table), List.of(), List.of(), 0, lineage.knownSinceMillis())
+            lineage.computeOrigin(table),
+            List.of(),
+            List.of(),
+            KnownRenames.NONE,
+            lineage.knownSinceMillis())
         : cachedIdentities.computeIfAbsent(table, this::computeIdentity);
   }
 
@@ -184,12 +193,16 @@ public final class TableLineages {
 
   /** {@code isCutOver} says whether the same change moves table {@code target} to a free name. */
   private StoredLineage computeRenamedLineage(
-      String source, String target, boolean isCutOver, long timeMillis) {
+      String source,
+      String target,
+      boolean isCutOver,
+      @Nullable String rolloutId,
+      long timeMillis) {
     StoredLineage lineage = getLineage(source);
     if (isCutOver && lineage.formerNames().isEmpty()) {
       lineage = lineage.withReplacedKey(getLineage(target).computeOrigin(target).rootKey());
     }
-    return lineage.withFormerName(source, timeMillis);
+    return lineage.withFormerName(source, rolloutId, timeMillis);
   }
 
   /** A cut-over was half of a swap if the replaced {@code table} takes its replacement's name. */
@@ -228,7 +241,7 @@ public final class TableLineages {
             rolloutId == null
                 ? null
                 : new StoredLineage.Rollout(rolloutId, null, ordinal, List.of()),
-            0,
+            KnownRenames.NONE,
             0,
             0);
     StoredLineage shared = created.equals(lastCreated) ? lastCreated : created;
@@ -261,13 +274,9 @@ public final class TableLineages {
             .filter(name -> name.equals(table) || listReachable(name).contains(table))
             .toList();
     List<String> partners = cycle.subList(1, cycle.size());
-    long renamedMillis =
-        cycle.stream()
-            .map(this::getLineage)
-            .mapToLong(
-                member -> member.knownSinceMillis() == 0 ? member.renamedMillis() : Long.MAX_VALUE)
-            .max()
-            .orElseThrow();
+    List<StoredLineage> members = cycle.stream().map(this::getLineage).toList();
+    long firstMillis =
+        members.stream().mapToLong(member -> member.renames().firstMillis()).min().orElseThrow();
     return new TableIdentity(
         lineage.computeOrigin(table),
         partners.stream()
@@ -279,8 +288,8 @@ public final class TableLineages {
             .limit(MAX_RELATED_COUNT)
             .map(String::hashCode)
             .toList(),
-        partners.isEmpty() ? 0 : renamedMillis,
-        lineage.knownSinceMillis());
+        new KnownRenames(firstMillis, lineage.renames().latest()),
+        members.stream().mapToLong(StoredLineage::knownSinceMillis).max().orElseThrow());
   }
 
   /** Returns {@code table}, and each former name of a table in the result. */

@@ -48,8 +48,8 @@ public final class RoutingErrors {
   static SqlException createTableSwapped(String table) {
     return new SqlException(
         SqlError.SCHEMA_MISMATCH,
-        "The shards differ: only some have swapped table '%s' with another; retry when the change has reached all of them"
-            .formatted(table));
+        "The shards differ: only some have swapped table '%s' with another; retry when the change has reached all of them. If it has, an evicted history may lack the swap: confirm the name with a rollout of ALTER TABLE `%s` RENAME TO `%s`"
+            .formatted(table, table, table));
   }
 
   static SqlException createNoPrimary(int shard) {

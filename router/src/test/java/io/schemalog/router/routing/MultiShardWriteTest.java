@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.identity.KnownRenames;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.QueryRequest;
@@ -176,7 +177,7 @@ class MultiShardWriteTest {
                 key -> new TableIdentity.Partner(0, new TableIdentity.Origin(key, List.of(), key)))
             .toList(),
         List.of(),
-        0,
+        KnownRenames.NONE,
         0);
   }
 

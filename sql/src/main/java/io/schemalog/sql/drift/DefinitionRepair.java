@@ -283,7 +283,8 @@ final class DefinitionRepair {
   /**
    * Throws if a column that the repair drops or adds has had a name of one that stays. Shards that
    * add a column separately can give it the same id and lineage, so either could be the match. The
-   * first column to have its first name is exempt, if its match in the same table has its id, unless the repair both drops and adds such a column, and so only shifts the values.
+   * first column to have its first name is exempt, if its match in the same table has its id,
+   * unless the repair both drops and adds such a column, and so only shifts the values.
    */
   private static void requireUnrelatedNames(
       TableDefinition actual,

@@ -120,7 +120,8 @@ final class ModelShard {
           for (Column column : table.definition().columns()) {
             String meaning = step + "." + column.name();
             if (meanings.putIfAbsent(new Storage(table.tableId(), column.id()), meaning) == null) {
-              Storage key = new Storage(table.tableId(), table.definition().columns().getFirst().id());
+              Storage key =
+                  new Storage(table.tableId(), table.definition().columns().getFirst().id());
               additions.putIfAbsent(new Addition(meanings.get(key), column.name()), meaning);
             }
           }

@@ -190,8 +190,14 @@ class RepairModelTest {
               movedCount++;
               assertThat(others)
                   .as("changed meaning: " + subject)
-                  .anyMatch(other -> 
-                      cluster.shards.get(shard).listEquivalentMeanings(meaning, cluster.shards.get(other)).stream().map(after.get(other)::get).anyMatch(address::equals));
+                  .anyMatch(other ->
+                      cluster
+                          .shards
+                          .get(shard)
+                          .listEquivalentMeanings(meaning, cluster.shards.get(other))
+                          .stream()
+                          .map(after.get(other)::get)
+                          .anyMatch(address::equals));
             }
             for (int other : others) {
               Address otherAddress = after.get(other).get(meaning);
