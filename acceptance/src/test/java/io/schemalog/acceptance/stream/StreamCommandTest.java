@@ -19,6 +19,7 @@ import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,11 +71,30 @@ class StreamCommandTest {
     insertRows("timed", 0, 1, "");
     Instant start = Instant.now().plusSeconds(5);
     String[] options = {"--from=" + start, "--checkpoint=" + directory.resolve("timed.json")};
-    assertThat(read("timed", options)).isEmpty();
+    var waiting =
+        CompletableFuture.supplyAsync(() -> read("timed", options), Thread::startVirtualThread);
+    int rowCount = 1;
+    while (!waiting.isDone() && rowCount < KEYS.length - 1) {
+      insertRows("timed", rowCount, ++rowCount, "");
+      Thread.sleep(250); // Limits the number of rows; the assertions hold in any order.
+    }
+    List<JsonNode> delivered = new ArrayList<>(waiting.join());
     // The shard's clock may be up to a second ahead.
     assertThat(Instant.now()).as("the reader waits").isAfter(start.minusSeconds(1));
-    insertRows("timed", 1, 2, "");
-    assertThat(read("timed", options)).hasSize(1);
+    insertRows("timed", rowCount, rowCount + 1, "");
+    delivered.addAll(read("timed", options));
+
+    List<Long> expectedKeys =
+        read("timed", "--from=earliest").stream()
+            .filter(event -> event.has("op"))
+            .filter(event -> event.at("/source/ts_ms").asLong() >= start.toEpochMilli())
+            .map(event -> event.at("/key/id").asLong())
+            .toList();
+    assertThat(delivered)
+        .map(event -> event.at("/key/id").asLong())
+        .containsExactlyElementsOf(expectedKeys)
+        .endsWith(KEYS[rowCount])
+        .doesNotContain(KEYS[0]);
   }
 
   @Test
