@@ -27,6 +27,9 @@ the rows of a table which was dropped 1,100 names earlier. A table in `accept.ty
 - **Acceptance replaces the type,** and remembers the replaced one. Without that, two shards on both sides of a conversion would rewrite the registry at every row.
 - **Deleting offsets keeps the fields,** since an emptied sink keeps its columns. `reset.fields` frees them.
 - **Old offsets get the narrowest type in the history.** Nothing records which widenings an operator followed under 0.4.0, so some need one more acceptance.
+- **No shard sends until all have imported.** At first each shard went on after its own import. Shard 1 then sent `1.2345` while shard 0, whose former records had created the sinks' column as `DECIMAL(10,2)`,
+  had yet to register that. Each shard now writes a marker after its import, and a task waits for those of all shards whose offsets are old. Waiting for their new offsets instead would take a commit interval.
+  If each task imported all shards, a late one could narrow a type again after its acceptance.
 
 The stream credential writes only under two prefixes of the system records. A shard's registries may take an eighth of its server's heap, and 1,024 names.
 

@@ -41,3 +41,16 @@ With `delivery.timeout.ms=7000`, below the worker's session timeout, the resumed
 The pause detector and the watch of foreign offsets left a known issue: deleted rows returned if the replaced worker was killed before its commit. Both are deleted, and a distributed worker needs
 `exactly.once.support=required`, or the opt-out `accept.unfenced.tasks`. Connect's API tells a task neither the worker's mode nor whether it has transactions, so a standalone worker is
 recognized by the JVM's main class, and anything else is refused.
+
+## Transactions that are disabled later
+
+Connect checks `exactly.once.support` only when properties are submitted. A worker that was restarted with `exactly.once.source.support=disabled` kept running the task, unfenced.
+
+| Option | Result |
+|---|---|
+| `SourceTaskContext.transactionContext()` | The only documented signal, but it is null unless `transaction.boundary=connector`, which no existing configuration has. |
+| The transaction metrics in JMX | Absent if the worker has other reporters. |
+| The callers of `start` or `poll` | Both kinds of worker task call them from one base class. |
+| **The thread of the first `commit`** | Chosen. With transactions it is the task's, right after an empty poll; without them it is a timer's. |
+
+The task sends nothing before that commit. This is Connect's behaviour, not its contract, so `KafkaPausedWorkerTest` checks both modes on a real worker. With `transaction.boundary=interval`, a start takes one interval longer.

@@ -46,9 +46,7 @@ final class PropertyCheck {
         errors.put(name, ("The connector has no property " + name + ". " + remedy).strip());
       }
     }
-    if (!isStandaloneWorker()
-        && !hasValue(properties, EXACTLY_ONCE_SUPPORT, "required")
-        && !hasValue(properties, ConnectorSettings.ACCEPT_UNFENCED_TASKS, "true")) {
+    if (needsTransactions(properties) && !hasValue(properties, EXACTLY_ONCE_SUPPORT, "required")) {
       errors.put(
           EXACTLY_ONCE_SUPPORT,
           "Set exactly.once.source.support=enabled on all workers, and"
@@ -65,6 +63,11 @@ final class PropertyCheck {
     if (!errors.isEmpty()) {
       throw new ConfigException(String.join(" ", errors));
     }
+  }
+
+  static boolean needsTransactions(Map<String, String> properties) {
+    return !isStandaloneWorker()
+        && !hasValue(properties, ConnectorSettings.ACCEPT_UNFENCED_TASKS, "true");
   }
 
   private static boolean hasValue(Map<String, String> properties, String name, String expected) {

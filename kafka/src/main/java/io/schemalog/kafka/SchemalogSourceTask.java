@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Reads some shards on one event loop. Connect calls the methods on the task's thread. */
+/** Reads some shards on one event loop. Connect calls all but {@link #commit} on one thread. */
 public final class SchemalogSourceTask extends SourceTask {
   private static final Logger LOGGER = LoggerFactory.getLogger(SchemalogSourceTask.class);
   private static final Duration IDLE_DELAY = Duration.ofMillis(20);
@@ -36,6 +36,8 @@ public final class SchemalogSourceTask extends SourceTask {
   /** A poll reads no further shard once it has this many records. */
   private static final int MAX_POLL_RECORDS = 2048;
 
+  private final TransactionCheck transactionCheck = new TransactionCheck();
+  private boolean needsTransactions;
   private @Nullable NettyEventLoop loop;
   private @Nullable RecordFactory recordFactory;
   private @Nullable TaskRun run;
@@ -49,6 +51,7 @@ public final class SchemalogSourceTask extends SourceTask {
   @Override
   public void start(Map<String, String> properties) {
     PropertyCheck.requireNoErrors(properties);
+    needsTransactions = PropertyCheck.needsTransactions(properties);
     ConnectorSettings settings = new ConnectorSettings(properties);
     ClusterDirectory directory = settings.openDirectory();
     List<Integer> shards =
@@ -76,6 +79,10 @@ public final class SchemalogSourceTask extends SourceTask {
     if (loopFailure != null) {
       throw new ConnectException("the stream reader's event loop has failed", loopFailure);
     }
+    if (needsTransactions && !transactionCheck.isConfirmed()) {
+      Thread.sleep(IDLE_DELAY);
+      return List.of();
+    }
     RecordFactory records = requireNonNull(recordFactory);
     TaskRun shards = requireNonNull(run);
     if (failure == null) {
@@ -95,6 +102,11 @@ public final class SchemalogSourceTask extends SourceTask {
     }
     Thread.sleep(shards.isBusy() ? BUSY_DELAY : IDLE_DELAY);
     return List.of();
+  }
+
+  @Override
+  public void commit() {
+    transactionCheck.recordCommit();
   }
 
   @Override
@@ -127,6 +139,10 @@ public final class SchemalogSourceTask extends SourceTask {
     List<Integer> blocked = shards.listBlockedShards();
     if (!blocked.isEmpty()) {
       LOGGER.info("The snapshots of shards {} wait for the worker's next offset commit", blocked);
+    }
+    List<Integer> unimported = shards.listUnimportedShards();
+    if (!unimported.isEmpty()) {
+      LOGGER.info("Records wait until shards {} have registered their former types", unimported);
     }
     List<Integer> uncommitted = shards.listUncommittedShards();
     if (!uncommitted.isEmpty()) {

@@ -115,6 +115,15 @@ public final class ConnectCluster implements AutoCloseable {
     return paused;
   }
 
+  /** Restarts the worker with {@code property}, a line that overrides the earlier ones. */
+  void restartWorker(String property) throws IOException, InterruptedException {
+    worker.destroy();
+    worker.waitFor();
+    Path properties = directory.resolve("worker.properties");
+    Files.writeString(properties, Files.readString(properties) + property + "\n");
+    startWorker();
+  }
+
   static void sendSignal(Process process, String signal) {
     CommandResult.run(List.of("sh", "-c", "kill -" + signal + " " + process.pid()))
         .requireSuccess();

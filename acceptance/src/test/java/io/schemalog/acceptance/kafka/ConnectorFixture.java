@@ -65,6 +65,10 @@ final class ConnectorFixture implements RecordWriter, AutoCloseable {
   StartPoint start = StartPoint.SNAPSHOT;
   boolean takesNewNames;
   boolean commitsOffsets = true;
+
+  /** The shards whose tasks {@link #pollTasks} skips. */
+  final Set<Integer> pausedShards = new HashSet<>();
+
   UnaryOperator<EventLoop> loopDecorator = loop -> loop;
 
   private final TestCluster cluster;
@@ -138,7 +142,7 @@ final class ConnectorFixture implements RecordWriter, AutoCloseable {
   void pollTasks() throws InterruptedException {
     for (var task : Map.copyOf(tasks).entrySet()) {
       try {
-        task.getValue().poll(() -> false);
+        task.getValue().poll(() -> pausedShards.contains(task.getKey()));
       } catch (RuntimeException | StreamRefusedException e) {
         failures.add(e.toString());
         tasks.remove(task.getKey()).close();

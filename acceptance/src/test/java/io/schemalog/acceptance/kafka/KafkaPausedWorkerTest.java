@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
 import java.nio.file.Path;
 import java.sql.Statement;
 import java.util.Map;
@@ -55,6 +56,18 @@ final class KafkaPausedWorkerTest {
 
       mirror.execute("INSERT INTO item VALUES (500, 10)");
       assertThat(mirror.waitUntilMirrored(QUERY)).hasSize(501);
+
+      checkThatTaskFailsWithoutTransactions(mirror);
     }
+  }
+
+  /** Connect checks exactly.once.support only when a connector's properties are submitted. */
+  private static void checkThatTaskFailsWithoutTransactions(MirrorFixture mirror) throws Exception {
+    mirror.connect.restartWorker("exactly.once.source.support=disabled");
+    mirror.execute("INSERT INTO item VALUES (501, 10)");
+    mirror.connect.callApi("GET", "/connectors");
+    assertThat(mirror.connect.waitUntilFailed("item"))
+        .contains("without transactions", "exactly.once.source.support=enabled");
+    assertThat(TestCluster.queryRows(mirror.target, QUERY)).hasSize(501);
   }
 }

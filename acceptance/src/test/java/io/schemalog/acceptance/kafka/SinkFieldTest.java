@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -39,6 +40,40 @@ final class SinkFieldTest {
     assertThat(connector.waitUntilFailed())
         .contains("is a decimal(12,4)", "as a decimal(10,2)", "accept.type.changes");
     assertThat(connector.events).doesNotContain("INSERT " + KEYS[1][0]);
+  }
+
+  @Test
+  void upgradedShardSendsNothingUntilEveryShardHasRegisteredItsFormerTypes() throws Exception {
+    startWithTable("a INT");
+    connector.execute(0, "ALTER TABLE $ ADD amount DECIMAL(10,2)");
+    insertRow(0, 0, "1, 1.25");
+    connector.catchUp();
+    connector.stopTasks();
+    connector.writtenOffsets.forEach((shard, offset) ->
+        connector.committedOffsets.put(
+            shard,
+            Map.of(
+                "checkpoint", offset.checkpoint().toJson(),
+                "snapshot", false,
+                "globs", connector.table)));
+    connector.topicPrefix += "-upgraded"; // Release 0.4.1 has left no registry.
+    connector.execute(1, "ALTER TABLE $ ADD amount DECIMAL(12,4)");
+    insertRow(1, 0, "1, 1.2345");
+    connector.events.clear();
+
+    connector.pausedShards.add(0);
+    connector.startTasks();
+    connector.pollUntil(() -> connector.writtenOffsets.containsKey(1));
+    int[] pollCount = {0};
+    connector.pollUntil(() -> ++pollCount[0] >= 1000);
+    assertThat(connector.events).isEmpty();
+    connector.pausedShards.clear();
+
+    assertThat(connector.waitUntilFailed()).contains("is a decimal(12,4)", "as a decimal(10,2)");
+    assertThat(connector.events).doesNotContain("INSERT " + KEYS[1][0]);
+    connector.restartAccepting("type");
+    connector.catchUp();
+    assertThat(connector.events).contains("INSERT " + KEYS[1][0]);
   }
 
   @Test

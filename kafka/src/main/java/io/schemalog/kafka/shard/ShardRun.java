@@ -26,6 +26,7 @@ final class ShardRun implements AutoCloseable {
   }
 
   private final ShardContext context;
+  private final ImportBarrier barrier;
   private final StateStore store;
   private Phase phase;
   private @Nullable LogReplay replay;
@@ -35,7 +36,8 @@ final class ShardRun implements AutoCloseable {
   /**
    * Without {@code stored}, an offset in the form of Connect, it begins at the connector's start.
    */
-  ShardRun(ShardContext context, @Nullable Map<String, ?> stored) {
+  ShardRun(ShardContext context, ImportBarrier barrier, @Nullable Map<String, ?> stored) {
+    this.barrier = barrier;
     this.context = context;
     SourceSettings settings = context.settings();
     String name =
@@ -121,14 +123,6 @@ final class ShardRun implements AutoCloseable {
       ReaderDescription description,
       LegacyOffset legacy,
       TableStates states) {
-    TableRules rules = context.getRules();
-    for (LegacyOffset.UncheckedCopy copy : legacy.listUncheckedCopies()) {
-      if (rules.isSelected().test(copy.table())
-          && !rules.acceptsPartialCopy().or(rules.acceptsDdlChange()).test(copy.table())) {
-        throw Replacement.createKeyMismatch(
-            copy.table(), copy.position(), "release 0.4.1 had not found the copy complete");
-      }
-    }
     LogPosition position = migration.stored().findPosition();
     var history =
         new HistoryImport(
@@ -138,12 +132,31 @@ final class ShardRun implements AutoCloseable {
             migration.getFormerTopics(description),
             description.startIndex(),
             position == null ? 0 : position.index());
-    phase =
+    Phase arrival =
         () -> {
-          if (history.poll()) {
+          // A failure of this shard follows the arrival, so that it stops no other task.
+          if (barrier.pollArrival(context.shard())) {
+            checkCopies(legacy);
             applyProperties(migration, description, states);
           }
         };
+    phase =
+        () -> {
+          if (history.poll()) {
+            phase = arrival;
+          }
+        };
+  }
+
+  private void checkCopies(LegacyOffset legacy) {
+    TableRules rules = context.getRules();
+    for (LegacyOffset.UncheckedCopy copy : legacy.listUncheckedCopies()) {
+      if (rules.isSelected().test(copy.table())
+          && !rules.acceptsPartialCopy().or(rules.acceptsDdlChange()).test(copy.table())) {
+        throw Replacement.createKeyMismatch(
+            copy.table(), copy.position(), "release 0.4.1 had not found the copy complete");
+      }
+    }
   }
 
   /** Hashes the rows between the saved generation and the offset. */
@@ -208,7 +221,7 @@ final class ShardRun implements AutoCloseable {
     ShardOffset offset = migration.stored().withTopics(topics);
     LogPosition position = offset.findPosition();
     if (position == null) {
-      phase = () -> openPoller(offset.withGeneration(StateStore.NO_GENERATION), states);
+      openPoller(offset.withGeneration(StateStore.NO_GENERATION), states);
       return;
     }
     store.startSave(states, position);
@@ -250,9 +263,13 @@ final class ShardRun implements AutoCloseable {
         };
   }
 
-  private void openPoller(@Nullable ShardOffset offset, TableStates states)
-      throws StreamRefusedException {
-    poller = new ShardPoller(context, offset, states, store);
-    phase = poller::poll;
+  private void openPoller(@Nullable ShardOffset offset, TableStates states) {
+    phase =
+        () -> {
+          if (barrier.listAwaitedShards().isEmpty()) {
+            poller = new ShardPoller(context, offset, states, store);
+            phase = poller::poll;
+          }
+        };
   }
 }

@@ -20,12 +20,13 @@ import java.util.function.Predicate;
 public final class TaskRun implements AutoCloseable {
   private final LeaderClient registryLeader;
   private final FieldRegistry fields;
+  private final ImportBarrier barrier;
   private final Activity activity = new Activity();
 
   /** By shard, least recently polled first. */
   private final SequencedMap<Integer, ShardRun> runs = new LinkedHashMap<>();
 
-  /** {@code offsets} are in the form that Connect stores, for those shards that have one. */
+  /** {@code offsets} are in the form that Connect stores, for each shard of any task that has one. */
   public TaskRun(
       EventLoop loop,
       ClusterConfig cluster,
@@ -36,13 +37,14 @@ public final class TaskRun implements AutoCloseable {
     registryLeader = new LeaderClient(loop, FieldRegistry.SHARD);
     String registryName = SourceSettings.getFieldRegistryName(settings.topicPrefix());
     fields = new FieldRegistry(new Registry(registryLeader, registryName), settings.rules());
+    barrier = new ImportBarrier(fields, settings.connectorName(), offsets);
     int bufferBytes = ReaderOptions.DEFAULT_BUFFER_BYTES / shards.size();
     for (int shard : shards) {
       LeaderClient leader = new LeaderClient(loop, shard);
       var context =
           new ShardContext(
               loop, cluster, shard, settings, bufferBytes, leader, fields, output, activity);
-      runs.put(shard, new ShardRun(context, offsets.get(shard)));
+      runs.put(shard, new ShardRun(context, barrier, offsets.get(shard)));
     }
   }
 
@@ -68,6 +70,11 @@ public final class TaskRun implements AutoCloseable {
   /** Returns the shards that deliver nothing until {@link #onCommitted}. */
   public List<Integer> listBlockedShards() {
     return listShards(ShardRun::isAwaitingCommit);
+  }
+
+  /** Returns the shards, of any task, for whose former types all records wait. */
+  public List<Integer> listUnimportedShards() {
+    return barrier.listAwaitedShards();
   }
 
   /** Returns the shards for which {@link #onCommitted} can have an effect. */

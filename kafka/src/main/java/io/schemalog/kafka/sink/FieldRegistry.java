@@ -30,6 +30,9 @@ public final class FieldRegistry {
   /** The key of the former types that apply to every table. */
   public static final String ALL_TABLES = "\0";
 
+  /** No table's name begins with it. */
+  private static final String MARKER_PREFIX = "\0";
+
   /** How soon a task learns that another has mixed a fill on which its shards rely. */
   private static final Duration READ_INTERVAL = Duration.ofSeconds(1);
 
@@ -123,6 +126,22 @@ public final class FieldRegistry {
     }
     isAwaited |= !writes.isEmpty();
     return writes.isEmpty();
+  }
+
+  /** Returns whether {@link #hasMarker}, and otherwise stores the non-empty {@code name}. */
+  public boolean pollMarker(String name) {
+    poll();
+    if (isLoaded && request == null && !hasMarker(name)) {
+      var marker = new RegistryEntry(MARKER_PREFIX + name, TopicFields.EMPTY.toBytes());
+      request = writeOrRead(List.of(marker));
+      isAwaited = true;
+    }
+    return hasMarker(name);
+  }
+
+  /** Returns whether this copy has the marker {@code name}, and so each write before it. */
+  public boolean hasMarker(String name) {
+    return fieldsByTable.containsKey(MARKER_PREFIX + name);
   }
 
   /** Returns whether a caller waits for the request in flight. */
