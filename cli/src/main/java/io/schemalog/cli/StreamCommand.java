@@ -122,7 +122,8 @@ final class StreamCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "The name under which status and metrics show the reader, also after it exits (default: stream, which is not remembered)."
-              + " With --checkpoint, it stops any other reader that has this name and a checkpoint.")
+              + " With --checkpoint, it stops any other reader that has this name and a checkpoint;"
+              + " without a name, any unnamed reader of that checkpoint or a copy.")
   private String name = ReaderRecord.DEFAULT_NAME;
 
   @Override
@@ -264,7 +265,16 @@ final class StreamCommand implements Callable<Integer> {
       options.tables(
           tables.stream().flatMap(glob -> Stream.of(glob, glob.strip())).distinct().toList());
     }
-    return checkpointFile == null ? options : options.resume(CheckpointFile.read(checkpointFile));
+    if (checkpointFile == null) {
+      return options;
+    }
+    Checkpoint checkpoint = CheckpointFile.read(checkpointFile);
+    if (checkpoint != null && checkpoint.tables() == null && !acceptsAddedTables) {
+      System.err.println(
+          "the checkpoint lists no tables; if --tables selects more than before, the added tables'"
+              + " existing rows are not delivered");
+    }
+    return options.resume(checkpoint);
   }
 
   private static Instant parseTime(String text) {

@@ -57,7 +57,7 @@ public final class AcknowledgementTracker {
       ChangeStreamReader reader, Consumer<ChangeEvent.ChangePassed> passedListener) {
     this.passedListener = event -> passedListener.accept((ChangeEvent.ChangePassed) event);
     polled = reader.consumed;
-    acknowledged = new ConsumedState(reader.getCheckpoint());
+    acknowledged = new ConsumedState(reader.getCheckpoint(), polled.coverage);
   }
 
   /** Must be called for every batch, in the order in which the consumer receives the events. */

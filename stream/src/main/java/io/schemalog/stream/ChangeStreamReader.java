@@ -63,8 +63,8 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   private ChangeStreamReader(
       List<? extends EventLoop> loops, Checkpoint start, ReaderOptions options) {
-    consumed = new ConsumedState(start);
-    ReaderOptions.Subscription subscription = options.resolveSubscription(start.shards().size());
+    ReaderOptions.Subscription subscription = options.resolveSubscription(start);
+    consumed = new ConsumedState(start, subscription.coverage());
     EventDecoder decoder = new EventDecoder(subscription.filter());
     loops.forEach(loop -> groups.add(new ShardReaderGroup(loop, subscription, decoder, groups)));
     start
@@ -125,7 +125,8 @@ public final class ChangeStreamReader implements AutoCloseable {
    *
    * @throws StreamRefusedException if a shard cannot continue. Its earlier events have all been
    *     returned, and every later call throws again.
-   * @throws IllegalArgumentException if a start time is over a minute ahead of a primary's clock
+   * @throws IllegalArgumentException if a start time is over a minute ahead of a primary's clock,
+   *     or a checkpoint of release 0.4.1 or earlier does not cover the selected tables
    * @throws IllegalStateException if no server of a shard accepts the reader's credentials, another
    *     reader has {@linkplain ReaderOptions#resume fenced} it, or the event loop has failed
    */

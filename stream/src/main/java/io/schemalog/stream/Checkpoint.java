@@ -22,18 +22,21 @@ import org.jspecify.annotations.Nullable;
  * @param pendingChanges by change id, oldest first: the rollout statements that the reader has
  *     passed on some of its shards
  * @param tables the globs of the tables that were read, or null if they are not recorded
+ * @param readerId a random value by which unnamed readers of this checkpoint fence each other, or
+ *     null if its reader has a name or fences no other
  */
 public record Checkpoint(
     String clusterId,
     SortedMap<Integer, StartPoint> shards,
     Map<String, PartlyPassedChange> pendingChanges,
-    @Nullable List<String> tables) {
-  /** Creates a checkpoint that any selection of tables may resume. */
+    @Nullable List<String> tables,
+    @Nullable String readerId) {
+  /** Creates a checkpoint that records neither its tables nor its reader. */
   public Checkpoint(
       String clusterId,
       SortedMap<Integer, StartPoint> shards,
       Map<String, PartlyPassedChange> pendingChanges) {
-    this(clusterId, shards, pendingChanges, null);
+    this(clusterId, shards, pendingChanges, null, null);
   }
 
   public Checkpoint {

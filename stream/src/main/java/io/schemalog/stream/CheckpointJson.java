@@ -44,9 +44,12 @@ final class CheckpointJson {
     StringWriter output = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.writeStartObject();
-      json.writeNumberField(
-          "version", checkpoint.tables() == null ? VERSION_WITHOUT_TABLES : FORMAT_VERSION);
+      boolean hasOnlyPositions = checkpoint.tables() == null && checkpoint.readerId() == null;
+      json.writeNumberField("version", hasOnlyPositions ? VERSION_WITHOUT_TABLES : FORMAT_VERSION);
       json.writeStringField("cluster_id", checkpoint.clusterId());
+      if (checkpoint.readerId() != null) {
+        json.writeStringField("reader_id", checkpoint.readerId());
+      }
       if (checkpoint.tables() != null) {
         json.writeArrayFieldStart("tables");
         for (String glob : checkpoint.tables()) {
@@ -121,6 +124,7 @@ final class CheckpointJson {
   private static Checkpoint readCheckpoint(JsonParser json) throws IOException {
     int version = 0;
     String clusterId = null;
+    String readerId = null;
     List<String> tables = null;
     SortedMap<Integer, StartPoint> shards = new TreeMap<>();
     Map<String, PartlyPassedChange> pendingChanges = new LinkedHashMap<>();
@@ -136,6 +140,7 @@ final class CheckpointJson {
           }
         }
         case "cluster_id" -> clusterId = readString(json);
+        case "reader_id" -> readerId = readString(json);
         case "tables" -> tables = readGlobs(json);
         case "shards" -> readShardValues(json, CheckpointJson::parseStart, shards);
         case "checksums" -> readShardValues(json, HexFormat::fromHexDigitsToLong, checksums);
@@ -162,7 +167,7 @@ final class CheckpointJson {
     if (!checksums.isEmpty() || !notBeforeTimes.isEmpty()) {
       throw new IllegalArgumentException("checksums or not_before has a shard without a position");
     }
-    return new Checkpoint(clusterId, shards, pendingChanges, tables);
+    return new Checkpoint(clusterId, shards, pendingChanges, tables, readerId);
   }
 
   private static List<String> readGlobs(JsonParser json) throws IOException {

@@ -20,12 +20,14 @@ final class ConsumedState {
   private final String clusterId;
   private final SortedMap<Integer, StartPoint> shards;
   private final SequencedMap<String, PartlyPassedChange> pendingChanges;
-  private final @Nullable List<String> tables;
+  private final @Nullable String readerId;
+  final TableCoverage coverage;
   private volatile @Nullable Instant startTime;
 
-  ConsumedState(Checkpoint start) {
+  ConsumedState(Checkpoint start, TableCoverage coverage) {
     clusterId = start.clusterId();
-    tables = start.tables();
+    readerId = start.readerId();
+    this.coverage = coverage;
     shards = new TreeMap<>(start.shards());
     pendingChanges = new LinkedHashMap<>(start.pendingChanges());
   }
@@ -73,7 +75,7 @@ final class ConsumedState {
   }
 
   Checkpoint toCheckpoint() {
-    return new Checkpoint(clusterId, shards, pendingChanges, tables);
+    return new Checkpoint(clusterId, shards, pendingChanges, coverage.findTables(), readerId);
   }
 
   /**

@@ -8,8 +8,10 @@ import io.schemalog.protocol.stream.StreamMessage.Subscribe;
 import io.schemalog.protocol.stream.TableFilter;
 import java.security.SecureRandom;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -83,7 +85,8 @@ public final class ReaderOptions {
   /**
    * Resumes the shards of {@code checkpoint}, in place of any other start, unless it is null.
    * Either way, a named reader then fences the readers that have its name on those shards and also
-   * keep a checkpoint, on any machine.
+   * keep a checkpoint, on any machine. An unnamed reader fences the unnamed readers of that
+   * checkpoint and of its copies.
    */
   public ReaderOptions resume(@Nullable Checkpoint checkpoint) {
     this.checkpoint = checkpoint;
@@ -187,9 +190,15 @@ public final class ReaderOptions {
       boolean snapshotDefinitions,
       int windowBytes,
       boolean resumed,
-      @Nullable ReaderClaim claim) {}
+      TableCoverage coverage,
+      @Nullable ReaderClaim claim,
+      boolean hasNewReaderId) {}
 
-  Subscription resolveSubscription(int shardCount) {
+  /** {@code resolved} is the result of {@link #resolveStart}. */
+  Subscription resolveSubscription(Checkpoint resolved) {
+    boolean checksRecords =
+        checkpoint != null && checkpoint.tables() == null && isNamed() && checksTables(checkpoint);
+    String readerId = resolved.readerId();
     return new Subscription(
         name,
         filter.withNewNames(newNames),
@@ -197,17 +206,25 @@ public final class ReaderOptions {
         handlesUnlogged,
         untilNow,
         snapshotDefinitions,
-        Math.max(1, bufferBytes / shardCount),
+        Math.max(1, bufferBytes / resolved.shards().size()),
         checkpoint != null,
-        keepsCheckpoint && checksResume && !name.equals(ReaderRecord.DEFAULT_NAME)
-            ? createClaim()
-            : null);
+        new TableCoverage(resolved.tables(), checksRecords ? resolved.shards().keySet() : Set.of()),
+        fencesReaders() ? createClaim(readerId == null ? name : name + "/" + readerId) : null,
+        readerId != null && (checkpoint == null || checkpoint.readerId() == null));
   }
 
-  private ReaderClaim createClaim() {
+  private boolean isNamed() {
+    return !name.equals(ReaderRecord.DEFAULT_NAME);
+  }
+
+  private boolean fencesReaders() {
+    return keepsCheckpoint && checksResume;
+  }
+
+  private static ReaderClaim createClaim(String claimedName) {
     long startMillis =
         LAST_START_MILLIS.updateAndGet(last -> Math.max(last + 1, System.currentTimeMillis()));
-    return new ReaderClaim(name, startMillis, new SecureRandom().nextLong());
+    return new ReaderClaim(claimedName, startMillis, new SecureRandom().nextLong());
   }
 
   /** Returns the checkpoint at which a reader of the given cluster starts. */
@@ -235,32 +252,28 @@ public final class ReaderOptions {
       throw new ForeignPositionException(
           "a position of shard " + highestShard, "the cluster has " + shardCount + " shards");
     }
-    checkTables(resolved);
+    if (resolved.tables() != null && checksTables(resolved)) {
+      TableCoverage.requireCoverage(new TableFilter(resolved.tables()), filter.listGlobs());
+    }
     return new Checkpoint(
         clusterId,
         resolved.shards(),
         resolved.pendingChanges(),
-        checksResume ? filter.listGlobs() : null);
+        checksResume ? filter.listGlobs() : null,
+        fencesReaders() && !isNamed()
+            ? Objects.requireNonNullElseGet(resolved.readerId(), ReaderOptions::createReaderId)
+            : null);
   }
 
   /** A shard without a position has delivered nothing that the consumer may keep. */
-  private void checkTables(Checkpoint start) {
-    if (start.tables() == null
-        || !checksResume
-        || acceptsAddedTables
-        || start.shards().values().stream().noneMatch(StartPoint.After.class::isInstance)) {
-      return;
-    }
-    TableFilter previous = new TableFilter(start.tables());
-    List<String> added =
-        filter.listGlobs().stream().filter(glob -> !previous.includesGlob(glob)).limit(10).toList();
-    if (!added.isEmpty()) {
-      throw new IllegalArgumentException(
-          ("the checkpoint does not cover the tables %s, so their existing rows would be missing."
-                  + " Read them from a snapshot with a new checkpoint, or accept only their later"
-                  + " changes with --accept-added-tables (ReaderOptions.acceptAddedTables)")
-              .formatted(added));
-    }
+  private boolean checksTables(Checkpoint start) {
+    return checksResume
+        && !acceptsAddedTables
+        && start.shards().values().stream().anyMatch(StartPoint.After.class::isInstance);
+  }
+
+  private static String createReaderId() {
+    return HexFormat.of().toHexDigits(new SecureRandom().nextLong());
   }
 
   private static Checkpoint prepareResume(Checkpoint checkpoint) {
@@ -273,7 +286,11 @@ public final class ReaderOptions {
           default -> start;
         });
     return new Checkpoint(
-        checkpoint.clusterId(), starts, checkpoint.pendingChanges(), checkpoint.tables());
+        checkpoint.clusterId(),
+        starts,
+        checkpoint.pendingChanges(),
+        checkpoint.tables(),
+        checkpoint.readerId());
   }
 
   private SortedMap<Integer, StartPoint> createStarts(int shardCount) {

@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ReaderRecord;
+import io.schemalog.protocol.stream.ConnectorRequest;
+import io.schemalog.protocol.stream.ConnectorResponse;
 import io.schemalog.protocol.stream.LogMark;
 import io.schemalog.protocol.stream.StreamMessage;
 import io.schemalog.protocol.stream.StreamMessage.Batch;
@@ -79,6 +82,10 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     this.window =
         new ReceiveWindow(shard, group.options.windowBytes(), () -> loop.execute(this::sendCredit));
     this.cursor = new ShardCursor(start, group.options, window, group.decoder, deliveries::add);
+    if (group.options.hasNewReaderId()) {
+      // No earlier run can exist, so this one needs no leader, and any claim fences it.
+      heldClaim = new StreamMessage.HoldClaim(requireNonNull(group.options.claim()), 0);
+    }
     this.rotation = new ServerRotation(shard, needsClaim() || cursor.needsPrimary());
     this.attempt = rotation.nextAttempt();
   }
@@ -94,6 +101,11 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     silentTicks = 0;
     window.startConnection();
     connection = loop.connect(attempt.server(), StreamMessage.PROTOCOL, this);
+    if (group.options.coverage().needsCheck(shard)) {
+      var request = new ConnectorRequest.DescribeReader(group.options.readerName(), 0, 0L);
+      connection.send(new StreamMessage.ConnectorCall(request));
+      return;
+    }
     if (needsClaim()) {
       connection.send(new StreamMessage.Claim(requireNonNull(group.options.claim())));
       return;
@@ -170,12 +182,9 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       switch (message) {
         case Clock clock -> onClock(clock, source);
         case StreamMessage.Claimed(long index) when needsClaim() -> onClaimed(index);
-        case StreamMessage.Fenced _ ->
-            finish(
-                new Delivery.Failed(
-                    new IllegalStateException(
-                        "another reader named '%s' has started on shard %d; give each consumer its own name"
-                            .formatted(group.options.readerName(), shard))));
+        case StreamMessage.ConnectorReply(ConnectorResponse.ReaderDescription description) ->
+            onDescription(description);
+        case StreamMessage.Fenced _ -> onFenced();
         case Located located -> onLocated(located);
         case Subscribed accepted when cursor.isForeign(accepted) ->
             onRefusal(new ForeignPositionException(cursor.describe(), LogMark.MISMATCH_REASON));
@@ -262,6 +271,26 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private void onLocated(Located located) {
     cursor.onLocated(located);
     moveToReplica();
+  }
+
+  private void onDescription(ConnectorResponse.ReaderDescription description) {
+    try {
+      group.options.coverage().checkShard(shard, description.filter());
+    } catch (IllegalArgumentException e) {
+      finish(new Delivery.InvalidStart(e));
+    }
+    disconnect();
+    connect();
+  }
+
+  private void onFenced() {
+    String name = group.options.readerName();
+    String identity =
+        name.equals(ReaderRecord.DEFAULT_NAME) ? "of this checkpoint" : "named '" + name + "'";
+    String message =
+        "another reader %s has started on shard %d; give each consumer its own name"
+            .formatted(identity, shard);
+    finish(new Delivery.Failed(new IllegalStateException(message)));
   }
 
   private void onClaimed(long index) {

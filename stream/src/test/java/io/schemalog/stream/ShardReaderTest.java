@@ -10,6 +10,8 @@ import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.SteppedLoop;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.LinkedBlockingDeque;
 import org.junit.jupiter.api.Test;
 
@@ -19,7 +21,10 @@ final class ShardReaderTest extends SteppedLoop {
 
   @Test
   void keepsItsServerOnlyWhileALargeMessageKeepsArriving() {
-    ReaderOptions.Subscription options = new ReaderOptions("test").resolveSubscription(1);
+    ReaderOptions.Subscription options =
+        new ReaderOptions("test")
+            .resolveSubscription(
+                new Checkpoint("cluster", new TreeMap<>(Map.of(0, StartPoint.EARLIEST)), Map.of()));
     ShardReaderGroup group =
         new ShardReaderGroup(this, options, new EventDecoder(options.filter()), List.of());
     group.addShard(0, StartPoint.now(), new DeliveryQueue(new LinkedBlockingDeque<>()));

@@ -53,9 +53,12 @@ final class SinkFieldTest {
         connector.committedOffsets.put(
             shard,
             Map.of(
-                "checkpoint", offset.checkpoint().toJson(),
-                "snapshot", false,
-                "globs", connector.table)));
+                "checkpoint",
+                offset.checkpoint().toJson(),
+                "snapshot",
+                false,
+                "globs",
+                connector.table)));
     connector.topicPrefix += "-upgraded"; // Release 0.4.1 has left no registry.
     connector.execute(1, "ALTER TABLE $ ADD amount DECIMAL(12,4)");
     insertRow(1, 0, "1, 1.2345");

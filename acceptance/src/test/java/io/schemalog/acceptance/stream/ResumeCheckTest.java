@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ShardKeys;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.kafka.registry.LeaderClient;
+import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.stream.ConnectorRequest;
+import io.schemalog.protocol.stream.ConnectorResponse.ReaderDescription;
+import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
@@ -18,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -76,6 +82,56 @@ class ResumeCheckTest {
       assertThatThrownBy(() -> readToEnd(wide, glob)).hasMessageContaining("[" + glob + "]");
     }
     assertThatThrownBy(() -> readToEnd(narrowed, "sale*")).hasMessageContaining("[sale*]");
+  }
+
+  @Test
+  void checkpointWithoutTablesIsComparedWithTheShardsRecordOfTheReader() throws Exception {
+    createTable("old");
+    createTable("older");
+    // Only shard 1 has a record, so shard 0 accepts any selection.
+    runStream("--tables=old").requireSuccess();
+    Checkpoint current = Checkpoint.readIfExists(getCheckpointFile());
+    try (ChangeStreamReader reader = open(createOptions("old").shards(List.of(1)))) {
+      pollUntilSnapshotsComplete(reader);
+      waitUntilRecorded("old", 1);
+    }
+    new Checkpoint(current.clusterId(), current.shards(), Map.of()).write(getCheckpointFile());
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      CommandResult refused = runStream("--name=old", "--tables=old,older");
+      assertThat(refused.exitStatus()).as(refused.errors()).isEqualTo(2);
+      assertThat(refused.errors()).contains("[older]", "--accept-added-tables");
+      assertThat(Checkpoint.readIfExists(getCheckpointFile()).tables()).isNull();
+    }
+    runStream("--name=old", "--tables=old").requireSuccess();
+    assertThat(Checkpoint.readIfExists(getCheckpointFile()).tables()).containsExactly("old");
+
+    new Checkpoint(current.clusterId(), current.shards(), Map.of()).write(getCheckpointFile());
+    runStream("--name=old", "--tables=old,older", "--accept-added-tables").requireSuccess();
+  }
+
+  @Test
+  void unnamedReaderFencesOnlyTheEarlierReadersOfItsCheckpoint() throws Exception {
+    createTable("shared");
+    ReaderOptions options = createOptions("shared").unnamed().resume(null);
+    try (ChangeStreamReader first = open(options);
+        ChangeStreamReader independent = open(options)) {
+      pollUntilSnapshotsComplete(first);
+      Checkpoint copy = Checkpoint.parse(first.getCheckpoint().toJson());
+      try (ChangeStreamReader second = open(options.resume(copy))) {
+        // The first row shows that the second reader has claimed the shard.
+        long[] keys = ShardKeys.findKeys(2, 0, 5);
+        cluster.execute("orders", "INSERT INTO shared VALUES (" + keys[3] + ")");
+        pollUntilRow(second, keys[3]);
+        long key = keys[4];
+        cluster.execute("orders", "INSERT INTO shared VALUES (" + key + ")");
+
+        pollUntilRow(second, key);
+        pollUntilRow(independent, key);
+        assertThatThrownBy(() -> pollUntilRow(first, key))
+            .hasMessageContaining("another reader of this checkpoint");
+      }
+    }
   }
 
   @Test
@@ -178,6 +234,16 @@ class ResumeCheckTest {
         "orders",
         "CREATE TABLE " + name + " (id INT PRIMARY KEY)",
         "INSERT INTO " + name + " VALUES (1)");
+  }
+
+  private static void waitUntilRecorded(String name, int shard) {
+    try (var loop = NettyEventLoop.start(cluster.getDirectory(), Credential.STREAM, "test");
+        var leader = new LeaderClient(loop, shard)) {
+      var request = new ConnectorRequest.DescribeReader(name, 0, 0L);
+      TestCluster.waitUntil(
+          "the reader is recorded",
+          () -> leader.sendRequest(request, ReaderDescription.class).join().filter() != null);
+    }
   }
 
   private static ReaderOptions createOptions(String table) {

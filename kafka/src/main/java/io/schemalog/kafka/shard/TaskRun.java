@@ -26,7 +26,9 @@ public final class TaskRun implements AutoCloseable {
   /** By shard, least recently polled first. */
   private final SequencedMap<Integer, ShardRun> runs = new LinkedHashMap<>();
 
-  /** {@code offsets} are in the form that Connect stores, for each shard of any task that has one. */
+  /**
+   * {@code offsets} are in the form that Connect stores, for each shard of any task that has one.
+   */
   public TaskRun(
       EventLoop loop,
       ClusterConfig cluster,

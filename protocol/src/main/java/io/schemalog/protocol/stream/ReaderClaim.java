@@ -4,9 +4,10 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 
 /**
- * Identifies one run of a named reader that keeps a checkpoint. Each shard serves only the run that
+ * Identifies one run of a reader that keeps a checkpoint. Each shard serves only the run that
  * claimed the name last.
  *
+ * @param name for an unnamed reader, {@code stream/} and the reader id in its checkpoint
  * @param startMillis by the reader's clock; it only decides between runs that start together
  * @param runId random
  */
