@@ -11,6 +11,8 @@ import io.schemalog.agent.state.TimedChange;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.identity.TableLineages;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.stream.TableFilter;
@@ -20,6 +22,8 @@ import io.schemalog.tracker.Heartbeat;
 import io.schemalog.tracker.PublisherHost;
 import io.schemalog.tracker.TableLineage;
 import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
@@ -52,6 +56,23 @@ record PublishedState(
   @Override
   public TableLineage getLineage(String table) {
     return context.state().getTimeline().getLineage(getHistory(), table);
+  }
+
+  @Override
+  public Map<String, String> mapMisplacedTables() {
+    Placement placement = backend.findPlacement();
+    if (placement == null) {
+      return Map.of();
+    }
+    TableLineages lineages = context.state().getLineages();
+    Map<String, String> formerNames = new HashMap<>();
+    for (String table : lineages.listRenamedTables()) {
+      String name = placement.findConflictingName(table, lineages.listFormerNames(table));
+      if (name != null) {
+        formerNames.put(table, name);
+      }
+    }
+    return formerNames;
   }
 
   @Override

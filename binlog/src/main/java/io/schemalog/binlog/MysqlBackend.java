@@ -24,6 +24,7 @@ import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.SourceClock;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.cluster.Settings;
@@ -237,6 +238,11 @@ final class MysqlBackend implements ShardBackend {
   @Override
   public boolean mayLead() {
     return takeover.mayLead();
+  }
+
+  @Override
+  public Placement findPlacement() {
+    return shard.getSources().placement();
   }
 
   @Override

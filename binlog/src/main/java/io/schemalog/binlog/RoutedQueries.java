@@ -44,7 +44,8 @@ final class RoutedQueries {
             shard::getSources,
             shard.shard(),
             shard.directory().config().settings(),
-            versions);
+            versions,
+            table -> context.state().getHistory().catalog().find(table));
     this.service =
         new QueryService(
             context.loop(),

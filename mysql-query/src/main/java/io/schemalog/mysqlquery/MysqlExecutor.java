@@ -2,6 +2,7 @@ package io.schemalog.mysqlquery;
 
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.Settings;
@@ -12,7 +13,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs statements on any MySQL server of one shard. It needs neither the shard's log nor its
@@ -33,17 +36,22 @@ public final class MysqlExecutor implements StatementExecutor {
   private boolean isStarted;
   private boolean isClosed;
 
-  /** Opens no connection before the first statement. {@code sources} must not block. */
+  /**
+   * Opens no connection before the first statement. {@code sources} must not block.
+   *
+   * @param history returns a table's saved definition, which only triggers and cascades need
+   */
   public MysqlExecutor(
       EventLoop loop,
       MysqlDialer dialer,
       Supplier<MysqlSources> sources,
       int shard,
       Settings settings,
-      VersionResolver versions) {
+      VersionResolver versions,
+      Function<String, @Nullable TableDefinition> history) {
     this.versions = versions;
     this.loop = loop;
-    this.servers = new ShardServers(loop, dialer, sources, shard, settings);
+    this.servers = new ShardServers(loop, dialer, sources, shard, settings, history);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,7 @@ final class ShardServers {
   private final MysqlDialer dialer;
   private final Supplier<MysqlSources> sources;
   private final int shard;
+  private final Function<String, @Nullable TableDefinition> history;
   private final Duration timeout;
   private final Map<Address, ServerPool> pools = new HashMap<>();
   private ShardMonitor.@Nullable Server latestPrimary;
@@ -31,7 +34,9 @@ final class ShardServers {
       MysqlDialer dialer,
       Supplier<MysqlSources> sources,
       int shard,
-      Settings settings) {
+      Settings settings,
+      Function<String, @Nullable TableDefinition> history) {
+    this.history = history;
     this.loop = loop;
     this.dialer = dialer;
     this.sources = sources;
@@ -44,7 +49,7 @@ final class ShardServers {
 
   ServerPool getPool(Address address) {
     return pools.computeIfAbsent(
-        address, _ -> new ServerPool(address, sources.get(), loop, dialer, timeout));
+        address, _ -> new ServerPool(address, sources.get(), loop, dialer, timeout, history));
   }
 
   /** Follows the cluster file, polls the servers and enforces timeouts. Called periodically. */

@@ -50,7 +50,7 @@ record TableGuard(
     for (int index = 0; index < tables.size(); index++) {
       PlannedTable table = tables.get(index);
       Pin pin = connection.findPin(getKey(table));
-      if (!isPinned(table, pin)) {
+      if (!isPinned(table, pin) || connection.isOutdated(requireNonNull(pin))) {
         // The pin may be the outdated side, so only a new one can refuse the plan.
         connection.pinTable(getKey(table), index, new PinOutcome(this, table, onPinned));
         return;

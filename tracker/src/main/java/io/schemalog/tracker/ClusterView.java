@@ -4,6 +4,7 @@ import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,9 @@ public final class ClusterView {
   /** Replaced after every change of a view, so that no entry outlives the views that gave it. */
   private volatile Map<String, List<TableDefinition>> definitionsByTable =
       new ConcurrentHashMap<>();
+
+  /** The union of the views' misplaced tables. */
+  private volatile Map<String, String> misplacedTables = Map.of();
 
   ClusterView(
       int shardCount, Map<Fingerprint, TableDefinition> definitions, LongSupplier nanoClock) {
@@ -100,6 +104,14 @@ public final class ClusterView {
     return found;
   }
 
+  /**
+   * Returns the former name of {@code table}, if a shard has renamed it from another placement
+   * rule.
+   */
+  public @Nullable String findMisplacingName(String table) {
+    return misplacedTables.get(table);
+  }
+
   /** Returns a definition that a view has, recently had, or that was fetched by itself. */
   public @Nullable TableDefinition findDefinition(Fingerprint fingerprint) {
     return definitions.get(fingerprint);
@@ -123,6 +135,19 @@ public final class ClusterView {
   }
 
   void setShardView(int shard, ShardView view) {
+    ShardView previous = views.get(shard);
+    if (!view.getMisplacedTables()
+        .equals(previous == null ? Map.of() : previous.getMisplacedTables())) {
+      // This precedes the view, so that no statement finds the table without its former name.
+      Map<String, String> union = new HashMap<>(view.getMisplacedTables());
+      for (int other = 0; other < views.length(); other++) {
+        ShardView otherView = views.get(other);
+        if (other != shard && otherView != null) {
+          union.putAll(otherView.getMisplacedTables());
+        }
+      }
+      misplacedTables = union;
+    }
     if (views.getAndSet(shard, view) == null) {
       loadedShardCount.incrementAndGet();
     }

@@ -52,7 +52,7 @@ record CompactDelta(
       if (name == null || fingerprint == null) {
         return null;
       }
-      expanded.add(new TableDelta(name, fingerprint, table.changedIndex(), 0));
+      expanded.add(new TableDelta(name, fingerprint, table.changedIndex(), 0, null));
     }
     return new Delta(previousIndex, position, catalogHash, expanded);
   }

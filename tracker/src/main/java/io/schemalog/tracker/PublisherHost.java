@@ -2,6 +2,7 @@ package io.schemalog.tracker;
 
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SchemaHistory;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -13,6 +14,13 @@ public interface PublisherHost {
   /** Returns what {@code table} has been in the applied entries. */
   default TableLineage getLineage(String table) {
     return TableLineage.of(getHistory(), table);
+  }
+
+  /**
+   * Returns the tables that were renamed from another placement rule, each with its former name.
+   */
+  default Map<String, String> mapMisplacedTables() {
+    return Map.of();
   }
 
   Heartbeat getHeartbeat();

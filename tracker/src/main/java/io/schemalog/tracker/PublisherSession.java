@@ -135,7 +135,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
             || !requireNonNull(connection).isWritable())) {
       return;
     }
-    Update update = updates.build(history, subscription);
+    Update update = updates.build(host, subscription);
     if (update instanceof Snapshot) {
       // The next Subscribe ends a snapshot's transfer, so no earlier one may be in flight.
       if (updateAwaitsAcknowledgement) {

@@ -5,6 +5,8 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.tracker.TrackerMessage.Delta;
 import io.schemalog.tracker.TrackerMessage.Snapshot;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's catalog at a saved schema position, as a router knows it. Immutable. */
@@ -13,29 +15,33 @@ public final class ShardView {
   private final Catalog catalog;
   private final RecentIndexes changedIndexes;
   private final RecentIndexes replacedIndexes;
+  private final Map<String, String> misplacedTables;
 
   private ShardView(
       LogPosition position,
       Catalog catalog,
       RecentIndexes changedIndexes,
-      RecentIndexes replacedIndexes) {
+      RecentIndexes replacedIndexes,
+      Map<String, String> misplacedTables) {
     this.position = position;
     this.catalog = catalog;
     this.changedIndexes = changedIndexes;
     this.replacedIndexes = replacedIndexes;
+    this.misplacedTables = misplacedTables;
   }
 
   /** Returns a view that knows only that no table was replaced after {@code lastReplacedIndex}. */
   public static ShardView of(LogPosition position, Catalog catalog, long lastReplacedIndex) {
-    return new ShardView(
-        position,
-        catalog,
-        RecentIndexes.startAt(position.index()),
-        RecentIndexes.startAt(lastReplacedIndex));
+    return of(new Snapshot(position, catalog.hash(), lastReplacedIndex, Map.of()), catalog);
   }
 
   static ShardView of(Snapshot snapshot, Catalog catalog) {
-    return of(snapshot.position(), catalog, snapshot.lastReplacedIndex());
+    return new ShardView(
+        snapshot.position(),
+        catalog,
+        RecentIndexes.startAt(snapshot.position().index()),
+        RecentIndexes.startAt(snapshot.lastReplacedIndex()),
+        Map.copyOf(snapshot.misplacedTables()));
   }
 
   /** Returns the position of the last schema change that this view includes. */
@@ -74,6 +80,11 @@ public final class ShardView {
     return replacedIndexes.getMaximum();
   }
 
+  /** See {@link PublisherHost#mapMisplacedTables}. */
+  Map<String, String> getMisplacedTables() {
+    return misplacedTables;
+  }
+
   ShardView advance(Delta delta, Catalog newCatalog) {
     // The bound would forget most of a large delta's names anyway.
     RecentIndexes changed =
@@ -81,11 +92,15 @@ public final class ShardView {
             ? RecentIndexes.startAt(delta.position().index())
             : changedIndexes;
     RecentIndexes replaced = replacedIndexes;
+    Map<String, String> misplaced = new HashMap<>(misplacedTables);
     for (TableDelta table : delta.tables()) {
+      if (table.replacedIndex() != 0) {
+        misplaced.compute(table.name(), (_, _) -> table.misplacedFrom());
+      }
       changed = changed.with(table.name(), table.changedIndex());
       replaced = replaced.with(table.name(), table.replacedIndex());
     }
-    return new ShardView(delta.position(), newCatalog, changed, replaced);
+    return new ShardView(delta.position(), newCatalog, changed, replaced, Map.copyOf(misplaced));
   }
 
   @Override

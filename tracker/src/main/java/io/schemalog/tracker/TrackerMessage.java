@@ -10,6 +10,7 @@ import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** The messages between a {@link SchemaSubscriber} and a {@link SchemaPublisher}. */
@@ -140,17 +141,25 @@ public sealed interface TrackerMessage
   }
 
   /** Names a catalog by hash alone. The subscriber fetches the subtrees that it does not hold. */
-  record Snapshot(LogPosition position, Fingerprint catalogHash, long lastReplacedIndex)
+  record Snapshot(
+      LogPosition position,
+      Fingerprint catalogHash,
+      long lastReplacedIndex,
+      Map<String, String> misplacedTables)
       implements Update {
     private void encode(ByteWriter writer) {
       position.encode(writer);
       catalogHash.encode(writer);
       writer.writeVarLong(lastReplacedIndex);
+      writer.writeMap(misplacedTables, (name, output) -> output.writeString(name));
     }
 
     private static Snapshot decode(ByteReader reader) {
       return new Snapshot(
-          LogPosition.decode(reader), Fingerprint.decode(reader), reader.readVarLong());
+          LogPosition.decode(reader),
+          Fingerprint.decode(reader),
+          reader.readVarLong(),
+          reader.readMap(ByteReader::readString));
     }
   }
 

@@ -21,23 +21,29 @@ final class UpdateBuilder {
   /** Subscribers that keep up all need the same delta. */
   private @Nullable Delta lastDelta;
 
-  Update build(SchemaHistory history, Subscribe subscription) {
+  Update build(PublisherHost host, Subscribe subscription) {
+    SchemaHistory history = host.getHistory();
     long previousIndex = subscription.minimumIndex() - 1;
     if (subscription.acceptsDelta() && history.retainsChangesAfter(previousIndex)) {
       if (lastDelta == null
           || lastDelta.previousIndex() != previousIndex
           || !lastDelta.position().equals(history.schemaPosition())) {
-        lastDelta = coalesce(history, previousIndex);
+        lastDelta = coalesce(host, previousIndex);
       }
       if (lastDelta != null) {
         return lastDelta;
       }
     }
     return new Snapshot(
-        history.schemaPosition(), history.catalog().hash(), history.lastReplacedIndex());
+        history.schemaPosition(),
+        history.catalog().hash(),
+        history.lastReplacedIndex(),
+        host.mapMisplacedTables());
   }
 
-  private static @Nullable Delta coalesce(SchemaHistory history, long previousIndex) {
+  private static @Nullable Delta coalesce(PublisherHost host, long previousIndex) {
+    SchemaHistory history = host.getHistory();
+    Map<String, String> misplacedTables = host.mapMisplacedTables();
     Map<String, TableDelta> tables = new LinkedHashMap<>();
     int transitionCount = 0;
     for (SavedChange change : history.getChangesAfter(previousIndex)) {
@@ -56,7 +62,8 @@ final class UpdateBuilder {
                 table.name(),
                 after == null ? null : after.fingerprint(),
                 change.index(),
-                replacedIndex));
+                replacedIndex,
+                replacedIndex == 0 ? null : misplacedTables.get(table.name())));
       }
     }
     return new Delta(

@@ -250,7 +250,7 @@ class NotificationFaultTest {
                 1,
                 new LogPosition(0, 1, 2),
                 catalog.hash(),
-                List.of(new TableDelta("sale", definition.fingerprint(), 2, 0))),
+                List.of(new TableDelta("sale", definition.fingerprint(), 2, 0, null))),
             new TrackerMessage.Fetch(1, List.of(catalog.hash()), List.of()),
             new Fetched(1, List.of(catalog.toManifest()), List.of(definition)),
             new TrackerMessage.Confirmed(

@@ -76,7 +76,7 @@ final class MysqlExecutorTest {
   }
 
   @Test
-  void placedWriteIsRefusedWhileATriggerUsesAnotherTable() throws SQLException {
+  void placedWriteIsRefusedWhileATriggerCallsARoutine() throws SQLException {
     PlannedTable table = fixture.createTable("audited", COLUMNS);
     Request write = new Request("REPLACE INTO audited VALUES (1, 'a')", table).asPlacedWrite();
     fixture.executeDirectly(
@@ -84,9 +84,10 @@ final class MysqlExecutorTest {
         "CREATE TRIGGER own BEFORE INSERT ON audited FOR EACH ROW SET NEW.name = UPPER(NEW.name)");
     assertSucceeds(write);
     fixture.executeDirectly(
-        "CREATE TRIGGER other AFTER INSERT ON audited FOR EACH ROW INSERT INTO audit VALUES (1)");
+        "CREATE PROCEDURE record_change() INSERT INTO audit VALUES (1)",
+        "CREATE TRIGGER other AFTER INSERT ON audited FOR EACH ROW CALL record_change()");
     assertThat(fixture.execute(write).toString())
-        .contains("its trigger other may use other tables");
+        .contains("the trigger other is not confined to one shard");
     assertThat(queryPrimary("SELECT COUNT(*) FROM orders.audit")).isEqualTo("0");
     assertSucceeds(new Request(write.sql, table));
     fixture.executeDirectly("DROP TRIGGER other");

@@ -10,6 +10,7 @@ import io.schemalog.agent.state.TimeCoverage;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
@@ -103,6 +104,11 @@ public interface ShardBackend {
   /** Called on the leader, for a reader that stops at the present end. */
   default EndCheck createEndCheck() {
     return EndCheck.COMPLETE;
+  }
+
+  /** Returns the user's placement of rows, unless the backend places them itself. */
+  default @Nullable Placement findPlacement() {
+    return null;
   }
 
   /** Returns whether a table can have a foreign key. */

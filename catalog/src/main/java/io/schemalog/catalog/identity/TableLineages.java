@@ -159,6 +159,11 @@ public final class TableLineages {
     return getLineage(table).formerNames();
   }
 
+  /** Returns the tables that have former names. */
+  public List<String> listRenamedTables() {
+    return successors.values().stream().flatMap(Set::stream).distinct().toList();
+  }
+
   /** Runs {@code afterTable}, which may drain {@code writer}, after each table. */
   public void encode(ByteWriter writer, Runnable afterTable) {
     writer.writeVarLong(defaultLineage.knownSinceMillis());

@@ -2,6 +2,7 @@ package io.schemalog.catalog.placement;
 
 import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The placement rules of a database, of which the first that matches a table applies. */
@@ -22,5 +23,25 @@ public record Placement(List<Entry> entries, int shardCount) {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns a former name of {@code table} whose rule put its rows on other shards than the rule of
+   * its current name expects, or null if it has none.
+   */
+  public @Nullable String findConflictingName(String table, List<String> formerNames) {
+    PlacementRule rule = findRule(table);
+    for (String name : rule == null ? List.<String>of() : formerNames) {
+      PlacementRule formerRule = findRule(name);
+      if (formerRule != null && !formerRule.equals(rule) && !isOnlineCopy(name, table)) {
+        return name;
+      }
+    }
+    return null;
+  }
+
+  /** gh-ost, pt-online-schema-change and LHM fill such a copy from the same shard's table. */
+  private static boolean isOnlineCopy(String name, String table) {
+    return name.matches("_%1$s_gho|_+%1$s_new|lhmn_%1$s".formatted(Pattern.quote(table)));
   }
 }

@@ -3,6 +3,9 @@ package io.schemalog.mysqlquery.pool;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.sql.ddl.render.SqlText;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param fingerprint of the definition that was read after the sentinel was prepared
  * @param isTransactional whether a rollback undoes writes to the table
  * @param version null until a statement needs it; see {@link PlannedTable#version}
+ * @param sideEffects the sentinel also covers the tables that these reach
  */
 public record Pin(
     String statementName,
     Fingerprint fingerprint,
     boolean isTransactional,
-    @Nullable Fingerprint version) {
+    @Nullable Fingerprint version,
+    SideEffects sideEffects) {
   static final String SQL_MODE = "'ANSI_QUOTES,HIGH_NOT_PRECEDENCE'";
 
   /** What a connection pins. */
@@ -35,17 +40,21 @@ public record Pin(
   }
 
   Pin withVersion(Fingerprint resolved) {
-    return new Pin(statementName, fingerprint, isTransactional, resolved);
+    return new Pin(statementName, fingerprint, isTransactional, resolved, sideEffects);
   }
 
   public String formatExecution() {
     return "EXECUTE " + statementName;
   }
 
-  static String formatPreparation(String statementName, String table, boolean locksForWrite) {
+  static String formatPreparation(
+      String statementName, String table, List<String> reachedTables, boolean locksForWrite) {
     String sentinel =
-        "SELECT 1 FROM \"%s\" WHERE 1 = NOT 1%s"
-            .formatted(table.replace("\"", "\"\""), locksForWrite ? " FOR UPDATE" : "");
+        Stream.concat(Stream.of(table), reachedTables.stream())
+            .map(name ->
+                "(SELECT 1 FROM \"%s\" WHERE 1 = NOT 1%s)"
+                    .formatted(name.replace("\"", "\"\""), locksForWrite ? " FOR UPDATE" : ""))
+            .collect(Collectors.joining(" UNION ALL "));
     return "PREPARE " + statementName + " FROM " + SqlText.quoteString(sentinel);
   }
 }

@@ -145,6 +145,11 @@ public final class PooledConnection {
     pins.computeIfPresent(key, (_, pin) -> pin.withVersion(version));
   }
 
+  /** Returns whether the history has changed a table on which {@code pin} depends. */
+  public boolean isOutdated(Pin pin) {
+    return !pool.sideEffects.isCurrent(pin.sideEffects());
+  }
+
   public void discardPin(Pin.Key key) {
     Pin pin = pins.remove(key);
     if (pin != null) {
@@ -161,7 +166,7 @@ public final class PooledConnection {
   public void pinTable(Pin.Key key, int keptPinCount, PinListener listener) {
     discardPin(key);
     evictStatements(keptPinCount);
-    sendPin(key, key.purpose() != Pin.Purpose.READ, listener);
+    sendPin(key, List.of(), key.purpose() != Pin.Purpose.READ, listener);
   }
 
   /** Returns the id of {@code sql} if this connection has prepared it. */
@@ -214,11 +219,13 @@ public final class PooledConnection {
     }
   }
 
-  private void sendPin(Pin.Key key, boolean locksForWrite, PinListener listener) {
+  private void sendPin(
+      Pin.Key key, List<String> reachedTables, boolean locksForWrite, PinListener listener) {
     String name = "schemalog_" + pinCount++;
     channel.sendRequiredQuery("SET NAMES utf8mb4, sql_mode = " + Pin.SQL_MODE);
     Reply preparation =
-        channel.sendQuery(Pin.formatPreparation(name, key.table(), locksForWrite), _ -> {});
+        channel.sendQuery(
+            Pin.formatPreparation(name, key.table(), reachedTables, locksForWrite), _ -> {});
     channel.sendRequiredQuery("SET sql_mode = ''");
     Reply shown =
         channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
@@ -230,16 +237,31 @@ public final class PooledConnection {
             listener.onFailure(new IOException(restored.findFailure().getMessage()));
           } else if (locksForWrite && preparation.hasError(MysqlException.TABLE_ACCESS_DENIED)) {
             // The account can at most read or insert into this table.
-            sendPin(key, false, listener);
+            sendPin(key, reachedTables, false, listener);
+          } else if (!reachedTables.isEmpty()
+              && preparation.hasError(MysqlException.NO_SUCH_TABLE)) {
+            sendPin(key, List.of(), true, listener);
+          } else if (!reachedTables.isEmpty()
+              && preparation.hasError(MysqlException.TABLE_ACCESS_DENIED)) {
+            listener.onFailure(
+                pool.sideEffects.createRefusal(
+                    key.table(),
+                    "the account needs SELECT on %s, which its triggers or cascades use"
+                        .formatted(reachedTables)));
           } else {
-            finishPin(key, name, preparation, shown, listener);
+            finishPin(key, reachedTables, name, preparation, shown, listener);
           }
         });
     channel.flush();
   }
 
   private void finishPin(
-      Pin.Key key, String name, Reply preparation, Reply shown, PinListener listener) {
+      Pin.Key key,
+      List<String> reachedTables,
+      String name,
+      Reply preparation,
+      Reply shown,
+      PinListener listener) {
     Reply failed = preparation.findFailure() != null ? preparation : shown;
     Exception failure = failed.findFailure();
     TableDefinition definition = null;
@@ -252,13 +274,16 @@ public final class PooledConnection {
       boolean isTransactional =
           definition.constraints().stream()
               .noneMatch(constraint -> constraint.kind() == Constraint.Kind.ENGINE);
-      pins.put(key, new Pin(name, GuardFingerprint.compute(definition), isTransactional, null));
+      pins.put(
+          key,
+          new Pin(
+              name, GuardFingerprint.compute(definition), isTransactional, null, SideEffects.NONE));
       pool.addStatementCount(1);
     } else if (preparation.findFailure() == null) {
       channel.sendQuery("DEALLOCATE PREPARE " + name, _ -> {});
     }
     if (definition != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
-      checkSideEffects(key, definition, listener);
+      checkSideEffects(key, reachedTables, definition, listener);
     } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
       listener.onPinned(definition);
     } else {
@@ -266,19 +291,33 @@ public final class PooledConnection {
     }
   }
 
-  /** A new trigger or referring foreign key invalidates the pin, which so covers this check. */
-  private void checkSideEffects(Pin.Key key, TableDefinition definition, PinListener listener) {
+  /**
+   * A new trigger or referring foreign key invalidates a sentinel of its table. So the check holds
+   * if the sentinel precedes it, and has each table that it reaches among {@code pinnedTables}.
+   */
+  private void checkSideEffects(
+      Pin.Key key, List<String> pinnedTables, TableDefinition definition, PinListener listener) {
     pool.sideEffects.checkSideEffects(
         key.table(),
-        definition,
-        failure -> {
-          if (failure == null && channel.isOpen()) {
+        effects -> {
+          Pin pin = pins.get(key);
+          if (pin == null || !channel.isOpen()) {
+            discardPin(key);
+            listener.onFailure(new IOException("the connection was closed"));
+          } else if (pinnedTables.containsAll(effects.reachedTables())) {
+            pins.put(
+                key,
+                new Pin(
+                    pin.statementName(), pin.fingerprint(), pin.isTransactional(), null, effects));
             listener.onPinned(definition);
           } else {
             discardPin(key);
-            listener.onFailure(
-                failure == null ? new IOException("the connection was closed") : failure);
+            sendPin(key, effects.reachedTables(), true, listener);
           }
+        },
+        failure -> {
+          discardPin(key);
+          listener.onFailure(failure);
         });
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.mysqlquery.pool;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.ClientLogin;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One executor's connections to one MySQL server, for all accounts. Owned by the event loop. */
@@ -78,10 +80,15 @@ public final class ServerPool {
 
   /** A borrower that has waited for {@code timeout} gets error 9004. */
   public ServerPool(
-      Address address, MysqlSources sources, EventLoop loop, MysqlDialer dialer, Duration timeout) {
+      Address address,
+      MysqlSources sources,
+      EventLoop loop,
+      MysqlDialer dialer,
+      Duration timeout,
+      Function<String, @Nullable TableDefinition> history) {
     this.address = address;
     this.database = sources.database();
-    this.sideEffects = new SideEffectInspector(address, sources, dialer);
+    this.sideEffects = new SideEffectInspector(address, sources, loop, dialer, history);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;

@@ -1,26 +1,22 @@
 package io.schemalog.mysqlquery.pool;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
-import io.schemalog.sql.parser.SqlDialect;
-import io.schemalog.sql.routing.TriggerBody;
+import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -33,46 +29,48 @@ final class SideEffectInspector {
       Pattern.compile("GRANT .*\\b(TRIGGER|ALL PRIVILEGES)\\b.* ON \\*\\.\\* TO .*");
   private static final Pattern REVOKE = Pattern.compile("REVOKE .*\\bTRIGGER\\b.* ON .*");
 
-  /** These copy each row into the table's own online copy, on the same shard. */
-  private static final String ONLINE_COPY_PREFIX = "pt_osc_";
+  /** A follower's history can trail the view with which the statement was routed. */
+  private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(2);
 
-  private record Waiter(Consumer<MysqlChannel> onOpen, Consumer<@Nullable Exception> onChecked) {}
+  private static final Duration HISTORY_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private record Check(
+      String table,
+      long deadlineNanos,
+      Consumer<SideEffects> onProven,
+      Consumer<Exception> onFailure) {}
 
   private final Address address;
   private final MysqlSources sources;
+  private final EventLoop loop;
   private final MysqlDialer dialer;
-  private final List<Waiter> waiters = new ArrayList<>();
+  private final Function<String, @Nullable TableDefinition> history;
+  private final List<Check> waitingChecks = new ArrayList<>();
   private @Nullable MysqlChannel channel;
 
-  SideEffectInspector(Address address, MysqlSources sources, MysqlDialer dialer) {
+  SideEffectInspector(
+      Address address,
+      MysqlSources sources,
+      EventLoop loop,
+      MysqlDialer dialer,
+      Function<String, @Nullable TableDefinition> history) {
     this.address = address;
     this.sources = sources;
+    this.loop = loop;
     this.dialer = dialer;
+    this.history = history;
   }
 
   /**
-   * Calls {@code onChecked} in a later task, with null if writes to {@code table} may be placed.
+   * Calls {@code onProven} if writes to {@code table} may be placed. Either call is a later task.
    */
   void checkSideEffects(
-      String table, TableDefinition definition, Consumer<@Nullable Exception> onChecked) {
-    Consumer<MysqlChannel> onOpen = open -> sendCheck(open, table, definition, onChecked);
-    if (channel != null && channel.isOpen()) {
-      onOpen.accept(channel);
-      return;
-    }
-    waiters.add(new Waiter(onOpen, onChecked));
-    if (waiters.size() == 1) {
-      dialer.connect(
-          address,
-          null,
-          access -> new ClientLogin.Options(access.user(), access.password(), "", 0, Map.of()),
-          open -> {
-            channel = open;
-            open.sendRequiredQuery("SET NAMES utf8mb4, autocommit = 1");
-            takeWaiters().forEach(waiter -> waiter.onOpen.accept(open));
-          },
-          failure -> takeWaiters().forEach(waiter -> waiter.onChecked.accept(failure)));
-    }
+      String table, Consumer<SideEffects> onProven, Consumer<Exception> onFailure) {
+    start(new Check(table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onProven, onFailure));
+  }
+
+  boolean isCurrent(SideEffects effects) {
+    return effects.isCurrent(history);
   }
 
   void disconnect(IOException cause) {
@@ -81,50 +79,71 @@ final class SideEffectInspector {
     }
   }
 
-  private List<Waiter> takeWaiters() {
-    List<Waiter> taken = List.copyOf(waiters);
-    waiters.clear();
+  SqlException createRefusal(String table, String reason) {
+    return createRefusal(sources, table, reason);
+  }
+
+  static SqlException createRefusal(MysqlSources sources, String table, String reason) {
+    return new SqlException(
+        SqlError.NOT_SUPPORTED,
+        "Cannot place a write that uses table '%s': %s. A session that names its shard, as in '%s:0', can run it"
+            .formatted(table, reason, sources.database()));
+  }
+
+  private void start(Check check) {
+    if (channel != null && channel.isOpen()) {
+      send(channel, check);
+      return;
+    }
+    waitingChecks.add(check);
+    if (waitingChecks.size() == 1) {
+      dialer.connect(
+          address,
+          null,
+          access -> new ClientLogin.Options(access.user(), access.password(), "", 0, Map.of()),
+          open -> {
+            channel = open;
+            open.sendRequiredQuery("SET NAMES utf8mb4, autocommit = 1");
+            takeWaitingChecks().forEach(waiting -> send(open, waiting));
+          },
+          failure -> takeWaitingChecks().forEach(waiting -> waiting.onFailure.accept(failure)));
+    }
+  }
+
+  private List<Check> takeWaitingChecks() {
+    List<Check> taken = List.copyOf(waitingChecks);
+    waitingChecks.clear();
     return taken;
   }
 
-  private void sendCheck(
-      MysqlChannel open,
-      String table,
-      TableDefinition definition,
-      Consumer<@Nullable Exception> onChecked) {
+  private void send(MysqlChannel open, Check check) {
     Reply grants = open.sendQuery("SHOW GRANTS", _ -> {});
-    open.sendQuery(
-        """
-        SELECT trigger_name AS name, action_statement AS body, sql_mode AS mode
-        FROM information_schema.triggers
-        WHERE event_object_schema = %s AND event_object_table = %s LIMIT 10000\
-        """
-            .formatted(formatName(sources.database()), formatName(table)),
-        triggers -> {
-          Exception failure =
-              grants.findFailure() != null ? grants.findFailure() : triggers.findFailure();
-          if (failure == null && !hasTriggerGrant(grants)) {
-            // An open session does not get a new global privilege.
-            open.quit();
-            failure =
-                createRefusal(
-                    table,
-                    "its triggers are not visible; GRANT TRIGGER ON *.* to " + sources.user());
-          }
-          failure = failure != null ? failure : findEscape(table, definition, triggers);
-          if (failure != null) {
-            onChecked.accept(failure);
-            return;
-          }
-          new CascadeCheck(
-                  open,
-                  sources.database(),
-                  sources.placement(),
-                  escape -> onChecked.accept(escape == null ? null : createRefusal(table, escape)),
-                  onChecked::accept)
-              .checkChildren(table);
-        });
-    open.flush();
+    new SideEffectWalk(open, sources, history)
+        .start(
+            check.table,
+            effects -> {
+              if (grants.findFailure() != null) {
+                check.onFailure.accept(grants.findFailure());
+              } else if (hasTriggerGrant(grants)) {
+                check.onProven.accept(effects);
+              } else {
+                // An open session does not get a new global privilege.
+                open.quit();
+                check.onFailure.accept(
+                    createRefusal(
+                        check.table,
+                        "its triggers are not visible; GRANT TRIGGER ON *.* to " + sources.user()));
+              }
+            },
+            failure -> {
+              if (failure instanceof SqlException error
+                  && error.error().isRetryable()
+                  && loop.nanoTime() - check.deadlineNanos < 0) {
+                loop.schedule(HISTORY_POLL_INTERVAL, () -> start(check));
+              } else {
+                check.onFailure.accept(failure);
+              }
+            });
   }
 
   private static boolean hasTriggerGrant(Reply grants) {
@@ -132,49 +151,5 @@ final class SideEffectInspector {
         grants.decodeRows().stream().flatMap(row -> row.values().stream()).toList();
     return lines.stream().anyMatch(GRANT.asMatchPredicate())
         && lines.stream().noneMatch(REVOKE.asMatchPredicate());
-  }
-
-  private @Nullable SqlException findEscape(
-      String table, TableDefinition definition, Reply triggers) {
-    // After a rename, only the history knows the sharding column.
-    Predicate<String> mayBeKey =
-        name ->
-            sources.placement().findRule(table) instanceof PlacementRule.ByColumn rule
-                && (name.equalsIgnoreCase(rule.column())
-                    || definition.findColumn(rule.column()) == null);
-    for (Map<String, String> trigger : triggers.decodeRows()) {
-      String name = trigger.getOrDefault("name", "");
-      String mode = trigger.getOrDefault("mode", "");
-      SqlDialect dialect =
-          new SqlDialect(
-              mode.contains("ANSI_QUOTES"),
-              mode.contains("NO_BACKSLASH_ESCAPES"),
-              false,
-              false,
-              false,
-              "utf8mb4");
-      String escape;
-      try {
-        escape = TriggerBody.findEscape(trigger.getOrDefault("body", ""), dialect, mayBeKey);
-      } catch (SqlException _) {
-        escape = "is unreadable";
-      }
-      if (escape != null && !name.startsWith(ONLINE_COPY_PREFIX)) {
-        return createRefusal(table, "its trigger " + name + " " + escape);
-      }
-    }
-    return null;
-  }
-
-  private SqlException createRefusal(String table, String reason) {
-    return new SqlException(
-        SqlError.NOT_SUPPORTED,
-        "Cannot place a write that uses table '%s': %s. A session that names its shard, as in '%s:0', can run it"
-            .formatted(table, reason, sources.database()));
-  }
-
-  /** Returns a literal that means {@code name} in every {@code sql_mode}. */
-  static String formatName(String name) {
-    return "_utf8mb4 x'" + HexFormat.of().formatHex(name.getBytes(UTF_8)) + "'";
   }
 }

@@ -8,6 +8,7 @@ import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.RoutingPlan;
+import io.schemalog.tracker.ClusterView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -27,13 +28,15 @@ public final class PlacementRouter {
 
   private final String database;
   private final Placement placement;
+  private final ClusterView view;
 
   /** The shards that have tables which no other has. */
   private final List<Integer> homeShards;
 
-  public PlacementRouter(String database, Placement placement) {
+  public PlacementRouter(String database, Placement placement, ClusterView view) {
     this.database = database;
     this.placement = placement;
+    this.view = view;
     this.homeShards =
         placement.entries().stream()
             .flatMap(entry ->
@@ -51,6 +54,7 @@ public final class PlacementRouter {
    */
   public Route findRoute(
       ForwardedSql sql, @Nullable Object[] arguments, List<List<TableDefinition>> definitions) {
+    checkFormerNames(sql);
     Plans cached = sql.plans;
     if (cached == null || !cached.definitions().equals(definitions)) {
       cached =
@@ -75,6 +79,7 @@ public final class PlacementRouter {
   /** Throws error 9001 unless {@code route} also holds for one version of each table. */
   public void confirmRoute(
       ForwardedSql sql, @Nullable Object[] arguments, Route route, List<TableDefinition> versions) {
+    checkFormerNames(sql);
     for (int index = 0; index < versions.size(); index++) {
       if (!route.definitions().get(index).contains(versions.get(index))) {
         try {
@@ -150,6 +155,18 @@ public final class PlacementRouter {
           SqlError.CROSS_SHARD_WRITE,
           "The statement stores a row of table '%s' that does not belong on shard %d"
               .formatted(sql.getTables().getFirst(), shard));
+    }
+  }
+
+  private void checkFormerNames(ForwardedSql sql) {
+    for (String table : sql.getTables()) {
+      String formerName = view.findMisplacingName(table);
+      if (formerName != null) {
+        throw new SqlException(
+            SqlError.NOT_SUPPORTED,
+            "Table '%s' was renamed from '%s', whose placement rule puts rows on other shards; give both names one rule, rename it back, or name a shard as in '%s:0'"
+                .formatted(table, formerName, database));
+      }
     }
   }
 

@@ -162,7 +162,10 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     call.start();
   }
 
-  /** Views trail MySQL, so only MySQL can deny that {@code table} exists. */
+  /**
+   * Views trail MySQL, so only MySQL can deny that {@code table} exists. Only the history shows
+   * under which name its rows were placed.
+   */
   private void probeTable(String table) {
     int homeShard =
         options.target().isOneShard() ? options.target().shard() : placement.findHomeShard(table);
@@ -179,7 +182,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
             onLastChunk(reply);
           } else if (found == null) {
             fail(RoutingErrors.createNoSuchTable(context.settings().database(), table));
-          } else if (options.target().isOneShard() || !placement.isPlacedByColumn(table)) {
+          } else if (options.target().isOneShard()) {
             unsavedTables = new HashMap<>(unsavedTables);
             unsavedTables.put(table, found);
             start();

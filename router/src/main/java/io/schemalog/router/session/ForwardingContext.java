@@ -35,7 +35,11 @@ final class ForwardingContext {
   ForwardingContext(QueryRouter router, SessionRegistry sessions, Placement placement) {
     this.router = router;
     this.sessions = sessions;
-    this.placement = new PlacementRouter(router.getContext().settings().database(), placement);
+    this.placement =
+        new PlacementRouter(
+            router.getContext().settings().database(),
+            placement,
+            router.getContext().tracker().view());
   }
 
   QueryRouter getRouter() {

@@ -49,7 +49,8 @@ class ForwardingTest {
               List.of(
                   new Placement.Entry(
                       List.of("*"), new PlacementRule.ByColumn("id", new ShardFunction.Modulo()))),
-              2));
+              2),
+          fixture.router.getContext().view());
 
   @Test
   void lostWriteIsUnknownAndNeverRepeated() {

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The sharding column of one definition of a table, and the shards of its values. */
-record ShardingKey(String table, Column column, ShardFunction function, int shardCount) {
+public record ShardingKey(String table, Column column, ShardFunction function, int shardCount) {
   private static final Pattern INTEGER_TEXT = Pattern.compile("-?\\d{1,20}");
 
   /** From here on, a DOUBLE equals several integers. */
@@ -36,7 +36,7 @@ record ShardingKey(String table, Column column, ShardFunction function, int shar
    * @throws SqlException 1235 unless exactly one column has had the name, had it first, and fits
    *     the function
    */
-  static ShardingKey find(
+  public static ShardingKey find(
       String table, TableDefinition definition, PlacementRule.ByColumn rule, int shardCount) {
     List<Column> columns =
         definition.columns().stream().filter(column -> hasHadName(column, rule.column())).toList();

@@ -1,5 +1,9 @@
 package io.schemalog.sql.routing;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.sql.dml.DmlParser;
+import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Functions;
 import io.schemalog.sql.parser.ReservedWords;
 import io.schemalog.sql.parser.SqlDialect;
@@ -10,57 +14,118 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** Decides from its tokens whether a trigger does the same on a shard as on one whole database. */
-public final class TriggerBody {
-  private static final Set<String> TABLE_KEYWORDS =
-      Set.of("SELECT", "TABLE", "INSERT", "REPLACE", "UPDATE", "DELETE", "CALL");
+/**
+ * What the body of a trigger does beside its control flow.
+ *
+ * @param statements its statements and subqueries, with {@code NEW} and {@code OLD} in upper case
+ * @param assignedColumns the columns of {@code NEW} that it may assign
+ * @param variables its local variables, which hide columns of the same name
+ */
+public record TriggerBody(
+    List<DmlStatement> statements, List<String> assignedColumns, List<String> variables) {
+  static final List<String> ROW_NAMES = List.of("NEW", "OLD");
 
-  private TriggerBody() {}
+  private static final Set<String> STATEMENT_KEYWORDS =
+      Set.of("SELECT", "TABLE", "INSERT", "REPLACE", "UPDATE", "DELETE", "WITH");
 
-  /**
-   * Returns how the trigger may escape the placement, as a verb phrase, or null if it cannot.
-   *
-   * @param mayBeKey tests whether a column's name may be that of the sharding column
-   */
-  public static @Nullable String findEscape(
-      String body, SqlDialect dialect, Predicate<String> mayBeKey) {
+  /** Throws a {@link SqlException} if the body uses a routine or the connection's state. */
+  public static TriggerBody parse(String body, SqlDialect dialect) {
     SqlLexer lexer = dialect.createLexer(body);
     List<Token> tokens = new ArrayList<>();
     do {
       tokens.add(lexer.readToken());
     } while (tokens.getLast().kind() != Kind.END);
+    if (tokens.stream().anyMatch(token -> token.matches("@"))) {
+      throw createEscape("it uses a variable of the connection");
+    }
+    TriggerBody parsed = new TriggerBody(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (int index = 0; index < tokens.size() - 1; index++) {
       Token token = tokens.get(index);
       Token next = tokens.get(index + 1);
-      if (token.kind() != Kind.WORD && token.kind() != Kind.QUOTED_IDENTIFIER) {
-        if (token.matches("@")) {
-          return "uses a variable of the connection";
-        }
+      if (!isName(token)) {
         continue;
       }
       String word = token.value().toUpperCase(Locale.ROOT);
       boolean isQualified = index > 0 && tokens.get(index - 1).matches(".");
       boolean isKeyword = token.kind() == Kind.WORD && !isQualified;
       if (isKeyword && next.matches("(") && Functions.isBuiltIn(word)) {
-        if (Functions.usesConnectionState(word)) {
-          return "calls " + word + ", which depends on the connection";
-        }
-        continue;
-      }
-      if (isKeyword && TABLE_KEYWORDS.contains(word)) {
-        return "may use other tables";
-      }
-      if (next.matches("(") && !(isKeyword && ReservedWords.isReserved(word))) {
-        return "calls " + token.value() + ", which may use other tables";
-      }
-      if (isQualified && mayBeKey.test(token.value()) && isAssigned(tokens, index)) {
-        return "assigns " + token.value() + ", which may be the sharding column";
+        checkBuiltIn(word);
+      } else if (isKeyword && STATEMENT_KEYWORDS.contains(word)) {
+        int endIndex = findStatementEnd(tokens, index);
+        parsed.statements.add(parseStatement(body, tokens.subList(index, endIndex), dialect));
+        index = endIndex - 1;
+      } else if (isKeyword && word.equals("CALL")) {
+        throw createRoutineEscape(next.value());
+      } else if (isKeyword && word.equals("DECLARE")) {
+        int nameIndex = index - 1;
+        do {
+          nameIndex += 2;
+          parsed.variables.add(tokens.get(nameIndex).value());
+        } while (nameIndex + 2 < tokens.size() && tokens.get(nameIndex + 1).matches(","));
+      } else if (next.matches("(") && !(isKeyword && ReservedWords.isReserved(word))) {
+        throw createRoutineEscape(token.value());
+      } else if (isQualified && isAssigned(tokens, index)) {
+        parsed.assignedColumns.add(token.value());
       }
     }
-    return null;
+    return parsed;
+  }
+
+  static SqlException createEscape(String reason) {
+    return new SqlException(SqlError.NOT_SUPPORTED, reason);
+  }
+
+  private static SqlException createRoutineEscape(String name) {
+    return createEscape("it calls " + name + ", which may use other tables");
+  }
+
+  private static void checkBuiltIn(String function) {
+    if (Functions.usesConnectionState(function)) {
+      throw createEscape("it calls " + function + ", which depends on the connection");
+    }
+  }
+
+  /** Returns the index of the semicolon or enclosing parenthesis after {@code startIndex}. */
+  private static int findStatementEnd(List<Token> tokens, int startIndex) {
+    int index = startIndex;
+    for (int depth = 0; index < tokens.size() - 1; index++) {
+      Token token = tokens.get(index);
+      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
+      if (depth < 0 || token.matches(";")) {
+        break;
+      }
+    }
+    return index;
+  }
+
+  private static DmlStatement parseStatement(String body, List<Token> tokens, SqlDialect dialect) {
+    StringBuilder sql = new StringBuilder();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      String word = token.value().toUpperCase(Locale.ROOT);
+      boolean isRow = isName(token) && ROW_NAMES.contains(word);
+      if (isRow && (index + 1 == tokens.size() || !tokens.get(index + 1).matches("."))) {
+        throw createEscape("it has a column or an alias named " + word);
+      }
+      if (index > 0 && tokens.get(index - 1).end() < token.start()) {
+        sql.append(' ');
+      }
+      sql.append(isRow ? word : body.substring(token.start(), token.end()));
+    }
+    DmlStatement statement = DmlParser.parse(sql.toString(), dialect, /* foldsTableNames= */ false);
+    if (statement == null) {
+      throw createEscape("it has a statement of an unknown kind");
+    }
+    if (!statement.listStoredFunctions().isEmpty()) {
+      throw createRoutineEscape(statement.listStoredFunctions().getFirst());
+    }
+    statement.listConnectionFunctions().forEach(TriggerBody::checkBuiltIn);
+    return statement;
+  }
+
+  private static boolean isName(Token token) {
+    return token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_IDENTIFIER;
   }
 
   /** Returns whether the column of {@code NEW.column} at {@code index} is a target of SET. */

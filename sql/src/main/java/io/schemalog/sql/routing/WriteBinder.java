@@ -31,24 +31,32 @@ final class WriteBinder {
   private final QueryBinder binder;
   private final DmlStatement statement;
 
+  /** The rows {@code NEW} and {@code OLD}, if the statement is part of a trigger. */
+  private final Scope outer;
+
   WriteBinder(QueryBinder binder, DmlStatement statement) {
+    this(binder, statement, Scope.EMPTY);
+  }
+
+  WriteBinder(QueryBinder binder, DmlStatement statement, Scope outer) {
+    this.outer = outer;
     this.binder = binder;
     this.statement = statement;
   }
 
   void bindStatement() {
     switch (statement.syntax()) {
-      case Query query -> binder.bindQuery(query, Scope.EMPTY);
+      case Query query -> binder.bindQuery(query, outer);
       case Statement.Insert insert -> bindInsert(insert);
       case Statement.Update update -> {
         binder.bindCommonTables(update.commonTables());
-        Scope scope = binder.bindBlock(update.from(), update.where(), List.of(), Scope.EMPTY);
+        Scope scope = binder.bindBlock(update.from(), update.where(), List.of(), outer);
         binder.bindSubqueries(update.orderBy(), scope);
         update.assignments().forEach(assignment -> bindAssignment(assignment, scope));
       }
       case Statement.Delete delete -> {
         binder.bindCommonTables(delete.commonTables());
-        Scope scope = binder.bindBlock(delete.from(), delete.where(), List.of(), Scope.EMPTY);
+        Scope scope = binder.bindBlock(delete.from(), delete.where(), List.of(), outer);
         binder.bindSubqueries(delete.orderBy(), scope);
         List<String> aliases = delete.targets().stream().map(TableName::name).toList();
         listTables(scope).forEach(use -> use.isWritten = aliases.contains(use.alias));
@@ -95,10 +103,10 @@ final class WriteBinder {
   private void bindInsert(Statement.Insert insert) {
     TableUse use = binder.bindTable(insert.table());
     use.isWritten = true;
-    binder.bindSubqueries(insert.rows(), Scope.EMPTY);
+    binder.bindSubqueries(insert.rows(), outer);
     binder.bindSubqueries(insert.updates().stream().map(Assignment::value).toList(), Scope.EMPTY);
     Query query = insert.query();
-    List<Output> columns = query == null ? null : binder.bindQuery(query, Scope.EMPTY);
+    List<Output> columns = query == null ? null : binder.bindQuery(query, outer);
     ShardingKey key = use.key;
     if (key == null) {
       return;
@@ -125,7 +133,11 @@ final class WriteBinder {
         checkValueCount(values.size(), names.size());
       }
       Expression value = keyIndex < 0 || values.isEmpty() ? null : values.get(keyIndex);
-      storedKeys.add(new StoredKey(key, requireConstant(key, value), true));
+      if (value == null
+          || !(ConditionAnalysis.findOrigin(value, outer) instanceof Origin.Stored source
+              && keepsShard(source, key))) {
+        storedKeys.add(new StoredKey(key, requireConstant(key, value), true));
+      }
     }
     if (query != null) {
       checkValueCount(columns == null ? names.size() : columns.size(), names.size());

@@ -1,0 +1,123 @@
+package io.schemalog.acceptance.routing;
+
+import static io.schemalog.acceptance.TestCluster.queryRows;
+import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
+import static io.schemalog.acceptance.routing.SqlAssertions.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.protocol.cluster.NodeName;
+import java.nio.file.Path;
+import java.sql.Connection;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Renames, cascades and triggers cannot take rows out of their placement unnoticed. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+class PlacementIdentityTest {
+  @TempDir private static Path directory;
+  private static RoutedFleet fleet;
+
+  @BeforeAll
+  static void startFleet() throws Exception {
+    fleet = new RoutedFleet(directory);
+    fleet.start();
+  }
+
+  @AfterAll
+  static void stopFleet() {
+    fleet.close();
+  }
+
+  @Test
+  void tableRenamedIntoAnotherRuleNeedsANamedShard() throws Exception {
+    fleet.executeDirectly("CREATE TABLE offer (seller_id INT)");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO offer VALUES (0)", "INSERT INTO offer VALUES (1)");
+      fleet.executeDirectly(
+          "RENAME TABLE offer TO moved", "ALTER TABLE moved RENAME TO local_offer");
+      assertError(connection, "SELECT * FROM local_offer", 1235, "renamed from 'offer'");
+    }
+    fleet.getNodes().kill(NodeName.router(0));
+    fleet.getNodes().startAll();
+    try (Connection connection = fleet.connect("orders");
+        Connection named = fleet.connect("orders:1")) {
+      assertError(connection, "DELETE FROM local_offer", 1235, "renamed from 'offer'");
+      assertThat(queryRows(named, "SELECT * FROM local_offer")).containsExactly("1");
+
+      fleet.executeDirectly(
+          "CREATE TABLE proposal LIKE local_offer", "INSERT INTO proposal TABLE local_offer");
+      assertThat(queryRows(connection, "SELECT * FROM proposal WHERE seller_id = 1"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  void onlineCopyKeepsTheRuleOfItsTable() throws Exception {
+    fleet.executeOnShard(
+        0,
+        "CREATE TABLE _local_note_gho (id INT)",
+        "INSERT INTO _local_note_gho VALUES (7)",
+        "RENAME TABLE _local_note_gho TO local_note");
+    try (Connection connection = fleet.connect("orders")) {
+      assertThat(queryRows(connection, "SELECT * FROM local_note")).containsExactly("7");
+    }
+  }
+
+  @Test
+  void foreignKeyAddedBelowTheFirstLevelIsNoticed() throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE top (seller_id INT PRIMARY KEY, code INT UNIQUE)",
+        "CREATE TABLE middle (seller_id INT, code INT UNIQUE, FOREIGN KEY (code) REFERENCES top (code) ON UPDATE CASCADE)",
+        "CREATE TABLE bottom (seller_id INT)");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO middle VALUES (2, NULL)", "INSERT INTO bottom VALUES (2)");
+      execute(
+          connection,
+          "INSERT INTO top VALUES (2, 2)",
+          "UPDATE middle SET code = 2 WHERE seller_id = 2");
+      execute(connection, "UPDATE top SET code = 2 WHERE seller_id = 2");
+      fleet.executeDirectly(
+          "ALTER TABLE bottom ADD FOREIGN KEY (seller_id) REFERENCES middle (code) ON UPDATE CASCADE");
+      assertError(
+          connection, "UPDATE top SET code = 3 WHERE seller_id = 2", 1235, "table 'bottom'");
+      assertThat(fleet.queryDirectly(0, "SELECT * FROM bottom")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void foreignKeyOnARenamedShardingColumnIsNoticed() throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE store (seller_id INT PRIMARY KEY, code INT UNIQUE)",
+        "CREATE TABLE shelf (seller_id INT)",
+        "ALTER TABLE shelf RENAME COLUMN seller_id TO vendor_id");
+    fleet.executeOnShard(0, "INSERT INTO store VALUES (2, 2)", "INSERT INTO shelf VALUES (2)");
+    fleet.executeDirectly(
+        "ALTER TABLE shelf ADD FOREIGN KEY (vendor_id) REFERENCES store (code) ON UPDATE CASCADE");
+    try (Connection connection = fleet.connect("orders")) {
+      assertError(
+          connection, "UPDATE store SET code = 3 WHERE seller_id = 2", 1235, "table 'shelf'");
+      assertThat(fleet.queryDirectly(0, "SELECT * FROM shelf")).containsExactly("2");
+    }
+  }
+
+  @Test
+  void auditTriggerRunsUntilItsTableGetsATriggerThatEscapes() throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE price_log (id INT AUTO_INCREMENT PRIMARY KEY, seller_id INT, amount INT)",
+        "CREATE TABLE price (seller_id INT, amount INT)",
+        "CREATE TRIGGER log_price AFTER INSERT ON price FOR EACH ROW INSERT INTO price_log (seller_id, amount) VALUES (NEW.seller_id, NEW.amount)");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO price VALUES (1, 10)");
+      assertThat(queryRows(connection, "SELECT amount FROM price_log WHERE seller_id = 1"))
+          .containsExactly("10");
+      fleet.executeDirectly(
+          "CREATE TRIGGER move_log BEFORE INSERT ON price_log FOR EACH ROW SET NEW.seller_id = 0");
+      assertError(connection, "INSERT INTO price VALUES (1, 20)", 1235, "move_log");
+      assertThat(fleet.queryDirectly(1, "SELECT amount FROM price")).containsExactly("10");
+    }
+  }
+}

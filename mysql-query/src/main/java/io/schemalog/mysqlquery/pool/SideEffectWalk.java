@@ -1,0 +1,245 @@
+package io.schemalog.mysqlquery.pool;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.PlacementRule;
+import io.schemalog.mysqlquery.connection.MysqlChannel;
+import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.sql.parser.SqlDialect;
+import io.schemalog.sql.routing.ShardingKey;
+import io.schemalog.sql.routing.TriggerBody;
+import io.schemalog.sql.routing.TriggerCheck;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Reads and checks the triggers and cascades that a write to one table can reach. */
+final class SideEffectWalk {
+  /** These copy each row into the table's own online copy, on the same shard. */
+  private static final String ONLINE_COPY_PREFIX = "pt_osc_";
+
+  private static final String COLUMN_QUERY =
+      """
+      SELECT column_name AS name FROM information_schema.columns
+      WHERE table_schema = %1$s AND table_name = %2$s ORDER BY ordinal_position LIMIT 10000\
+      """;
+
+  private static final String TRIGGER_QUERY =
+      """
+      SELECT trigger_name AS name, action_statement AS body, sql_mode AS mode
+      FROM information_schema.triggers
+      WHERE event_object_schema = %1$s AND event_object_table = %2$s LIMIT 10000\
+      """;
+
+  /** One row for each column of each foreign key that has an action and refers to the table. */
+  private static final String CASCADE_QUERY =
+      """
+      SELECT k.table_name AS child, k.constraint_name AS name, k.column_name AS child_column,
+        k.referenced_column_name AS parent_column, r.update_rule = 'CASCADE' AS copies_value,
+        'SET NULL' IN (r.update_rule, r.delete_rule) AS sets_null
+      FROM information_schema.referential_constraints AS r
+        JOIN information_schema.key_column_usage AS k USING (table_name, constraint_name)
+      WHERE r.constraint_schema = %1$s AND r.unique_constraint_schema = %1$s
+        AND k.table_schema = %1$s AND r.referenced_table_name = %2$s
+        AND k.referenced_table_name = %2$s
+        AND (r.update_rule IN ('CASCADE', 'SET NULL') OR r.delete_rule IN ('CASCADE', 'SET NULL'))
+      LIMIT 100000\
+      """;
+
+  /** What MySQL shows of one table. */
+  private record Facts(
+      List<String> columnNames,
+      Map<String, TriggerBody> triggers,
+      List<CascadeCheck.KeyColumn> cascades) {}
+
+  private final MysqlChannel channel;
+  private final MysqlSources sources;
+  private final Function<String, @Nullable TableDefinition> history;
+  private final List<String> tables = new ArrayList<>();
+  private final Map<String, Facts> factsByTable = new LinkedHashMap<>();
+  private final Map<String, TableDefinition> savedDefinitions = new HashMap<>();
+
+  SideEffectWalk(
+      MysqlChannel channel,
+      MysqlSources sources,
+      Function<String, @Nullable TableDefinition> history) {
+    this.channel = channel;
+    this.sources = sources;
+    this.history = history;
+  }
+
+  /** Fails with error 1235 for an escape, and with 9001 if the history trails a reached table. */
+  void start(String table, Consumer<SideEffects> onProven, Consumer<Exception> onFailure) {
+    tables.add(table);
+    readNextTable(onProven, onFailure);
+  }
+
+  private void readNextTable(Consumer<SideEffects> onProven, Consumer<Exception> onFailure) {
+    String table = tables.get(factsByTable.size());
+    Reply columns = channel.sendQuery(formatQuery(COLUMN_QUERY, table), _ -> {});
+    Reply triggers = channel.sendQuery(formatQuery(TRIGGER_QUERY, table), _ -> {});
+    channel.sendQuery(
+        formatQuery(CASCADE_QUERY, table),
+        cascades -> {
+          try {
+            addFacts(table, readRows(columns), readRows(triggers), readRows(cascades));
+            if (factsByTable.size() < tables.size()) {
+              readNextTable(onProven, onFailure);
+              return;
+            }
+            factsByTable.forEach(this::checkTable);
+          } catch (IOException | SqlException e) {
+            onFailure.accept(e);
+            return;
+          }
+          onProven.accept(
+              new SideEffects(
+                  tables.stream().skip(1).sorted().toList(), Map.copyOf(savedDefinitions)));
+        });
+    channel.flush();
+  }
+
+  private String formatQuery(String template, String table) {
+    return template.formatted(formatName(sources.database()), formatName(table));
+  }
+
+  private void addFacts(
+      String table,
+      List<Map<String, String>> columns,
+      List<Map<String, String>> triggers,
+      List<Map<String, String>> cascades) {
+    Facts facts =
+        new Facts(
+            columns.stream().map(row -> row.getOrDefault("name", "")).toList(),
+            new LinkedHashMap<>(),
+            cascades.stream().map(SideEffectWalk::readKeyColumn).toList());
+    factsByTable.put(table, facts);
+    facts.cascades.forEach(column -> addTable(column.child()));
+    for (Map<String, String> trigger : triggers) {
+      String name = trigger.getOrDefault("name", "");
+      if (!name.startsWith(ONLINE_COPY_PREFIX)) {
+        try {
+          TriggerBody body = parseTrigger(trigger);
+          facts.triggers.put(name, body);
+          body.statements()
+              .forEach(statement -> statement.tables().forEach(used -> addTable(used.name())));
+        } catch (SqlException e) {
+          throw createRefusal("the trigger " + name, e);
+        }
+      }
+    }
+  }
+
+  private void addTable(String table) {
+    if (!tables.contains(table)) {
+      tables.add(table);
+    }
+  }
+
+  private void checkTable(String table, Facts facts) {
+    facts.triggers.forEach((name, body) -> {
+      try {
+        new TriggerCheck(sources.database(), sources.placement(), this::findDefinition)
+            .checkTrigger(table, body);
+      } catch (SqlException e) {
+        throw createRefusal("the trigger " + name, e);
+      }
+    });
+    for (CascadeCheck.KeyColumn column : facts.cascades) {
+      try {
+        if (new CascadeCheck(sources.placement(), this::findDefinition).escapes(table, column)) {
+          throw new SqlException(
+              SqlError.NOT_SUPPORTED,
+              "it could move rows of table '%s', or change only one of their copies"
+                  .formatted(column.child()));
+        }
+      } catch (SqlException e) {
+        throw createRefusal("the foreign key " + column.keyName(), e);
+      }
+    }
+  }
+
+  /**
+   * Only the history shows which column a rule names, so MySQL must still have that column there.
+   */
+  private @Nullable TableDefinition findDefinition(String table) {
+    Facts facts = factsByTable.get(table);
+    if (facts == null || facts.columnNames.isEmpty()) {
+      return null;
+    }
+    TableDefinition saved = history.apply(table);
+    if (saved == null || !hasSameKey(table, saved, facts.columnNames)) {
+      throw new SqlException(
+          SqlError.SCHEMA_MISMATCH,
+          "A trigger or foreign key uses table '%s', which the history lacks in its current form; retry, unless it is a view"
+              .formatted(table));
+    }
+    savedDefinitions.put(table, saved);
+    return saved;
+  }
+
+  private boolean hasSameKey(String table, TableDefinition saved, List<String> columnNames) {
+    if (!(sources.placement().findRule(table) instanceof PlacementRule.ByColumn rule)) {
+      return true;
+    }
+    String name =
+        ShardingKey.find(table, saved, rule, sources.placement().shardCount()).column().name();
+    return columnNames.indexOf(name) == saved.resolveOrdinal(name);
+  }
+
+  private SqlException createRefusal(String subject, SqlException cause) {
+    return cause.error().isRetryable()
+        ? cause
+        : SideEffectInspector.createRefusal(
+            sources,
+            tables.getFirst(),
+            subject + " is not confined to one shard: " + cause.getMessage());
+  }
+
+  private static TriggerBody parseTrigger(Map<String, String> trigger) {
+    String mode = trigger.getOrDefault("mode", "");
+    return TriggerBody.parse(
+        trigger.getOrDefault("body", ""),
+        new SqlDialect(
+            mode.contains("ANSI_QUOTES"),
+            mode.contains("NO_BACKSLASH_ESCAPES"),
+            false,
+            mode.contains("PIPES_AS_CONCAT"),
+            mode.contains("HIGH_NOT_PRECEDENCE"),
+            "utf8mb4"));
+  }
+
+  private static CascadeCheck.KeyColumn readKeyColumn(Map<String, String> row) {
+    return new CascadeCheck.KeyColumn(
+        row.getOrDefault("name", ""),
+        row.getOrDefault("child", ""),
+        row.getOrDefault("child_column", ""),
+        row.getOrDefault("parent_column", ""),
+        "1".equals(row.get("copies_value")),
+        "1".equals(row.get("sets_null")));
+  }
+
+  private static List<Map<String, String>> readRows(Reply reply) throws IOException {
+    IOException failure = reply.findFailure();
+    if (failure != null) {
+      throw failure;
+    }
+    return reply.decodeRows();
+  }
+
+  /** Returns a literal that means {@code name} in every {@code sql_mode}. */
+  private static String formatName(String name) {
+    return "_utf8mb4 x'" + HexFormat.of().formatHex(name.getBytes(UTF_8)) + "'";
+  }
+}

@@ -1,0 +1,25 @@
+package io.schemalog.mysqlquery.pool;
+
+import io.schemalog.catalog.TableDefinition;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the proof that a table's triggers and cascades keep to the placement depends on.
+ *
+ * @param reachedTables the other tables that they use, at any depth
+ * @param savedDefinitions the history's definitions that have identified sharding columns
+ */
+public record SideEffects(
+    List<String> reachedTables, Map<String, TableDefinition> savedDefinitions) {
+  static final SideEffects NONE = new SideEffects(List.of(), Map.of());
+
+  /** A change that leaves MySQL's definition equal can still give a name to another column. */
+  boolean isCurrent(Function<String, @Nullable TableDefinition> history) {
+    return savedDefinitions.isEmpty()
+        || savedDefinitions.entrySet().stream()
+            .allMatch(entry -> entry.getValue().equals(history.apply(entry.getKey())));
+  }
+}
