@@ -1,5 +1,7 @@
 package io.schemalog.sql.dml;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.dml.DmlStatement.Feature;
@@ -21,12 +23,14 @@ public final class DmlParser {
   /** Every supported server executes the versioned comments up to this version. */
   private static final int MAX_COMMENT_VERSION = 80400;
 
+  private final DmlStatement.Source source;
   private final ParserState state;
   private final TokenCursor cursor;
 
-  private DmlParser(TokenCursor cursor, boolean foldsTableNames) {
-    this.cursor = cursor;
-    this.state = new ParserState(cursor, foldsTableNames);
+  private DmlParser(DmlStatement.Source source) {
+    this.source = source;
+    this.cursor = new TokenCursor(source.sql(), source.dialect());
+    this.state = new ParserState(cursor, source.foldsTableNames());
   }
 
   /**
@@ -49,7 +53,14 @@ public final class DmlParser {
     if (sql.contains("/*!")) {
       checkCommentVersions(lexer);
     }
-    return new DmlParser(new TokenCursor(sql, dialect), foldsTableNames).parseStatement();
+    return new DmlParser(new DmlStatement.Source(sql, dialect, foldsTableNames)).parseStatement();
+  }
+
+  /** Returns a new tree of {@code statement}, whose nodes {@code details} then describes. */
+  public static Statement parseAgain(DmlStatement statement, SyntaxDetails details) {
+    DmlParser parser = new DmlParser(statement.source());
+    parser.state.details = details;
+    return requireNonNull(parser.parseStatement()).syntax();
   }
 
   static SqlException createRefusal(String subject) {
@@ -101,7 +112,8 @@ public final class DmlParser {
         List.copyOf(state.tables),
         Set.copyOf(state.functions),
         Set.copyOf(state.features),
-        state.parameterCount);
+        state.parameterCount,
+        source);
   }
 
   private Statement parseAfter(List<CommonTable> commonTables) {

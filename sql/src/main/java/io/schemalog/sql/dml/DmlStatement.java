@@ -1,5 +1,6 @@
 package io.schemalog.sql.dml;
 
+import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.Set;
@@ -15,7 +16,11 @@ public record DmlStatement(
     List<TableName> tables,
     Set<String> functions,
     Set<Feature> features,
-    int parameterCount) {
+    int parameterCount,
+    Source source) {
+  /** The arguments of {@link DmlParser#parse}. */
+  public record Source(String sql, SqlDialect dialect, boolean foldsTableNames) {}
+
   /** A construct that affects where, or on which connection, a statement can run. */
   public enum Feature {
     EXPLAIN,

@@ -64,6 +64,7 @@ final class ExpressionParser {
 
   Expression parseSortKey() {
     Expression key = parseExpression();
+    state.recordModifier(key, SyntaxDetails.Modifier.DESCENDING, cursor.isAt("DESC"));
     cursor.acceptAny("ASC", "DESC");
     return key;
   }
@@ -77,8 +78,9 @@ final class ExpressionParser {
   }
 
   private Expression parseLogical(int level) {
+    int start = state.getStart();
     if (level == LOGICAL_OPERATORS.size()) {
-      return parseNegation();
+      return state.recordSpan(start, parseNegation());
     }
     Expression first = parseLogical(level + 1);
     String name = LOGICAL_OPERATORS.get(level);
@@ -89,7 +91,7 @@ final class ExpressionParser {
     while (acceptOperator(name)) {
       terms.add(parseLogical(level + 1));
     }
-    return new Operation(name, terms);
+    return state.recordSpan(start, new Operation(name, terms));
   }
 
   private Expression parseNegation() {
@@ -193,7 +195,7 @@ final class ExpressionParser {
           ? new Literal(-number)
           : new Operation(prefix, operand);
     }
-    Expression value = operands.parseOperand();
+    Expression value = state.recordSpan(state.getStart(), operands.parseOperand());
     while (cursor.isAt("COLLATE") || peekOperator().startsWith("->")) {
       value = new Operation(readOperator(), value, new Literal(state.readName()));
     }

@@ -198,7 +198,8 @@ final class OperandParser {
   private Expression parseCall(String name) {
     state.functions.add(name);
     cursor.expect("(");
-    cursor.acceptAny("DISTINCT", "ALL", "LEADING", "TRAILING", "BOTH");
+    boolean isDistinct = cursor.isAtAny("DISTINCT", "DISTINCTROW");
+    cursor.acceptAny("DISTINCT", "DISTINCTROW", "ALL", "LEADING", "TRAILING", "BOTH");
     if (name.equals("EXTRACT") || name.equals("GET_FORMAT")) {
       state.readName();
       cursor.accept(",");
@@ -224,10 +225,14 @@ final class OperandParser {
       cursor.accept("FROM", "FIRST");
     }
     cursor.accept("RESPECT", "NULLS");
-    if (cursor.accept("OVER")) {
+    boolean hasWindow = cursor.accept("OVER");
+    if (hasWindow) {
       arguments.addAll(parseWindow());
     }
-    return new Call(name, arguments);
+    Call call = new Call(name, arguments);
+    state.recordModifier(call, SyntaxDetails.Modifier.DISTINCT, isDistinct);
+    state.recordModifier(call, SyntaxDetails.Modifier.WINDOW, hasWindow);
+    return call;
   }
 
   /** Parses a window's name or specification, and returns its expressions. */

@@ -11,6 +11,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What the parsers of one statement share: each other, the tokens and the uses found so far. */
 final class ParserState {
@@ -27,6 +28,9 @@ final class ParserState {
 
   /** The common tables that are visible at the cursor. */
   final List<String> commonTableNames = new ArrayList<>();
+
+  /** Null unless the statement is parsed in order to be rewritten. */
+  @Nullable SyntaxDetails details;
 
   int parameterCount;
   private final boolean foldsTableNames;
@@ -48,6 +52,32 @@ final class ParserState {
     T result = parser.get();
     depth--;
     return result;
+  }
+
+  /** Returns the offset of the next token. */
+  int getStart() {
+    return cursor.peekToken(0).start();
+  }
+
+  /** Returns the offset after the previous token. */
+  int getEnd() {
+    return cursor.peekToken(-1).end();
+  }
+
+  /**
+   * Records that {@code expression} has been read from the offset {@code start}, and returns it.
+   */
+  Expression recordSpan(int start, Expression expression) {
+    if (details != null) {
+      details.spans.putIfAbsent(expression, new SyntaxDetails.Span(start, getEnd()));
+    }
+    return expression;
+  }
+
+  void recordModifier(Expression expression, SyntaxDetails.Modifier modifier, boolean isPresent) {
+    if (details != null && isPresent) {
+      details.addModifier(expression, modifier);
+    }
   }
 
   /** Returns the name of a database, table or alias as the server compares it. */

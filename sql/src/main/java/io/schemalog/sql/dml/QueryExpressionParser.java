@@ -1,10 +1,12 @@
 package io.schemalog.sql.dml;
 
+import io.schemalog.catalog.Values;
 import io.schemalog.sql.dml.DmlStatement.Feature;
 import io.schemalog.sql.dml.Expression.Star;
 import io.schemalog.sql.dml.Query.CommonTable;
 import io.schemalog.sql.dml.Query.Item;
 import io.schemalog.sql.dml.Query.Select;
+import io.schemalog.sql.dml.SyntaxDetails.Span;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import io.schemalog.sql.parser.TokenCursor;
@@ -84,16 +86,34 @@ final class QueryExpressionParser {
 
   /** Parses the query that follows {@code commonTables}. */
   Query parseQuery(List<CommonTable> commonTables) {
+    int start = state.getStart();
     List<Query.Term> terms = new ArrayList<>(List.of(parseTerm()));
-    while (cursor.acceptAny("UNION", "EXCEPT", "INTERSECT")) {
+    boolean isUnionAll = true;
+    while (cursor.isAtAny("UNION", "EXCEPT", "INTERSECT")) {
+      isUnionAll &= cursor.isAt("UNION", "ALL");
+      cursor.readToken();
       cursor.acceptAny("DISTINCT", "ALL");
       terms.add(parseTerm());
     }
-    List<Expression> orderBy = parseOrderAndLimit();
+    int termsEnd = state.getEnd();
+    List<Expression> orderBy = state.expressions.parseOrderBy();
+    List<Expression> limit = parseLimit();
+    int lockingStart = state.getStart();
     while (parseInto() || parseLockingClause()) {
       // These clauses come in any order.
     }
-    return new Query(commonTables, terms, orderBy);
+    Query query = new Query(commonTables, terms, orderBy);
+    if (state.details != null) {
+      state.details.queries.put(
+          query,
+          new SyntaxDetails.QueryClauses(
+              new Span(start, termsEnd),
+              isUnionAll,
+              limit.size() < 2 ? null : limit.getFirst(),
+              limit.isEmpty() ? null : limit.getLast(),
+              state.getEnd() > lockingStart ? new Span(lockingStart, state.getEnd()) : null));
+    }
+    return query;
   }
 
   /** Parses a {@code WITH} clause if one is next, and makes its names visible. */
@@ -118,16 +138,26 @@ final class QueryExpressionParser {
   /** Parses the optional {@code ORDER BY} and {@code LIMIT}, and returns the sort keys. */
   List<Expression> parseOrderAndLimit() {
     List<Expression> orderBy = state.expressions.parseOrderBy();
-    if (cursor.accept("LIMIT")) {
-      do {
-        if (cursor.accept("?")) {
-          state.parameterCount++;
-        } else {
-          cursor.readInteger();
-        }
-      } while (cursor.acceptAny(",", "OFFSET"));
-    }
+    var _ = parseLimit();
     return orderBy;
+  }
+
+  /** Returns the offset and the count of a {@code LIMIT}, the count alone, or nothing. */
+  private List<Expression> parseLimit() {
+    if (!cursor.accept("LIMIT")) {
+      return List.of();
+    }
+    Expression first = parseLimitValue();
+    if (cursor.accept("OFFSET")) {
+      return List.of(parseLimitValue(), first);
+    }
+    return cursor.accept(",") ? List.of(first, parseLimitValue()) : List.of(first);
+  }
+
+  private Expression parseLimitValue() {
+    return cursor.accept("?")
+        ? new Expression.Parameter(state.parameterCount++)
+        : new Expression.Literal(Values.fromInteger(cursor.readInteger()));
   }
 
   @Nullable Expression parseWhere() {
@@ -150,19 +180,30 @@ final class QueryExpressionParser {
       return new Query.Values(cursor.readList(state.expressions::parseRow));
     }
     cursor.expect("SELECT");
+    boolean isDistinct = false;
     while (cursor.isAtAny(SELECT_OPTIONS)) {
+      isDistinct |= cursor.isAtAny("DISTINCT", "DISTINCTROW");
       if (cursor.readToken().matches("SQL_CALC_FOUND_ROWS")) {
         state.features.add(Feature.CALC_FOUND_ROWS);
       }
     }
     List<Item> items = cursor.readList(this::parseItem);
+    int itemsEnd = state.getEnd();
     parseInto();
     TableReference from =
         cursor.accept("FROM") && !cursor.accept("DUAL") ? state.joins.parseTableList() : null;
     Expression where = parseWhere();
+    int whereEnd = state.getEnd();
     List<Expression> groupBy =
         cursor.accept("GROUP", "BY") ? parseGroupingKeys() : List.<Expression>of();
-    return new Select(items, from, where, groupBy, parseHavingAndWindows());
+    boolean hasHaving = cursor.isAt("HAVING");
+    Select select = new Select(items, from, where, groupBy, parseHavingAndWindows());
+    if (state.details != null) {
+      Expression having = hasHaving ? select.laterExpressions().getFirst() : null;
+      state.details.selects.put(
+          select, new SyntaxDetails.SelectClauses(isDistinct, itemsEnd, whereEnd, having));
+    }
+    return select;
   }
 
   private List<Expression> parseGroupingKeys() {

@@ -61,7 +61,7 @@ record ConditionAnalysis(
     };
   }
 
-  private static boolean areColocated(TableUse first, TableUse second) {
+  static boolean areColocated(TableUse first, TableUse second) {
     return first.key != null && second.key != null && first.key.isColocatedWith(second.key);
   }
 

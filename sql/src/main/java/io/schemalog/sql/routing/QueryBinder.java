@@ -1,5 +1,7 @@
 package io.schemalog.sql.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -33,7 +35,14 @@ final class QueryBinder {
 
   private record CommonTable(String name, @Nullable List<Output> columns) {}
 
+  /** A query block's names, and its columns unless they are not known. */
+  record Block(Scope scope, @Nullable List<Output> columns) {}
+
   final List<TableUse> uses = new ArrayList<>();
+
+  /** Null unless the blocks are to be kept. */
+  @Nullable IdentityHashMap<Query.Select, Block> blocks;
+
   private final String database;
   private final Placement placement;
   private final Function<String, @Nullable TableDefinition> definitions;
@@ -89,6 +98,18 @@ final class QueryBinder {
     bindSubqueries(select.groupBy(), scope);
     bindSubqueries(select.laterExpressions(), scope);
     bindSubqueries(orderBy, scope);
+    List<Output> columns = listColumns(select, scope);
+    if (blocks != null) {
+      blocks.put(select, new Block(scope, columns));
+    }
+    return columns;
+  }
+
+  Block getBlock(Query.Select select) {
+    return requireNonNull(requireNonNull(blocks).get(select));
+  }
+
+  private static @Nullable List<Output> listColumns(Query.Select select, Scope scope) {
     List<Output> columns = new ArrayList<>();
     for (Query.Item item : select.items()) {
       if (item.value() instanceof Expression.Star star) {
