@@ -155,12 +155,13 @@ final class ShardMember {
           close();
           stopped.complete(null);
         };
-    Runnable resign =
+    Runnable leaveLog = () -> replica.stopCleanly(close);
+ Runnable resign =
         () -> {
           if (context.log().role() == Role.PRIMARY) {
-            machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, close));
+            machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, leaveLog));
           } else {
-            close.run();
+            leaveLog.run();
           }
         };
     loop.execute(() -> backend.drainStatements(resign));

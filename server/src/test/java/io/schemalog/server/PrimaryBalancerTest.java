@@ -73,7 +73,18 @@ final class PrimaryBalancerTest {
   }
 
   @Test
-  void shardsOfOneHostAlternateTheirSecondChoice() {
+  void replicaWithASlowDiskAsksOnlyOnceThatHasRecovered() {
+    server.log.meanSyncMillis = 500;
+    startBalancer(0, List.of(0, 1, 2));
+    server.loop.runFor(DELAY.multipliedBy(3));
+    assertThat(requestCount).isZero();
+
+    server.log.meanSyncMillis = 5;
+    server.loop.runFor(DELAY.plusSeconds(2));
+    assertThat(requestCount).isOne();
+  }
+
+  @Test void shardsOfOneHostAlternateTheirSecondChoice() {
     ClusterConfig config = createConfig(6);
     assertThat(
             IntStream.of(1, 7, 13, 19)

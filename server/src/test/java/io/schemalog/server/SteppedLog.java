@@ -23,6 +23,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   long prunedThroughIndex;
   long millisWithoutLeader;
   long leaseAgeMillis;
+long meanSyncMillis;
   long proposalMillis;
   Rebuild rebuild;
   boolean hasRebuildingFollower;
@@ -187,9 +188,9 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   public void setApplyDelay(Duration delay) {}
 
   @Override
-  public long getSyncStallMillis() {
-    return 0;
-  }
+  public long getSyncStallMillis() { return 0; }
+
+@Override public long getMeanSyncMillis() { return meanSyncMillis; }
 
   @Override
   public long getCommitStallMillis() {

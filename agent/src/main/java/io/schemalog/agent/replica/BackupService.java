@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record BackupService(Member member, Executor loop, Executor background)
     implements RpcProtocol.Handler<BackupRequest, BackupResponse> {
   private static final int PAGE_BYTES = 128 << 10;
+private static final int CHECKPOINT_CHUNK_BYTES = 1 << 20;
 
   @Override
   public void handleRequest(BackupRequest request, Consumer<BackupResponse> responder) {
@@ -40,7 +41,7 @@ record BackupService(Member member, Executor loop, Executor background)
       }
       case BackupRequest.ReadCheckpoint(long minimumIndex, long checkpointIndex, long offset) ->
           member.readCheckpoint(
-              new CheckpointRequest(minimumIndex, checkpointIndex, offset),
+              new CheckpointRequest(minimumIndex, checkpointIndex, offset, CHECKPOINT_CHUNK_BYTES),
               chunk -> responder.accept(toResponse(chunk)));
       case BackupRequest.ReadLog range -> {
         LogReader reader = member.reader();

@@ -111,6 +111,13 @@ final class PeerConnections {
     return new Handler(null);
   }
 
+  List<Integer> listDisconnectedPeers() {
+    return peers.stream()
+        .filter(peer -> !peer.name.equals(name) && peer.connections.isEmpty())
+        .map(peer -> peer.name.member())
+        .toList();
+  }
+
   void send(int peer, Envelope envelope) {
     peers.get(peer).send(envelope);
   }

@@ -23,6 +23,12 @@ public final class PrimaryBalancer {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final long MAX_LAG_MILLIS = 500;
 
+  /** A handover stalls writes for several syncs of the new primary. */
+  private static final long MAX_SYNC_MILLIS = 100;
+
+  /** One unfinished sync may take this many times longer than the mean. */
+  private static final long STALL_TOLERANCE = 5;
+
   /** The primary of so short a log is no warmer than this server. */
   private static final long NEW_LOG_ENTRY_COUNT = 8;
 
@@ -108,7 +114,8 @@ public final class PrimaryBalancer {
     return log.role() == Role.REPLICA
         && ranking.indexOf(log.leader()) > ranking.indexOf(name.member())
         && log.lagMillis() <= MAX_LAG_MILLIS
-        && mayLead.getAsBoolean();
+        && Math.max(log.getMeanSyncMillis(), log.getSyncStallMillis() / STALL_TOLERANCE) <= MAX_SYNC_MILLIS
+ && mayLead.getAsBoolean();
   }
 
   private void requestRole() {

@@ -133,6 +133,12 @@ public final class ReplicaHost {
     return connections.createHandler();
   }
 
+  /** Implements {@link Member#stopCleanly}. */
+  public void stopCleanly(Runnable listener) {
+    member.stopCleanly(listener);
+    connections.listDisconnectedPeers().forEach(member::onPeerDisconnected);
+  }
+
   /** Stops. The directory is unlocked once the background thread has finished its current task. */
   public void close() {
     member.close();

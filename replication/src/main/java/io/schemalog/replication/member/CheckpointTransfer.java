@@ -13,8 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads a checkpoint from either peer, and serves their downloads. Owned by the event loop. The
- * receiver pulls one chunk at a time, so neither side queues.
+ * Downloads a checkpoint from either peer, and serves their downloads. Owned by the event loop. The receiver pulls one chunk at a time, so neither side queues. Chunks grow until each takes about half a heartbeat interval, which fills a long link and delays no heartbeat on a slow one.
  */
 final class CheckpointTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfer.class);
@@ -25,7 +24,9 @@ final class CheckpointTransfer {
   /** A file that no downloader has read for one to two of these intervals is closed. */
   private static final long UPLOAD_EXPIRY_MILLIS = 60_000;
 
-  private final MemberRuntime runtime;
+  private static final int MAX_BATCHES_PER_CHUNK = 64;
+
+private final MemberRuntime runtime;
   private final Peers peers;
   private final Checkpointer checkpointer;
   private final ReplicationSettings settings;
@@ -35,7 +36,9 @@ final class CheckpointTransfer {
   private int formerLeader = NO_MEMBER;
   private long checkpointIndex;
   private long offset;
-  private int attemptCount;
+  private int chunkBytes;
+private long requestMillis;
+private int attemptCount;
   private long attemptLimit = INITIAL_ATTEMPT_LIMIT;
   private long uploadExpiryMillis = MemberRuntime.NO_DEADLINE;
   private long deadlineMillis;
@@ -94,9 +97,9 @@ final class CheckpointTransfer {
         }
         startDownload(peers.getNextPeer(source));
       }
-      attemptCount++;
-      deadlineMillis = runtime.nowMillis() + settings.heartbeatMillis();
-      peers.send(source, new CheckpointRequest(missingIndex, checkpointIndex, offset));
+      if (attemptCount++ == 0) { requestMillis = runtime.nowMillis(); }
+ deadlineMillis = runtime.nowMillis() + settings.heartbeatMillis();
+      peers.send(source, new CheckpointRequest(missingIndex, checkpointIndex, offset, chunkBytes));
     }
     return deadlineMillis;
   }
@@ -146,7 +149,7 @@ final class CheckpointTransfer {
   void serveRequest(CheckpointRequest request, Consumer<@Nullable CheckpointChunk> receiver) {
     checkpointer.requestCheckpoint(request.minimumIndex());
     checkpointer.accessStore(store -> {
-      CheckpointChunk chunk = store.readChunk(request, settings.batchBytes());
+      CheckpointChunk chunk = store.readChunk(request, limitChunkBytes(request.maxBytes()));
       return () -> {
         scheduleUploadExpiry();
         receiver.accept(chunk);
@@ -161,6 +164,8 @@ final class CheckpointTransfer {
   private void onChunkStored(int sender, boolean complete) {
     storing = false;
     attemptCount = 0;
+    boolean isFast = runtime.nowMillis() - requestMillis < settings.heartbeatMillis() / 2;
+    chunkBytes = limitChunkBytes(isFast ? chunkBytes * 2 : chunkBytes * 3 / 4);
     deadlineMillis = runtime.nowMillis();
     if (complete) {
       LOG.info("Downloaded the checkpoint at entry {} from member {}", checkpointIndex, sender);
@@ -169,7 +174,12 @@ final class CheckpointTransfer {
     }
   }
 
+  private int limitChunkBytes(int byteCount) {
+    return Math.clamp(byteCount, settings.batchBytes(), MAX_BATCHES_PER_CHUNK * settings.batchBytes());
+  }
+
   private void startDownload(int peer) {
+    chunkBytes = settings.batchBytes();
     source = peer;
     checkpointIndex = 0;
     offset = 0;

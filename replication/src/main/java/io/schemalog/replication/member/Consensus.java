@@ -1,5 +1,9 @@
 package io.schemalog.replication.member;
 
+import io.schemalog.replication.storage.StopRecord;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+import static io.schemalog.replication.message.PeerMessage.NO_TOKEN;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.replication.ReplicatedLog;
@@ -28,6 +32,7 @@ final class Consensus implements RaftHost, Peers {
 
   private RaftNode raft;
   private boolean replayLimited;
+ private boolean stopping;
   private ReplicatedLog.Rebuild rebuild = new ReplicatedLog.Rebuild(() -> false, () -> {});
 
   /** The last index when Raft's recovery ended. Clients are answered once it is applied. */
@@ -38,13 +43,29 @@ final class Consensus implements RaftHost, Peers {
       MemberEnvironment environment,
       MemberFile memberFile,
       SegmentLog log,
-      Checkpointer checkpointer) {
-    this.config = config;
+      Checkpointer checkpointer, @Nullable StopRecord lastStop) { this.config = config;
     this.environment = environment;
     this.memberFile = memberFile;
     this.log = log;
     this.checkpointer = checkpointer;
-    raft = createRaftNode();
+    boolean isIntact =
+        lastStop != null
+            && lastStop.matches(memberFile, log)
+            && checkpointer.getCurrent().index() >= log.baseIndex();
+    raft = createRaftNode(isIntact ? lastStop.token() : NO_TOKEN);
+  }
+
+  /** Stops the node, and passes what to save, or null, to {@code listener}. */
+  void stop(Consumer<@Nullable StopRecord> listener) {
+    if (stopping) { return; }
+stopping = true; raft.stop(token -> {
+      long index = log.durableIndex();
+      listener.accept(
+          token == NO_TOKEN
+              ? null
+              : new StopRecord(
+                  token, raft.term(), memberFile.generations(), index, log.getTerm(index)));
+    });
   }
 
   RaftNode raft() {
@@ -98,9 +119,10 @@ final class Consensus implements RaftHost, Peers {
 
   /** Gives up the log from a damaged entry onward, which is like restarting with an old disk. */
   void discardLogAndRecover(long index) {
-    log.discardFromDamage(index);
+    if (stopping) { return; }
+ log.discardFromDamage(index);
     recoveredIndex = UNKNOWN;
-    raft = createRaftNode();
+    raft = createRaftNode(NO_TOKEN);
   }
 
   /**
@@ -192,7 +214,7 @@ final class Consensus implements RaftHost, Peers {
     return checkpointer.requireCheckpoint(index);
   }
 
-  private RaftNode createRaftNode() {
+  private RaftNode createRaftNode(long stopToken) {
     CheckpointStore.Description checkpoint = checkpointer.getCurrent();
     boolean checkpointInLog =
         checkpoint.index() > log.baseIndex()
@@ -202,8 +224,7 @@ final class Consensus implements RaftHost, Peers {
     return new RaftNode(
         config.member(),
         memberFile.term(),
-        commitIndex,
-        config.settings(),
+        commitIndex, stopToken, config.settings(),
         log,
         this,
         environment.random());

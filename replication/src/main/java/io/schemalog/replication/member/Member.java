@@ -1,5 +1,6 @@
 package io.schemalog.replication.member;
 
+import io.schemalog.replication.storage.StopRecord;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.LogTail;
@@ -40,7 +41,8 @@ public final class Member implements ReplicatedLog {
   public static final int MAX_UNAPPLIED_BYTES = 16 << 20;
 
   private final MemberConfig config;
-  private final MemberRuntime runtime;
+  private final Disk disk;
+ private final MemberRuntime runtime;
   private final SegmentLog log;
   private final Applier applier;
   private final Checkpointer checkpointer;
@@ -71,6 +73,7 @@ public final class Member implements ReplicatedLog {
   @SuppressWarnings("NullAway") // The callbacks run only after construction.
   public Member(MemberConfig config, Disk disk, MemberEnvironment environment) {
     this.config = config;
+ this.disk = disk;
     ReplicationSettings settings = config.settings();
     runtime = new MemberRuntime(environment, this::runStep, this::onFailure);
     MemberFile memberFile =
@@ -80,7 +83,7 @@ public final class Member implements ReplicatedLog {
     checkpointer =
         new Checkpointer(
             runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, config);
-    consensus = new Consensus(config, environment, memberFile, log, checkpointer);
+    consensus = new Consensus(config, environment, memberFile, log, checkpointer, StopRecord.read(disk));
     transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
     backfill = new LogBackfill(runtime, consensus, log, settings);
@@ -92,6 +95,26 @@ public final class Member implements ReplicatedLog {
   public void start(StateMachine newStateMachine) {
     stateMachine = newStateMachine;
     runtime.requestStep();
+  }
+
+  /**
+   * Stops taking part, and saves a peer's token, with which the next start needs only that peer.
+   * {@code listener} runs on the event loop, unless the member fails; it should call {@link #close}.
+   */
+  public void stopCleanly(Runnable listener) {
+    runtime.handleInput(() -> {
+      consensus.stop(stopRecord -> {
+        if (stopRecord == null) {
+          runtime.post(listener);
+        } else {
+          runtime.submitToBackground(() -> {
+            stopRecord.write(disk);
+            return listener;
+          });
+        }
+      });
+      updateRole(Objects.requireNonNull(stateMachine));
+    });
   }
 
   /** Stops without further callbacks. Like a crash, this needs no flush. */
@@ -155,8 +178,9 @@ public final class Member implements ReplicatedLog {
     return syncProgress.getStallMillis(runtime.nowMillis());
   }
 
-  @Override
-  public long getCommitStallMillis() {
+  @Override public long getMeanSyncMillis() { return syncProgress.getMeanStepMillis(); }
+
+@Override public long getCommitStallMillis() {
     return commitProgress.getStallMillis(runtime.nowMillis());
   }
 

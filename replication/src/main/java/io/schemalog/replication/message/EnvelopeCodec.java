@@ -1,5 +1,7 @@
 package io.schemalog.replication.message;
 
+import io.schemalog.replication.message.PeerMessage.StopReply;
+import io.schemalog.replication.message.PeerMessage.StopRequest;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.codec.ByteReader;
@@ -42,15 +44,18 @@ final class EnvelopeCodec implements Codec<Envelope> {
   private static final Codec<PeerMessage> MESSAGE_CODEC =
       TaggedCodec.builder(PeerMessage.class)
           .add(1, Hello.class, (_, _) -> {}, _ -> new Hello())
-          .add(2, Probe.class, (_, _) -> {}, _ -> new Probe())
+          .add(2, Probe.class, (probe, writer) -> writer.writeLong(probe.stopToken()), reader -> new Probe(reader.readLong()))
+.add(19, StopRequest.class, (_, _) -> {}, _ -> new StopRequest())
+.add(20, StopReply.class, (reply, writer) -> {
+writer.writeLong(reply.recipientIncarnation());
+writer.writeLong(reply.stopToken());
+}, reader -> new StopReply(reader.readLong(), reader.readLong()))
           .add(
               3,
               ProbeReply.class,
               (reply, writer) -> {
                 writer.writeLong(reply.recipientIncarnation());
-                writer.writeVarLong(reply.term());
-              },
-              reader -> new ProbeReply(reader.readLong(), readNumber(reader)))
+                writer.writeVarLong(reply.term()); writer.writeBoolean(reply.acceptsToken()); }, reader -> new ProbeReply(reader.readLong(), readNumber(reader), reader.readBoolean()))
           .add(
               4,
               VoteRequest.class,
@@ -132,10 +137,10 @@ final class EnvelopeCodec implements Codec<Envelope> {
               (request, writer) -> {
                 writer.writeVarLong(request.minimumIndex());
                 writer.writeVarLong(request.checkpointIndex());
-                writer.writeVarLong(request.offset());
+                writer.writeVarLong(request.offset()); writer.writeVarInt(request.maxBytes());
               },
               reader ->
-                  new CheckpointRequest(readNumber(reader), readNumber(reader), readNumber(reader)))
+                  new CheckpointRequest(readNumber(reader), readNumber(reader), readNumber(reader), reader.readVarInt()))
           .add(
               11,
               CheckpointChunk.class,

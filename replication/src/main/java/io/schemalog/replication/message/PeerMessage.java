@@ -5,6 +5,9 @@ import java.util.List;
 
 /** A message between two members. Any message may be lost, delayed, duplicated or reordered. */
 public sealed interface PeerMessage {
+  long NO_TOKEN = 0;
+
+
   /** Returns whether the sender expects an answer from a healthy recipient. */
   default boolean isRequest() {
     return this instanceof Append
@@ -32,10 +35,21 @@ public sealed interface PeerMessage {
   /** A message of the consensus protocol. */
   sealed interface RaftMessage extends PeerMessage {}
 
-  /** Asks for the recipient's term, after a start. */
-  record Probe() implements RaftMessage {}
+  /**
+   * Asks for the recipient's term, after a start, and consumes the token that it holds for the
+   * sender.
+   *
+   * @param stopToken from the {@link StopReply} that the sender's disk has, or {@link #NO_TOKEN}
+   */
+  record Probe(long stopToken) implements RaftMessage {}
 
-  record ProbeReply(long recipientIncarnation, long term) implements RaftMessage {}
+  record ProbeReply(long recipientIncarnation, long term, boolean acceptsToken) implements RaftMessage {}
+
+  /** Asks for a token. The sender has recovered, and will neither vote nor acknowledge again. */
+  record StopRequest() implements RaftMessage {}
+
+  /** Has {@link #NO_TOKEN} if the sender is stopping too. */
+  record StopReply(long recipientIncarnation, long stopToken) implements RaftMessage {}
 
   /** Asks a silent leader for a heartbeat. */
   record Ping() implements RaftMessage {}
@@ -131,7 +145,7 @@ public sealed interface PeerMessage {
    * Asks for a chunk of a checkpoint whose index is at least {@code minimumIndex}. The reply starts
    * at {@code offset} if the recipient still has {@code checkpointIndex}, and otherwise at 0.
    */
-  record CheckpointRequest(long minimumIndex, long checkpointIndex, long offset)
+  record CheckpointRequest(long minimumIndex, long checkpointIndex, long offset, int maxBytes)
       implements PeerMessage {}
 
   record CheckpointChunk(long checkpointIndex, long fileSize, long offset, byte[] bytes)

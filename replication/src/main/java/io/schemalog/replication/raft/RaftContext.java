@@ -41,6 +41,9 @@ final class RaftContext {
   /** Whether the log may lack entries that an earlier incarnation acknowledged. */
   boolean recovering = true;
 
+  /** Whether the log has yet to reach a leader's. With a stop token, this outlasts recovery. */
+  boolean catchingUp = true;
+
   RaftContext(
       int self, long incarnation, ReplicationSettings settings, RaftLog log, RaftHost host) {
     this.self = self;

@@ -1,5 +1,9 @@
 package io.schemalog.replication.raft;
 
+import java.util.function.LongConsumer;
+import static io.schemalog.replication.message.PeerMessage.NO_TOKEN;
+import io.schemalog.replication.message.PeerMessage.StopReply;
+import io.schemalog.replication.message.PeerMessage.StopRequest;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
 
@@ -35,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A disk cannot show that it is old, so every node starts as <em>recovering</em>. Probing
  * restores what it may have forgotten about terms and votes. It stays recovering until it holds
- * everything it may have acknowledged: see {@link Follower} and {@link Election}.
+ * everything it may have acknowledged: see {@link Follower} and {@link Election}. Only a {@link CleanStop} avoids that: one peer then vouches for the disk.
  */
 public final class RaftNode {
 
@@ -50,7 +54,9 @@ public final class RaftNode {
   private final FailureDetector detector;
   private final TermProbe probe;
   private final ContactTracker contacts;
+  private final IssuedTokens issuedTokens;
   private boolean probing = true;
+ private @Nullable CleanStop stop;
 
   /** Exists once a leader of the current term has been heard. */
   private @Nullable Follower follower;
@@ -68,12 +74,12 @@ public final class RaftNode {
    *
    * @param savedTerm the last term passed to {@link RaftHost#saveTerm}, possibly outdated
    * @param commitIndex an index of {@code log} that is known to be committed
+   * @param stopToken the result of {@link #stop}, if the disk is as that left it; or NO_TOKEN
    */
   public RaftNode(
       int self,
       long savedTerm,
-      long commitIndex,
-      ReplicationSettings settings,
+      long commitIndex, long stopToken, ReplicationSettings settings,
       RaftLog log,
       RaftHost host,
       RandomGenerator random) {
@@ -82,7 +88,8 @@ public final class RaftNode {
     context.commitIndex = commitIndex;
     election = new Election(context, random);
     detector = new FailureDetector(settings, context.nowMillis());
-    probe = new TermProbe(context);
+    probe = new TermProbe(context, stopToken);
+ issuedTokens = new IssuedTokens(random);
     contacts = new ContactTracker(context);
     lastLeaderContactMillis = context.nowMillis();
   }
@@ -99,8 +106,19 @@ public final class RaftNode {
     return context.commitIndex;
   }
 
+  /** Returns whether this node must not answer clients, since it is catching up or stopping. */
   public boolean isRecovering() {
-    return context.recovering;
+    return context.catchingUp || stop != null;
+  }
+
+  /**
+   * Ends all voting and acknowledging, and passes a peer's token, or NO_TOKEN, to {@code
+   * tokenListener}. With it, the next incarnation needs only that peer.
+   */
+  public void stop(LongConsumer tokenListener) {
+    dropRole();
+    stop = new CleanStop(context, tokenListener);
+    stop.start();
   }
 
   /** Returns the leader's state while this node leads, and otherwise null. */
@@ -171,12 +189,26 @@ public final class RaftNode {
         leader.forgetFollower(sender);
       }
     }
-    if (probing && !(message instanceof Probe || message instanceof ProbeReply)) {
+    boolean isIgnored =
+        stop != null
+            ? !(message instanceof StopRequest || message instanceof StopReply)
+            : probing && !(message instanceof Probe || message instanceof ProbeReply);
+    if (isIgnored) {
       return;
     }
     switch (message) {
-      case Probe _ -> {
-        context.host.send(sender, new ProbeReply(incarnation, context.term));
+      case StopRequest _ -> {
+        long token = stop == null ? issuedTokens.issueToken(sender, incarnation) : NO_TOKEN;
+        context.host.send(sender, new StopReply(incarnation, token));
+      }
+      case StopReply reply -> {
+        if (stop != null) {
+          stop.onReply(sender, reply);
+        }
+      }
+      case Probe(long token) -> {
+        boolean acceptsToken = issuedTokens.redeemToken(sender, incarnation, token);
+        context.host.send(sender, new ProbeReply(incarnation, context.term, acceptsToken));
         suspectIfLeader(sender);
       }
       case ProbeReply reply -> onProbeReply(sender, reply);
@@ -203,8 +235,8 @@ public final class RaftNode {
       case AppendAccepted reply -> {
         if (adoptTerm(reply.term()) && leader != null) {
           leader.onAccepted(sender, reply);
-          contacts.onMessage(sender);
-        }
+contacts.onMessage(sender);
+          }
       }
       case AppendRejected reply -> {
         if (adoptTerm(reply.term()) && leader != null) {
@@ -226,8 +258,7 @@ public final class RaftNode {
       probe.retryNow();
     } else if (leader != null) {
       leader.sendHeartbeat(peer);
-    } else {
-      election.onPeerConnected(peer);
+    } else if (stop == null) { election.onPeerConnected(peer);
     }
   }
 
@@ -261,7 +292,8 @@ public final class RaftNode {
 
   /** Treats a closed connection as a sign that {@code peer} has stopped. */
   public void onPeerDisconnected(int peer) {
-    election.onPeerDisconnected(peer);
+    if (stop != null) { stop.onPeerUnavailable(peer); }
+ election.onPeerDisconnected(peer);
     suspectIfLeader(peer);
   }
 
@@ -279,8 +311,8 @@ public final class RaftNode {
   /** Acts on elapsed timeouts, new entries and a new durable index. */
   public void advance() {
     context.applyLag.update(context.appliedIndex, context.commitIndex, context.nowMillis());
-    if (probing) {
-      probe.sendIfDue();
+    if (stop != null) { stop.advance(); return; }
+ if (probing) { probe.sendIfDue();
       return;
     }
     contacts.advance(leaderMember());
@@ -301,8 +333,8 @@ public final class RaftNode {
   }
 
   public long nextDeadlineMillis() {
-    if (probing) {
-      return probe.getDeadlineMillis();
+    if (stop != null) { return stop.getDeadlineMillis(); }
+ if (probing) { return probe.getDeadlineMillis();
     }
     long probeMillis = leaderMember() == NO_MEMBER ? Long.MAX_VALUE : contacts.getDeadlineMillis();
     if (leader != null) {
@@ -332,14 +364,15 @@ public final class RaftNode {
 
   /**
    * Every term in which an earlier incarnation voted or acknowledged is known to the peer that
-   * asked it to, so after both replies this node's term is at least as high.
+   * asked it to, so after both replies this node's term is at least as high. An accepted token shows that it has forgotten nothing but its last vote.
    */
   private void onProbeReply(int sender, ProbeReply reply) {
     if (!probing || reply.recipientIncarnation() != context.incarnation) {
       return;
     }
     adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
-    if (probe.recordReply(sender)) {
+    if (probe.recordReply(sender) || reply.acceptsToken()) {
+ context.recovering = !reply.acceptsToken();
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
@@ -388,6 +421,7 @@ public final class RaftNode {
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
         context.recovering = false;
+ context.catchingUp = false;
         leader = new Leader(context, /* keepsRoleWithBacklog= */ transferTerm == context.term);
       }
     }
@@ -407,7 +441,8 @@ public final class RaftNode {
     lastLeaderContactMillis = context.nowMillis();
     election.onLeaderContact();
     detector.onContact(lastLeaderContactMillis);
-    contacts.onMessage(sender);
+contacts.onMessage(sender);
+    
     follower.onAppend(append);
   }
 

@@ -8,9 +8,11 @@ import io.schemalog.replication.message.PeerMessage.Probe;
 final class TermProbe {
   private final RaftContext context;
   private final boolean[] hasReplied = new boolean[MEMBER_COUNT];
+  private final long stopToken;
   private long deadlineMillis;
 
-  TermProbe(RaftContext context) {
+  TermProbe(RaftContext context, long stopToken) {
+ this.stopToken = stopToken;
     this.context = context;
     deadlineMillis = context.nowMillis();
   }
@@ -28,7 +30,7 @@ final class TermProbe {
       deadlineMillis = context.nowMillis() + context.settings.heartbeatMillis();
       for (int peer : context.peers) {
         if (!hasReplied[peer]) {
-          context.host.send(peer, new Probe());
+          context.host.send(peer, new Probe(stopToken));
         }
       }
     }

@@ -29,8 +29,8 @@ final class EnvelopeCodecTest {
   private static final List<PeerMessage> MESSAGES =
       List.of(
           new PeerMessage.Hello(),
-          new Probe(),
-          new ProbeReply(1, 2),
+          new Probe(5),
+          new ProbeReply(1, 2, true),
           new VoteRequest(1, true, 2, 3),
           new VoteReply(1, 2, 3, true, false, true),
           new Append(1, 2, 3, 4, Append.NOT_BASE, 6, 7, 5, 8, ENTRIES),
@@ -40,13 +40,13 @@ final class EnvelopeCodecTest {
           new PeerMessage.ClockReply(-1, 2),
           new AppendRejected(1, 2, 3, 4),
           new TimeoutNow(1, true),
-          new CheckpointRequest(1, 2, 3),
+          new CheckpointRequest(1, 2, 3, 4),
           new CheckpointChunk(1, 2, 3, new byte[] {4}),
           new RepairRequest(1, 2),
           new RepairReply(4, 2, ENTRIES),
           new PeerMessage.BackfillRequest(1, 2, 3),
           new PeerMessage.BackfillReply(1, ENTRIES),
-          new PeerMessage.ClockStepNotice());
+          new PeerMessage.ClockStepNotice(), new PeerMessage.StopRequest(), new PeerMessage.StopReply(1, 2));
 
   @Test
   void everyMessageSurvivesEncoding() {

@@ -75,7 +75,7 @@ final class CheckpointDownloadTest extends ScriptedScenario {
       primary
           .member()
           .readCheckpoint(
-              new CheckpointRequest(minimumIndex, checkpointIndex, offset), replies::add);
+              new CheckpointRequest(minimumIndex, checkpointIndex, offset, 0), replies::add);
       runFor(TIMEOUT);
     }
     return replies.getLast();

@@ -20,7 +20,7 @@ final class DamageScanTest extends ScriptedScenario {
         () -> {
           application.stopPruning();
           runFor(2 * TIMEOUT);
-          primary.member().readCheckpoint(new CheckpointRequest(1, 0, 0), _ -> {});
+          primary.member().readCheckpoint(new CheckpointRequest(1, 0, 0, 0), _ -> {});
           runFor(TIMEOUT);
           simulation.faults().markDamaged(primary.memberIndex());
           BooleanSupplier isRepaired =

@@ -1,5 +1,6 @@
 package io.schemalog.replication.simulation;
 
+import io.schemalog.replication.storage.StopRecord;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
@@ -51,6 +52,7 @@ final class SimulatedFaults {
   private final int maxDowntimeMillis;
   private final int roleChangeFaultPercent;
   private boolean active = true;
+private boolean stopsCleanly;
   private @Nullable Machine damaged;
   private Predicate<SimulatedDisk> damageGone = _ -> true;
 
@@ -66,6 +68,9 @@ final class SimulatedFaults {
     roleChangeFaultPercent = Conditions.drawOne(random, 0, 5, 20);
     maxDowntimeMillis = Conditions.drawOne(random, 5, TIMEOUT / 2, 3 * TIMEOUT);
   }
+
+  /** Makes half of all faults begin with a clean stop, of which a backup may be taken. */
+  void enableCleanStops() { stopsCleanly = true; }
 
   void start() {
     machines.forEach(this::startProcess);
@@ -166,8 +171,8 @@ final class SimulatedFaults {
     int index = machine.memberIndex;
     int peer = (index + 1 + random.nextInt(2)) % MEMBER_COUNT;
     simulation.trace(fault + " on member " + index + ", peer " + peer);
-    switch (fault) {
-      case KILL -> crash(machine, false);
+    if (stopsCleanly && random.nextBoolean()) { stopCleanly(machines.get(random.nextInt(MEMBER_COUNT))); }
+switch (fault) { case KILL -> crash(machine, false);
       case POWER_LOSS -> crash(machine, true);
       case POWER_LOSS_OF_ALL -> machines.forEach(each -> crash(each, true));
       case DISK_FAILURE -> machine.disk.failAfter(random.nextInt(30));
@@ -211,6 +216,23 @@ final class SimulatedFaults {
     }
   }
 
+  private void stopCleanly(Machine machine) {
+    simulation.trace("clean stop of member " + machine.memberIndex);
+    runOn(
+        machine,
+        process ->
+            process.member().stopCleanly(() -> {
+              if (process.isReplaced()) {
+                simulation.removeProcess(process);
+                return;
+              }
+              if (damaged == null && random.nextBoolean()) {
+                machine.backup = machine.disk.losePower(random);
+              }
+              crash(machine, random.nextBoolean());
+            }));
+  }
+
   private void damageDisk(Fault fault, Machine machine) {
     simulation.count(fault.name());
     damaged = machine;
@@ -237,8 +259,8 @@ final class SimulatedFaults {
       Predicate<SimulatedDisk> repaired =
           disk.flipBit(name, random.nextInt(disk.getSize(name)), random.nextInt(Byte.SIZE));
       simulation.trace("flipped a bit of " + name);
-      // A sparse index holds no data, and a damaged one is ignored.
-      damageGone = name.endsWith(".index") ? _ -> true : repaired;
+      // A sparse index or stop record holds no data, and a damaged one is ignored.
+damageGone = name.endsWith(".index") || name.equals(StopRecord.FILE_NAME) ? _ -> true : repaired;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.schemalog.replication.simulation;
 
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.replication.message.PeerMessage;
@@ -61,7 +63,7 @@ final class SimulationTest {
                 reply.granted(),
                 false);
         case ProbeReply reply when this == RESTART_FORGETS_TERM ->
-            new ProbeReply(reply.recipientIncarnation(), 0);
+            new ProbeReply(reply.recipientIncarnation(), 0, reply.acceptsToken());
         case Append append when this == RECOVERY_ENDS_AT_COMMIT_INDEX ->
             withIndexes(append, append.commitIndex(), append.commitIndex(), append.appliedIndex());
         case Append append when this == COMMIT_ANNOUNCED_EARLY ->
@@ -118,7 +120,54 @@ final class SimulationTest {
   }
 
   @Test
-  void seedDeterminesTheRun() {
+  void invariantsHoldWithCleanStops() {
+    Map<String, Long> totals = new ConcurrentHashMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .forEach(seed ->
+            runSeed(seed, SimulationTest::enableCleanStops)
+                .forEach((event, count) -> totals.merge(event, count, Long::sum)));
+    System.out.println(SEED_COUNT + " seeds with clean stops: " + new TreeMap<>(totals));
+    if (SEED_COUNT >= 100) {
+      assertThat(totals).containsKeys("token accepted", "OLD_DISK", "EMPTY_DISK", "REPLACE");
+    }
+  }
+
+  private static void enableCleanStops(Simulation simulation) {
+    simulation.faults().enableCleanStops();
+    simulation.rewriteMessages(message -> {
+      if (message instanceof ProbeReply reply && reply.acceptsToken()) {
+        simulation.count("token accepted");
+      }
+      return message;
+    });
+  }
+
+  /** The planted peer accepts the token of every disk that matches its own stop record. */
+  @Test
+  void reusedTokenIsCaught() {
+    requireViolation(
+        "REUSED_TOKEN",
+        simulation -> {
+          simulation.faults().enableCleanStops();
+          Set<Long> incarnationsWithToken = new HashSet<>();
+          simulation.addInvariant(
+              new Invariant() {
+                @Override
+                public void onSent(SimulatedProcess process, PeerMessage message) {
+                  if (message instanceof PeerMessage.Probe(long token) && token != PeerMessage.NO_TOKEN) {
+                    incarnationsWithToken.add(process.member().createHello().incarnation());
+                  }
+                }
+              });
+          simulation.rewriteMessages(message ->
+              message instanceof ProbeReply(long incarnation, long term, boolean _)
+                  ? new ProbeReply(incarnation, term, incarnationsWithToken.contains(incarnation))
+                  : message);
+        });
+  }
+
+  @Test void seedDeterminesTheRun() {
     assertThat(runSeed(7, _ -> {})).isEqualTo(runSeed(7, _ -> {}));
   }
 

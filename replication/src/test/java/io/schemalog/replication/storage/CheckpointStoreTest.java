@@ -55,7 +55,7 @@ final class CheckpointStoreTest {
   @Test
   void downloadIsPublishedOnlyIfIntactAndNotOlder() throws IOException {
     writeCheckpoint(store, 5);
-    byte[] content = store.readChunk(new CheckpointRequest(1, 0, 0), Integer.MAX_VALUE).bytes();
+    byte[] content = store.readChunk(new CheckpointRequest(1, 0, 0, 0), Integer.MAX_VALUE).bytes();
     CheckpointStore receiver = new CheckpointStore(new SimulatedDisk(), BUFFER_BYTES);
 
     assertThat(download(receiver, Arrays.copyOf(content, content.length - 1))).isZero();
@@ -67,9 +67,9 @@ final class CheckpointStoreTest {
   @Test
   void replacedCheckpointIsServedUntilItsDownloadIsIdle() throws IOException {
     writeCheckpoint(store, 5);
-    store.readChunk(new CheckpointRequest(1, 0, 0), BUFFER_BYTES);
+    store.readChunk(new CheckpointRequest(1, 0, 0, 0), BUFFER_BYTES);
     writeCheckpoint(store, 9);
-    CheckpointRequest request = new CheckpointRequest(1, 5, BUFFER_BYTES);
+    CheckpointRequest request = new CheckpointRequest(1, 5, BUFFER_BYTES, 0);
 
     assertThat(store.getUploads().closeIdle()).isTrue();
     assertThat(store.readChunk(request, BUFFER_BYTES).checkpointIndex()).isEqualTo(5);
@@ -82,9 +82,9 @@ final class CheckpointStoreTest {
   void uploadDiscardsADamagedCheckpointInsteadOfItsLastChunk() throws IOException {
     writeCheckpoint(store, 5);
     disk.flipBit(CheckpointStore.FILE_NAME, 30, 0);
-    store.readChunk(new CheckpointRequest(1, 0, 0), BUFFER_BYTES);
+    store.readChunk(new CheckpointRequest(1, 0, 0, 0), BUFFER_BYTES);
 
-    assertThat(store.readChunk(new CheckpointRequest(1, 5, BUFFER_BYTES), 1000)).isNull();
+    assertThat(store.readChunk(new CheckpointRequest(1, 5, BUFFER_BYTES, 0), 1000)).isNull();
     assertThat(store.current().index()).isZero();
   }
 
