@@ -156,7 +156,7 @@ final class ShardMember {
           stopped.complete(null);
         };
     Runnable leaveLog = () -> replica.stopCleanly(close);
- Runnable resign =
+    Runnable resign =
         () -> {
           if (context.log().role() == Role.PRIMARY) {
             machine.handOver(ReplicatedLog.NO_MEMBER, _ -> loop.schedule(REDIRECT_DELAY, leaveLog));

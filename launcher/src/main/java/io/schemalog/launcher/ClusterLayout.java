@@ -5,10 +5,13 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.cluster.Zones;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 
 /** The size of a new cluster and the machines that it runs on. {@code hosts} are the servers'. */
@@ -18,7 +21,8 @@ public record ClusterLayout(
     List<String> hosts,
     List<String> routerHosts,
     int basePort,
-    Settings settings) {
+    Settings settings,
+    Zones zones) {
   public static final List<String> LOOPBACK = List.of("127.0.0.1");
 
   public ClusterLayout {
@@ -34,6 +38,41 @@ public record ClusterLayout(
       throw new IllegalArgumentException(
           "a shard's 3 servers need 3 different hosts; " + hosts.size() + " given");
     }
+    if (!zones.isEmpty()) {
+      for (String host : hosts) {
+        if (zones.findZone(host) == null) {
+          throw new IllegalArgumentException("host " + host + " is in no zone");
+        }
+      }
+      int zoneCount = groupByZone(hosts, zones).size();
+      if (zoneCount < NodeName.MEMBER_COUNT) {
+        throw new IllegalArgumentException(
+            "a shard's 3 servers need 3 different zones; the servers' hosts are in " + zoneCount);
+      }
+    }
+  }
+
+  /** A layout without zones. */
+  public ClusterLayout(
+      int shardCount,
+      int routerCount,
+      List<String> hosts,
+      List<String> routerHosts,
+      int basePort,
+      Settings settings) {
+    this(shardCount, routerCount, hosts, routerHosts, basePort, settings, Zones.NONE);
+  }
+
+  /** Without labels, each host is a zone of its own. */
+  private static List<List<String>> groupByZone(List<String> hosts, Zones zones) {
+    Map<String, List<String>> groups = new LinkedHashMap<>();
+    for (String host : hosts) {
+      groups
+          .computeIfAbsent(
+              Objects.requireNonNullElse(zones.findZone(host), host), _ -> new ArrayList<>())
+          .add(host);
+    }
+    return List.copyOf(groups.values());
   }
 
   /** A layout whose routers share the servers' machines. */
@@ -47,7 +86,7 @@ public record ClusterLayout(
     createConfig("unassigned").nodes().forEach(NodePorts::requireFree);
   }
 
-  /** Spreads the nodes evenly, with a shard's servers a third of the host list apart. */
+  /** Spreads the nodes evenly, with a shard's servers a third of the list of zones apart. */
   ClusterConfig createConfig(String clusterId) {
     List<NodeConfig> nodes = new ArrayList<>();
     Map<String, Integer> nextPorts = new HashMap<>();
@@ -56,13 +95,16 @@ public record ClusterLayout(
           assignAddress(
               NodeName.router(router), routerHosts.get(router % routerHosts.size()), nextPorts));
     }
+    List<List<String>> groups = groupByZone(hosts, zones);
     for (int shard = 0; shard < shardCount; shard++) {
       for (NodeName server : NodeName.serversOf(shard)) {
-        int offset = server.member() * hosts.size() / NodeName.MEMBER_COUNT;
-        nodes.add(assignAddress(server, hosts.get((shard + offset) % hosts.size()), nextPorts));
+        int offset = server.member() * groups.size() / NodeName.MEMBER_COUNT;
+        List<String> zoneHosts = groups.get((shard + offset) % groups.size());
+        String host = zoneHosts.get(shard / groups.size() % zoneHosts.size());
+        nodes.add(assignAddress(server, host, nextPorts));
       }
     }
-    return new ClusterConfig(clusterId, settings, nodes);
+    return new ClusterConfig(clusterId, settings, nodes).withZones(zones);
   }
 
   private NodeConfig assignAddress(NodeName name, String host, Map<String, Integer> nextPorts) {

@@ -125,8 +125,8 @@ public interface ReplicatedLog {
   /** Returns for how long written entries have waited without any sync ending. */
   long getSyncStallMillis();
 
-/** Returns a moving average of how long entries have waited for a sync. */
-long getMeanSyncMillis();
+  /** Returns a moving average of how long entries have waited for a sync. */
+  long getMeanSyncMillis();
 
   /** Returns for how long this primary's entries have waited without any being committed. */
   long getCommitStallMillis();

@@ -7,10 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the rollouts whose state stops changing. Runs until its thread is interrupted. */
+/**
+ * Finds the rollouts whose state stops changing, or whose driver is cut off from a shard. Runs
+ * until its thread is interrupted.
+ */
 final class LeaseWatcher implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(LeaseWatcher.class);
   private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
@@ -23,6 +27,7 @@ final class LeaseWatcher implements Runnable {
   private final Scheduler scheduler;
   private final RolloutStore store;
   private final RolloutMetrics metrics;
+  private final Predicate<Rollout> isDriverCutOff;
   private final Consumer<RolloutStore.Stored> expiryHandler;
   private final Map<String, Observation> observations = new HashMap<>();
   private final Map<String, List<String>> tablesById = new HashMap<>();
@@ -31,7 +36,9 @@ final class LeaseWatcher implements Runnable {
       Scheduler scheduler,
       RolloutStore store,
       RolloutMetrics metrics,
+      Predicate<Rollout> isDriverCutOff,
       Consumer<RolloutStore.Stored> expiryHandler) {
+    this.isDriverCutOff = isDriverCutOff;
     this.scheduler = scheduler;
     this.store = store;
     this.metrics = metrics;
@@ -80,8 +87,17 @@ final class LeaseWatcher implements Runnable {
             ? last.unchangedReadCount() + 1
             : 0;
     observations.put(id, new Observation(stored, unchangedReadCount));
-    if (unchangedReadCount >= EXPIRY_READ_COUNT && stored.rollout().status().needsDriver()) {
+    if (!stored.rollout().status().needsDriver()) {
+      return;
+    }
+    if (unchangedReadCount >= EXPIRY_READ_COUNT) {
       expiryHandler.accept(stored);
+    } else if (isDriverCutOff.test(stored.rollout())) {
+      // The driver has renewed its lease while the shard was asked.
+      store
+          .find(id)
+          .filter(current -> current.rollout().equals(stored.rollout()))
+          .ifPresent(expiryHandler);
     }
   }
 

@@ -11,6 +11,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.ServerRole;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -75,7 +76,9 @@ final class RolloutController {
   /** Starts to take over the rollouts that lose their driver. */
   void startWatchingLeases() {
     scheduler.startThread(
-        "rollout-leases", new LeaseWatcher(scheduler, store, metrics, this::handleExpiredLease));
+        "rollout-leases",
+        new LeaseWatcher(
+            scheduler, store, metrics, this::isDriverCutOff, this::handleExpiredLease));
   }
 
   /**
@@ -272,6 +275,17 @@ final class RolloutController {
     }
   }
 
+  /** Returns whether this router reaches a primary that another router, the driver, does not. */
+  private boolean isDriverCutOff(Rollout rollout) {
+    return rollout.started()
+        && !rollout.driver().equals(routerName)
+        && rollout.shards().stream()
+            .filter(ShardProgress::isUnreachable)
+            .limit(1)
+            .flatMap(progress -> context.serverStatuses().apply(progress.shard()).values().stream())
+            .anyMatch(status -> status.role() == ServerRole.PRIMARY);
+  }
+
   private void handleExpiredLease(RolloutStore.Stored stored) {
     Rollout rollout = stored.rollout();
     RolloutPlan plan = loadPlan(rollout.id());
@@ -280,7 +294,8 @@ final class RolloutController {
         && !disconnections.containsKey(rollout.id())) {
       reject(stored, rollout.driver() + " stopped responding before the statement started");
     } else {
-      takeOver(stored, rollout, plan)
+      // Setting the status clears the former driver's holds.
+      takeOver(stored, rollout.withStatus(rollout.status(), rollout.error()), plan)
           .ifPresent(_ -> LOG.info("took over rollout {} from {}", rollout.id(), rollout.driver()));
     }
   }

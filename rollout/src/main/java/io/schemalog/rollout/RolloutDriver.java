@@ -7,12 +7,15 @@ import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.protocol.admin.ShardUnreachableException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,6 +32,7 @@ final class RolloutDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
   private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration SHARD_RETRY_DELAY = Duration.ofSeconds(1);
+  private static final Duration MAX_CATCH_UP = Duration.ofSeconds(1);
   private static final long FIRST_EPOCH = 1;
 
   private final RolloutContext context;
@@ -233,6 +237,12 @@ final class RolloutDriver {
             migrateShard(targets.get(index), isPaced, endIndex)
                 .ifPresent(error -> failure.compareAndSet(null, error));
           }
+          long lateNanos =
+              scheduler.nanoTime() - start.get() - interval.multipliedBy(index + 1L).toNanos();
+          if (lateNanos > MAX_CATCH_UP.toNanos()) {
+            // After an outage or a slow step, the next shard starts a whole interval later.
+            start.addAndGet(lateNanos + interval.toNanos());
+          }
         });
     if (failure.get() != null) {
       lease.setStatus(RolloutStatus.FAILED, failure.get());
@@ -414,13 +424,26 @@ final class RolloutDriver {
         : MysqlBaseline.UNKNOWN;
   }
 
+  /** The hold that this records makes a router that does reach the shard take the rollout over. */
   private void retryWhileUnreachable(Runnable action) {
+    Set<Integer> heldShards = new HashSet<>();
     while (true) {
       try {
         action.run();
+        heldShards.forEach(shard -> lease.updateProgress(shard, ShardProgress::withoutHold));
         return;
       } catch (UncheckedIOException e) {
         LOG.warn("rollout {} waits: {}", id, e.getMessage());
+        if (e instanceof ShardUnreachableException unreachable) {
+          String reason = initialState.driver() + ShardProgress.UNREACHABLE + e.getMessage();
+          heldShards.add(unreachable.getShard());
+          lease.updateProgress(
+              unreachable.getShard(),
+              progress ->
+                  progress.state() == ShardProgress.State.FAILED
+                      ? progress
+                      : progress.withHold(reason));
+        }
         lease.sleep(SHARD_RETRY_DELAY);
       }
     }

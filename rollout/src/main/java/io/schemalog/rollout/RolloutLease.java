@@ -53,6 +53,16 @@ final class RolloutLease {
     updateRollout(current -> current.withProgress(progress));
   }
 
+  /** Has no effect if the rollout does not change {@code shard}. */
+  void updateProgress(int shard, UnaryOperator<ShardProgress> change) {
+    updateRollout(current ->
+        current.shards().stream()
+            .filter(progress -> progress.shard() == shard)
+            .findFirst()
+            .map(progress -> current.withProgress(change.apply(progress)))
+            .orElse(current));
+  }
+
   /** Stores the status RUNNING together with the results of {@code check}. */
   void start(RolloutCheck check, MysqlBaseline baseline) {
     writeLock.callExclusively(() -> {

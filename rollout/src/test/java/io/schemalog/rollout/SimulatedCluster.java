@@ -1,13 +1,16 @@
 package io.schemalog.rollout;
 
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.ShardUnreachableException;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -15,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -80,10 +84,26 @@ final class SimulatedCluster {
 
   /** Starts a router. A command runs on its caller's thread, and its drivers in the process. */
   Router startRouter() {
+    return startRouter(_ -> true);
+  }
+
+  /** Starts a router whose calls to a shard time out unless {@code isReachable}. */
+  Router startRouter(IntPredicate isReachable) {
     SeededScheduler.SimulatedProcess process = scheduler.new SimulatedProcess();
     RolloutContext context =
         new RolloutContext(
-            this::callPrimary, _ -> Map.of(), this::findDefinition, process, SHARD_COUNT, null);
+            (shard, request) -> {
+              if (!isReachable.test(shard)) {
+                process.sleep(Duration.ofSeconds(30));
+                throw new ShardUnreachableException(shard, "timeout");
+              }
+              return callPrimary(shard, request);
+            },
+            shard -> isReachable.test(shard) ? describePrimary(shard) : Map.of(),
+            this::findDefinition,
+            process,
+            SHARD_COUNT,
+            null);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
         new RolloutController(
@@ -136,6 +156,26 @@ final class SimulatedCluster {
     ControlResponse response = server.handleRequest(request);
     sleepUpTo(20);
     return ControlResponse.CODEC.fromBytes(ControlResponse.CODEC.toBytes(response));
+  }
+
+  private Map<NodeName, ControlResponse.Status> describePrimary(int shard) {
+    LogPosition start = new LogPosition(shard, 1, 0);
+    return Map.of(
+        NodeName.server(shard, 0),
+        new ControlResponse.Status(
+            ServerRole.PRIMARY,
+            1,
+            0,
+            0,
+            start,
+            start,
+            new Fingerprint(0, 0),
+            start,
+            0,
+            0,
+            0,
+            0,
+            List.of()));
   }
 
   /** A router lacks the definitions that only later shards have had. */

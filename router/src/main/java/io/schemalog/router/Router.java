@@ -102,7 +102,11 @@ final class Router {
     MysqlSources sources = config.findMysql();
     PlanCache plans = new PlanCache();
     RoutingSettings settings =
-        RoutingSettings.of(config.getDatabase(), config.shardCount(), config.settings());
+        RoutingSettings.of(
+            config.getDatabase(),
+            config.shardCount(),
+            config.settings(),
+            shard -> config.findLocalMember(shard, name));
     RoutingMetrics metrics = new RoutingMetrics();
 
     SessionRegistry sessionRegistry = createSessionRegistry(controlLoop, config, name);

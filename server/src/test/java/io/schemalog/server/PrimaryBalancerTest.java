@@ -84,7 +84,8 @@ final class PrimaryBalancerTest {
     assertThat(requestCount).isOne();
   }
 
-  @Test void shardsOfOneHostAlternateTheirSecondChoice() {
+  @Test
+  void shardsOfOneHostAlternateTheirSecondChoice() {
     ClusterConfig config = createConfig(6);
     assertThat(
             IntStream.of(1, 7, 13, 19)

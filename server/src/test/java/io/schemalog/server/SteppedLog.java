@@ -23,7 +23,7 @@ final class SteppedLog implements ReplicatedLog, LogReader {
   long prunedThroughIndex;
   long millisWithoutLeader;
   long leaseAgeMillis;
-long meanSyncMillis;
+  long meanSyncMillis;
   long proposalMillis;
   Rebuild rebuild;
   boolean hasRebuildingFollower;
@@ -188,9 +188,14 @@ long meanSyncMillis;
   public void setApplyDelay(Duration delay) {}
 
   @Override
-  public long getSyncStallMillis() { return 0; }
+  public long getSyncStallMillis() {
+    return 0;
+  }
 
-@Override public long getMeanSyncMillis() { return meanSyncMillis; }
+  @Override
+  public long getMeanSyncMillis() {
+    return meanSyncMillis;
+  }
 
   @Override
   public long getCommitStallMillis() {

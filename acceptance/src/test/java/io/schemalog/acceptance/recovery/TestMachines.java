@@ -25,9 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/**
- * One shard on three loopback hosts, each with its own copy of a {@code cluster init} directory.
- */
+/** Shards on three loopback hosts, each with its own copy of a {@code cluster init} directory. */
 final class TestMachines implements AutoCloseable {
   static final List<String> HOSTS = List.of("127.0.0.1", "127.0.0.2", "127.0.0.3");
 
@@ -36,10 +34,12 @@ final class TestMachines implements AutoCloseable {
   private final Map<String, List<String>> launchersByMachine = new HashMap<>();
 
   TestMachines(Path root) {
+    this(root, new ClusterLayout(1, 1, HOSTS, FreePorts.reservePorts(9), Settings.DEFAULTS));
+  }
+
+  TestMachines(Path root, ClusterLayout layout) {
     this.root = root;
-    ClusterInitializer.create(
-        root.resolve("template"),
-        new ClusterLayout(1, 1, HOSTS, FreePorts.reservePorts(9), Settings.DEFAULTS));
+    ClusterInitializer.create(root.resolve("template"), layout);
     HOSTS.forEach(this::copyTemplate);
   }
 

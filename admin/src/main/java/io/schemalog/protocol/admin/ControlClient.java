@@ -7,26 +7,31 @@ import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.EventLoop;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 
 /** Blocking calls to servers' control service. Thread-safe; never called on the event loop. */
 public final class ControlClient {
   private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FIRST_ATTEMPT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration FIRST_SEARCH_DELAY = Duration.ofMillis(100);
+  private static final Duration MAX_SEARCH_DELAY = Duration.ofSeconds(1);
   private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
   /**
@@ -48,7 +53,7 @@ public final class ControlClient {
    * @throws UncheckedIOException if the server does not answer
    */
   public ControlResponse call(NodeName server, ControlRequest request) {
-    return call(server, request, DEFAULT_TIMEOUT);
+    return call(server, request, DEFAULT_TIMEOUT, Futures::await);
   }
 
   /** Like {@link #call}, but finds the shard's primary and follows it through failovers. */
@@ -61,7 +66,9 @@ public final class ControlClient {
       int nextMember = (member + 1) % NodeName.MEMBER_COUNT;
       Deadline attemptDeadline = Deadline.after(attemptTimeout);
       try {
-        ControlResponse response = call(NodeName.server(shard, member), request, attemptTimeout);
+        NodeName server = NodeName.server(shard, member);
+        ControlResponse response =
+            call(server, request, attemptTimeout, pending -> awaitOrRedirect(server, pending));
         if (!(response instanceof ControlResponse.NotPrimary redirect)) {
           primaryMembers.put(shard, member);
           return response;
@@ -82,7 +89,7 @@ public final class ControlClient {
                 + " ("
                 + problem
                 + ")";
-        throw new UncheckedIOException(message, new IOException(message));
+        throw new ShardUnreachableException(shard, message);
       }
       if (attempt > 1) {
         Futures.sleep(RETRY_DELAY);
@@ -138,24 +145,48 @@ public final class ControlClient {
     return responses;
   }
 
-  private ControlResponse call(NodeName server, ControlRequest request, Duration timeout) {
-
-    ControlResponse response =
-        Futures.await(rpc.call(server, addDeadline(server, request, timeout), timeout));
+  private ControlResponse call(
+      NodeName server,
+      ControlRequest request,
+      Duration timeout,
+      Function<CompletableFuture<ControlResponse>, ControlResponse> awaitResponse) {
+    ControlRequest sent = request;
+    // A change outside a rollout has no fence, so only a deadline stops a delayed request.
+    if (request instanceof ControlRequest.ApplySchemaChanges batch
+        && batch.epoch() == 0
+        && !batch.validateOnly()) {
+      ControlResponse reading = call(server, new ControlRequest.GetClock(), timeout, awaitResponse);
+      if (!(reading instanceof ControlResponse.Clock clock)) {
+        return reading;
+      }
+      sent = batch.withDeadline(clock.nanos() + DIRECT_CHANGE_TIMEOUT.toNanos());
+    }
+    ControlResponse response = awaitResponse.apply(rpc.call(server, sent, timeout));
     if (response instanceof ControlResponse.Failed failed) {
       throw failed.error();
     }
     return response;
   }
 
-  /** A change outside a rollout has no fence, so only a deadline stops a delayed request. */
-  private ControlRequest addDeadline(NodeName server, ControlRequest request, Duration timeout) {
-    if (request instanceof ControlRequest.ApplySchemaChanges batch
-        && batch.epoch() == 0
-        && !batch.validateOnly()) {
-      var clock = (ControlResponse.Clock) call(server, new ControlRequest.GetClock(), timeout);
-      return batch.withDeadline(clock.nanos() + DIRECT_CHANGE_TIMEOUT.toNanos());
+  /** While {@code server} is silent, asks its peers, and redirects to one that is the primary. */
+  private ControlResponse awaitOrRedirect(
+      NodeName server, CompletableFuture<ControlResponse> pending) {
+    CompletableFuture<ControlResponse> result = pending.copy();
+    for (Duration delay = FIRST_SEARCH_DELAY;
+        !Futures.awaitCompletion(result, delay);
+        delay = Collections.min(List.of(delay.multipliedBy(2), MAX_SEARCH_DELAY))) {
+      for (NodeName peer : NodeName.serversOf(server.shard())) {
+        if (!peer.equals(server)) {
+          rpc.call(peer, new ControlRequest.GetStatus(), STATUS_TIMEOUT)
+              .thenAccept(response -> {
+                if (response instanceof ControlResponse.Status status
+                    && status.role() == ServerRole.PRIMARY) {
+                  result.complete(new ControlResponse.NotPrimary(status.term(), peer.member()));
+                }
+              });
+        }
+      }
     }
-    return request;
+    return Futures.await(result);
   }
 }

@@ -49,9 +49,7 @@ public record Rollout(
         started || newStatus == RolloutStatus.RUNNING,
         driver,
         epoch,
-        shards.stream()
-            .map(progress -> progress.isHeld() ? progress.withState(progress.state()) : progress)
-            .toList(),
+        shards.stream().map(ShardProgress::withoutHold).toList(),
         newError);
   }
 

@@ -1,5 +1,7 @@
 package io.schemalog.protocol.admin;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -22,6 +24,9 @@ public record ShardProgress(
   /** The reason of a hold names this if replica lag is its cause. */
   public static final String LAG_OPTION = "--max-replica-lag";
 
+  /** The reason of a hold has this after the driver's name if the shard does not answer it. */
+  public static final String UNREACHABLE = " cannot reach it: ";
+
   /** PENDING means sent to the shard, and not yet known to be saved. */
   public enum State {
     QUEUED,
@@ -41,7 +46,20 @@ public record ShardProgress(
   /** Returns this progress with its step held for {@code holdReason}. */
   public ShardProgress withHold(String holdReason) {
     return new ShardProgress(
-        shard, state == State.FAILED ? State.QUEUED : state, completedStatements, null, holdReason);
+        shard,
+        state == State.FAILED ? State.QUEUED : state,
+        completedStatements,
+        position,
+        holdReason);
+  }
+
+  public ShardProgress withoutHold() {
+    return isHeld() ? new ShardProgress(shard, state, completedStatements, position, null) : this;
+  }
+
+  /** Returns whether the driver has reported that it gets no answer from the shard. */
+  public boolean isUnreachable() {
+    return isHeld() && requireNonNull(reason).contains(UNREACHABLE);
   }
 
   public ShardProgress withFailure(String failureReason) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record BackupService(Member member, Executor loop, Executor background)
     implements RpcProtocol.Handler<BackupRequest, BackupResponse> {
   private static final int PAGE_BYTES = 128 << 10;
-private static final int CHECKPOINT_CHUNK_BYTES = 1 << 20;
+  private static final int CHECKPOINT_CHUNK_BYTES = 1 << 20;
 
   @Override
   public void handleRequest(BackupRequest request, Consumer<BackupResponse> responder) {

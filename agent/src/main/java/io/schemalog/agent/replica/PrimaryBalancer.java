@@ -114,8 +114,9 @@ public final class PrimaryBalancer {
     return log.role() == Role.REPLICA
         && ranking.indexOf(log.leader()) > ranking.indexOf(name.member())
         && log.lagMillis() <= MAX_LAG_MILLIS
-        && Math.max(log.getMeanSyncMillis(), log.getSyncStallMillis() / STALL_TOLERANCE) <= MAX_SYNC_MILLIS
- && mayLead.getAsBoolean();
+        && Math.max(log.getMeanSyncMillis(), log.getSyncStallMillis() / STALL_TOLERANCE)
+            <= MAX_SYNC_MILLIS
+        && mayLead.getAsBoolean();
   }
 
   private void requestRole() {

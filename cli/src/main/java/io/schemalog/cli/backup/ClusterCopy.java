@@ -8,6 +8,7 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.backup.BackupResponse;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -18,6 +19,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
@@ -34,6 +37,7 @@ final class ClusterCopy implements AutoCloseable {
   private final ControlClient control;
   private final RpcClient<BackupRequest, BackupResponse> rpc;
   private final List<Integer> shards;
+  private final Set<NodeName> silentServers = ConcurrentHashMap.newKeySet();
   private final List<ShardCopy> copies = new ArrayList<>();
 
   ClusterCopy(NettyEventLoop loop) {
@@ -43,14 +47,21 @@ final class ClusterCopy implements AutoCloseable {
     shards = IntStream.range(0, config.shardCount()).boxed().toList();
   }
 
-  /** Returns the server from which to copy each shard: the replica that routers do not query. */
+  /**
+   * Returns the server from which to copy each shard: the replica that routers do not query, or the
+   * primary if that one is silent.
+   */
   List<NodeName> selectSources() {
+    List<NodeName> servers = config.servers().stream().map(NodeConfig::name).toList();
+    silentServers.addAll(servers);
+    silentServers.removeAll(control.getStatuses(servers).keySet());
     return Futures.mapConcurrently(shards, MAX_CONCURRENT_SHARDS, this::selectSource);
   }
 
   private NodeName selectSource(int shard) {
     NodeName primary = control.findPrimary(shard);
-    return NodeName.server(shard, NodeName.getStreamMember(primary.member()));
+    NodeName replica = NodeName.server(shard, NodeName.getStreamMember(primary.member()));
+    return silentServers.contains(replica) ? primary : replica;
   }
 
   /**
@@ -62,6 +73,7 @@ final class ClusterCopy implements AutoCloseable {
           new ShardCopy(
               rpc,
               source,
+              silentServers,
               Manifest.getShardDirectory(backup, source.shard()),
               () -> fetchStatus(source.shard()).oldestPosition().index()));
     }

@@ -194,7 +194,9 @@ public final class RestoreCommand implements Runnable {
     if (hasExistingData && !source.clusterId().equals(target.clusterId())) {
       throw createRefusal("the directory holds another cluster's data; pass another --cluster DIR");
     }
-    ClusterConfig config = new ClusterConfig(source.clusterId(), target.settings(), target.nodes());
+    ClusterConfig config =
+        new ClusterConfig(source.clusterId(), target.settings(), target.nodes())
+            .withZones(target.zones());
     for (NodeConfig server : target.servers()) {
       int generation =
           Math.max(source.getNode(server.name()).generation() + 1, server.generation());

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
@@ -33,6 +34,10 @@ final class ShardCopy implements AutoCloseable {
   private final RpcClient<BackupRequest, BackupResponse> rpc;
   private final LogCopy files;
   private final LongSupplier pruneFloorIndex;
+
+  /** Skipped while another server of the shard answers. Shared by all shards. */
+  private final Set<NodeName> silentServers;
+
   private NodeName source;
 
   /** Multiplies the timeouts. It grows when a source that may only be busy has cost a download. */
@@ -41,11 +46,13 @@ final class ShardCopy implements AutoCloseable {
   ShardCopy(
       RpcClient<BackupRequest, BackupResponse> rpc,
       NodeName source,
+      Set<NodeName> silentServers,
       Path directory,
       LongSupplier pruneFloorIndex) {
     this.pruneFloorIndex = pruneFloorIndex;
     this.rpc = rpc;
     this.source = source;
+    this.silentServers = silentServers;
     this.files = new LogCopy(directory);
   }
 
@@ -131,7 +138,13 @@ final class ShardCopy implements AutoCloseable {
   }
 
   private void selectNextSource() {
-    source = NodeName.server(source.shard(), (source.member() + 1) % NodeName.MEMBER_COUNT);
+    List<NodeName> servers = NodeName.serversOf(source.shard());
+    if (silentServers.containsAll(servers)) {
+      servers.forEach(silentServers::remove);
+    }
+    do {
+      source = servers.get((source.member() + 1) % NodeName.MEMBER_COUNT);
+    } while (silentServers.contains(source));
   }
 
   private <R extends BackupResponse> R call(BackupRequest request, Class<R> responseType) {
@@ -148,6 +161,7 @@ final class ShardCopy implements AutoCloseable {
         problem = source + ": " + reason;
       } catch (UncheckedIOException e) {
         problem = String.valueOf(e.getMessage());
+        silentServers.add(source);
       }
       if (deadline.hasPassed()) {
         throw new CommandException(

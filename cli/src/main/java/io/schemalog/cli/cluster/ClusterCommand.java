@@ -17,6 +17,7 @@ import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.cluster.Zones;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
@@ -62,13 +63,23 @@ public final class ClusterCommand {
               paramLabel = "HOST",
               description = "The routers' machines (default: those of --hosts).")
           @Nullable List<String> routerHosts,
+      @Option(
+              names = "--zone",
+              paramLabel = "NAME=HOST[,HOST...]",
+              description =
+                  "A zone and its hosts, of nodes or of MySQL. Repeat it for three or more.")
+          @Nullable List<String> zoneOptions,
       @Mixin LayoutOptions layout,
       @Mixin MysqlOption mysqlOption) {
     MysqlFile.Content mysql = mysqlOption.readAndCheck(/* requiresAllServers= */ false);
     ClusterDirectory directory =
         ClusterInitializer.create(
             cluster.getPath(),
-            layout.createLayout(hosts, Objects.requireNonNullElse(routerHosts, hosts), mysql),
+            layout.createLayout(
+                hosts,
+                Objects.requireNonNullElse(routerHosts, hosts),
+                parseZones(Objects.requireNonNullElse(zoneOptions, List.of())),
+                mysql),
             mysql);
     System.out.println(
         "Wrote "
@@ -208,6 +219,21 @@ public final class ClusterCommand {
     }
   }
 
+  private static Zones parseZones(List<String> zoneOptions) {
+    Zones zones = Zones.NONE;
+    for (String option : zoneOptions) {
+      String[] parts = option.split("=", 2);
+      if (parts.length < 2) {
+        throw new IllegalArgumentException(
+            "--zone expects NAME=HOST[,HOST...], not '" + option + "'");
+      }
+      for (String host : parts[1].split(",", -1)) {
+        zones = zones.withHost(parts[0], host.strip());
+      }
+    }
+    return zones;
+  }
+
   private static void requirePortsFree(ClusterDirectory directory, @Nullable String host) {
     LocalCluster local = new LocalCluster(directory);
     selectNodes(directory.config(), host).stream()
@@ -219,7 +245,7 @@ public final class ClusterCommand {
   private static void createOnLoopback(
       ClusterOption cluster, LayoutOptions options, MysqlFile.@Nullable Content mysql) {
     ClusterLayout layout =
-        options.createLayout(ClusterLayout.LOOPBACK, ClusterLayout.LOOPBACK, mysql);
+        options.createLayout(ClusterLayout.LOOPBACK, ClusterLayout.LOOPBACK, Zones.NONE, mysql);
     try {
       layout.requirePortsFree();
     } catch (LaunchException e) {

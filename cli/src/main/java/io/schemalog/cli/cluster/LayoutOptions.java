@@ -4,6 +4,7 @@ import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.cluster.Zones;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,10 @@ final class LayoutOptions {
   private Map<String, String> otherSettings = new LinkedHashMap<>();
 
   ClusterLayout createLayout(
-      List<String> hosts, List<String> routerHosts, MysqlFile.@Nullable Content mysql) {
+      List<String> hosts,
+      List<String> routerHosts,
+      Zones zones,
+      MysqlFile.@Nullable Content mysql) {
     int defaultShardCount = mysql == null ? DEFAULT_SHARD_COUNT : mysql.sources().shards().size();
     if (mysql != null && shardCount != null && shardCount != defaultShardCount) {
       throw new IllegalArgumentException(
@@ -76,7 +80,8 @@ final class LayoutOptions {
         hosts,
         routerHosts,
         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
-        applyTo(Settings.DEFAULTS));
+        applyTo(Settings.DEFAULTS),
+        zones);
   }
 
   /** Refuses options that an existing cluster cannot take, and returns its updated settings. */

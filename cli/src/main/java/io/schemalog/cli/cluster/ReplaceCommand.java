@@ -1,7 +1,5 @@
 package io.schemalog.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
@@ -13,7 +11,6 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
@@ -22,10 +19,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,14 +34,15 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replace",
     description = {
-      "Gives up a lost server's data and lets an empty one take its place.",
-      "On several machines, run it on the new server's, then copy cluster.yaml to the others."
+      "Gives up the data of a lost server or machine, and starts empty servers instead.",
+      "On several machines, run it on the new one. Running nodes learn the new addresses."
     },
-    footer = "%nExample:%n  schemalog cluster replace shard3-b --address db7:13400")
+    footer =
+        "%nExample:%n  schemalog cluster replace shard3-b --address db7:13400%n  schemalog cluster replace --host db2 --new-host db7")
 final class ReplaceCommand implements Runnable {
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Parameters(paramLabel = "NODE", description = "The lost server.")
+  @Parameters(paramLabel = "NODE", arity = "0..1", description = "The lost server.")
   private @Nullable NodeName node;
 
   @Option(
@@ -58,80 +57,126 @@ final class ReplaceCommand implements Runnable {
           "Confirms that the shard has never served, and lets it start with an empty log.")
   private boolean isNewShard;
 
+  @Option(
+      names = "--host",
+      paramLabel = "HOST",
+      description = "Replaces every server of this machine.")
+  private @Nullable String host;
+
+  @Option(
+      names = "--new-host",
+      paramLabel = "HOST",
+      description = "The machine that takes the servers of --host (default: the same).")
+  private @Nullable String newHost;
+
   @Override
   public void run() {
-    NodeName server = requireNonNull(node);
-    if (!server.isServer()) {
-      throw new IllegalArgumentException(
-          server + " holds no data; start it again with 'cluster start'");
-    }
     try (var _ = cluster.lock()) {
-      replaceServer(server);
+      ClusterDirectory directory = cluster.open();
+      replaceServers(directory, assignAddresses(directory.config()));
     }
   }
 
-  private void replaceServer(NodeName server) {
-    ClusterDirectory directory = cluster.open();
-    NodeConfig previous = directory.config().getNode(server);
+  private Map<NodeName, Address> assignAddresses(ClusterConfig config) {
+    if (host != null && node == null && address == null && !isNewShard) {
+      return HostReplacement.assignAddresses(
+          config, host, Objects.requireNonNullElse(newHost, host));
+    }
+    if (node == null || host != null || newHost != null) {
+      throw new IllegalArgumentException(
+          "pass either NODE, with --address or --new-shard if needed, or --host, with --new-host if needed");
+    }
+    if (!node.isServer()) {
+      throw new IllegalArgumentException(
+          node + " holds no data; start it again with 'cluster start'");
+    }
+    return Map.of(node, Objects.requireNonNullElse(address, config.getNode(node).address()));
+  }
+
+  /** All {@code addresses} are on one host, and of different shards. */
+  private void replaceServers(ClusterDirectory directory, Map<NodeName, Address> addresses) {
+    List<NodeName> servers = List.copyOf(addresses.keySet());
+    NodeName first = servers.getFirst();
+    ClusterConfig previous = directory.config();
     ReplacementConfig next;
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      next =
-          ReplacementConfig.create(
-              loop, server, Objects.requireNonNullElse(address, previous.address()));
+      next = ReplacementConfig.create(loop, addresses);
     }
     if (next.arePeersNew() && !isNewShard) {
       // Peers that were set up again after a loss of all data look the same.
       throw new LaunchException(
-          "neither peer of %s has a log to copy, so nothing was changed. If shard %d has never served, repeat the command with --new-shard; otherwise run 'cluster down' on every machine, repeat it, and restore a backup"
-              .formatted(server, server.shard()));
+          host != null
+              ? "a shard of "
+                  + host
+                  + " has no log to copy, so nothing was changed; replace its servers one at a time"
+              : "neither peer of %s has a log to copy, so nothing was changed. If shard %d has never served, repeat the command with --new-shard; otherwise run 'cluster down' on every machine, repeat it, and restore a backup"
+                  .formatted(first, first.shard()));
     }
-    ClusterConfig config = next.config();
+    ClusterConfig config = HostReplacement.assignZones(previous, next.config(), servers);
+    Address firstAddress = config.getNode(first).address();
     if (config.usesTls() != directory.usesTls()) {
       throw new IllegalArgumentException(
-          "a cluster on loopback cannot move a server to " + address);
+          "a cluster on loopback cannot move a server to " + firstAddress);
     }
     ClusterInitializer.requireValid(directory, config);
-    NodeConfig replacement = config.getNode(server);
-    boolean isLocal = NodePorts.isLocal(replacement.address().host());
-    boolean moves = !replacement.address().equals(previous.address());
+    boolean isLocal = NodePorts.isLocal(firstAddress.host());
+    boolean moves = !firstAddress.equals(previous.getNode(first).address());
     if (isNewShard && !(isLocal && next.arePeersNew())) {
       throw new LaunchException(
           "--new-shard must be used on the new server's machine, while both peers of "
-              + server
+              + first
               + " run and wait for their first start");
     }
     LocalCluster local = new LocalCluster(directory);
-    if (isLocal && (moves || !local.isHosted(server))) {
-      NodePorts.requireFree(replacement);
-    }
-    if (isLocal) {
+    for (NodeName server : isLocal ? servers : List.<NodeName>of()) {
+      if (moves || !local.isHosted(server)) {
+        NodePorts.requireFree(config.getNode(server));
+      }
       ServerDirectories.requireLinkTarget(directory.getDataDirectory(server));
     }
-    reportRisk(server);
+    reportRisks(servers);
 
-    List<NodeName> stopped = abortServer(local, server);
+    Set<NodeName> stopped = new TreeSet<>();
+    for (NodeName server : servers) {
+      stopped.addAll(abortServer(local, server));
+    }
     if (moves) {
       local.recordProcesses();
-      local.detachFromProcess(server);
+      servers.forEach(local::detachFromProcess);
     }
     // The move comes first, so that the data is still of the current generation if it fails.
-    moveDataAside(directory.getDataDirectory(server), previous.generation());
+    for (NodeName server : servers) {
+      moveDataAside(directory.getDataDirectory(server), previous.getNode(server).generation());
+    }
     local = new LocalCluster(ClusterInitializer.update(directory, config));
     if (isNewShard) {
-      ClusterInitializer.writeCreationMarker(directory.path(), server);
+      ClusterInitializer.writeCreationMarker(directory.path(), first);
     }
     local.startNodes(
-        stopped.stream().filter(name -> isLocal || !name.equals(server)).toList(), _ -> {});
-    System.out.printf(
-        isLocal
-            ? "%s runs at %s and copies its shard's data; 'status' shows when it is a replica.%n"
-            : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, move data/%1$s aside and run 'cluster start %1$s'.%n",
-        server,
-        replacement.address());
-    if (isLocal && moves && config.settings().isPacked()) {
+        stopped.stream().filter(name -> isLocal || !servers.contains(name)).toList(), _ -> {});
+    if (host != null) {
       System.out.printf(
-          "Under systemd, enable and restart schemalog-server@%s once it is a replica.%n",
-          local.getProcessName(server));
+          isLocal
+              ? "%d servers run on %s and copy their shards' data; 'cluster wait' returns when they are replicas.%n"
+              : "%d servers are now on %s, another machine. Copy cluster.yaml to it, move its data directory aside, and run 'cluster up --host %2$s' there.%n",
+          servers.size(),
+          firstAddress.host());
+    } else {
+      System.out.printf(
+          isLocal
+              ? "%s runs at %s and copies its shard's data; 'status' shows when it is a replica.%n"
+              : "%s is now at %s, on another machine. Copy cluster.yaml to every machine; on that one, move data/%1$s aside and run 'cluster start %1$s'.%n",
+          first,
+          firstAddress);
+    }
+    if (isLocal && moves && config.settings().isPacked()) {
+      servers.stream()
+          .map(local::getProcessName)
+          .distinct()
+          .forEach(name ->
+              System.out.printf(
+                  "Under systemd, enable and restart schemalog-server@%s once it is a replica.%n",
+                  name));
     }
   }
 
@@ -148,22 +193,31 @@ final class ReplaceCommand implements Runnable {
     }
   }
 
-  private void reportRisk(NodeName server) {
+  private void reportRisks(List<NodeName> servers) {
+    Map<NodeName, ControlResponse.Status> statuses;
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
-      List<NodeName> peers =
-          NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)).toList();
-      Collection<ControlResponse.Status> statuses =
-          new ControlClient(loop).getStatuses(peers).values();
-      if (statuses.size() < peers.size()
-          || statuses.stream().anyMatch(status -> status.role() == ServerRole.RECOVERING)) {
+      statuses =
+          new ControlClient(loop)
+              .getStatuses(servers.stream().flatMap(server -> listPeers(server).stream()).toList());
+    }
+    for (NodeName server : servers) {
+      if (listPeers(server).stream()
+          .map(statuses::get)
+          .anyMatch(status -> status == null || status.role() == ServerRole.RECOVERING)) {
         System.err.println(
             "Risk: "
-                + peers
+                + listPeers(server)
                 + " are not both serving. A write that only "
                 + server
                 + " and one of them held is lost if that one's disk is old or empty too.");
       }
     }
+  }
+
+  private static List<NodeName> listPeers(NodeName server) {
+    return NodeName.serversOf(server.shard()).stream()
+        .filter(peer -> !peer.equals(server))
+        .toList();
   }
 
   private static void moveDataAside(Path data, int generation) {

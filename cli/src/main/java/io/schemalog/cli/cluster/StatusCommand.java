@@ -159,7 +159,8 @@ public final class StatusCommand implements Runnable {
     return root;
   }
 
-  private static ObjectNode describeNode(ArrayNode nodes, NodeConfig node, NettyEventLoop loop) {
+  private static ObjectNode describeNode(ArrayNode nodes, NodeConfig listed, NettyEventLoop loop) {
+    NodeConfig node = loop.getDirectory().locateNode(listed.name());
     return nodes
         .addObject()
         .put("name", node.name().toString())

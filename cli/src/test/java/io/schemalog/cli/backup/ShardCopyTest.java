@@ -14,6 +14,7 @@ import io.schemalog.protocol.transport.Protocol;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.stream.LongStream;
@@ -45,7 +46,9 @@ final class ShardCopyTest {
     var loop = new ScriptedLoop(List.of(sourceIndex, secondIndex, thirdIndex));
     var rpc = new RpcClient<>(loop, BackupRequest.PROTOCOL);
 
-    try (var copy = new ShardCopy(rpc, NodeName.server(0, 0), directory, () -> pruneFloorIndex)) {
+    try (var copy =
+        new ShardCopy(
+            rpc, NodeName.server(0, 0), new HashSet<>(), directory, () -> pruneFloorIndex)) {
       assertThat(copy.copyLogThrough(LAST_INDEX)).isEqualTo(expectedIndex == 1);
     }
 

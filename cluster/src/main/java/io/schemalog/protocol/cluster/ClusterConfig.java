@@ -17,11 +17,12 @@ public final class ClusterConfig {
   private final int routerCount;
   private final @Nullable MysqlSources mysql;
   private final RestoreIds restoreIds;
+  private final Zones zones;
   private volatile @Nullable ProcessLayout processes;
 
   /** Requires routers and shards numbered from 0 without gaps, and three servers a shard. */
   public ClusterConfig(String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs) {
-    this(clusterId, settings, nodeConfigs, null, RestoreIds.NONE);
+    this(clusterId, settings, nodeConfigs, null, RestoreIds.NONE, Zones.NONE);
   }
 
   private ClusterConfig(
@@ -29,7 +30,9 @@ public final class ClusterConfig {
       Settings settings,
       Collection<NodeConfig> nodeConfigs,
       @Nullable MysqlSources mysql,
-      RestoreIds restoreIds) {
+      RestoreIds restoreIds,
+      Zones zones) {
+    this.zones = zones;
     this.restoreIds = restoreIds;
     this.mysql = mysql;
     this.clusterId = clusterId;
@@ -131,20 +134,38 @@ public final class ClusterConfig {
   }
 
   public ClusterConfig withSettings(Settings newSettings) {
-    return new ClusterConfig(clusterId, newSettings, nodes.values(), mysql, restoreIds);
+    return new ClusterConfig(clusterId, newSettings, nodes.values(), mysql, restoreIds, zones);
   }
 
   public ClusterConfig withMysql(@Nullable MysqlSources newMysql) {
-    return new ClusterConfig(clusterId, settings, nodes.values(), newMysql, restoreIds);
+    return new ClusterConfig(clusterId, settings, nodes.values(), newMysql, restoreIds, zones);
   }
 
   public ClusterConfig withRestoreIds(RestoreIds ids) {
-    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, ids);
+    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, ids, zones);
+  }
+
+  public Zones zones() {
+    return zones;
+  }
+
+  /** Returns the member of {@code shard} that is in the zone of {@code node}, or -1. */
+  public int findLocalMember(int shard, NodeName node) {
+    String host = getNode(node).address().host();
+    return NodeName.serversOf(shard).stream()
+        .filter(server -> zones.shareZone(host, getNode(server).address().host()))
+        .mapToInt(NodeName::member)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  public ClusterConfig withZones(Zones newZones) {
+    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, restoreIds, newZones);
   }
 
   public ClusterConfig withNode(NodeConfig node) {
     Map<NodeName, NodeConfig> updated = new HashMap<>(nodes);
     updated.put(node.name(), node);
-    return new ClusterConfig(clusterId, settings, updated.values(), mysql, restoreIds);
+    return new ClusterConfig(clusterId, settings, updated.values(), mysql, restoreIds, zones);
   }
 }

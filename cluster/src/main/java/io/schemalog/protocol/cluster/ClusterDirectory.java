@@ -40,6 +40,7 @@ public final class ClusterDirectory {
   private final Map<Credential, String> secrets = new EnumMap<>(Credential.class);
   private final boolean usesTls;
   private final Routes routes;
+  private final LearnedAddresses learnedAddresses = new LearnedAddresses();
 
   /** Not this object's monitor, which event loops take. */
   private final Object reloadLock = new Object();
@@ -130,6 +131,15 @@ public final class ClusterDirectory {
   /** Returns the configuration as last read. */
   public ClusterConfig config() {
     return config;
+  }
+
+  /** Returns where to reach {@code node}, which a shard may know better than the cluster file. */
+  public NodeConfig locateNode(NodeName node) {
+    return learnedAddresses.getCurrent(config.getNode(node));
+  }
+
+  public LearnedAddresses getLearnedAddresses() {
+    return learnedAddresses;
   }
 
   public Routes getRoutes() {

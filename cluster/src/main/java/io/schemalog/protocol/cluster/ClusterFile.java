@@ -21,6 +21,7 @@ public final class ClusterFile {
   private @Nullable MysqlSources mysql;
   private String restoreId = RestoreIds.NO_ID;
   private final List<String> formerRestoreIds = new ArrayList<>();
+  private Zones zones = Zones.NONE;
   private boolean hasVersion;
 
   private ClusterFile(String fileName) {
@@ -56,6 +57,14 @@ public final class ClusterFile {
     for (NodeConfig node : config.nodes()) {
       text.append("  " + node.name() + ": \"" + node.address() + "\"\n");
     }
+    if (!config.zones().isEmpty()) {
+      text.append("zones:\n");
+      config
+          .zones()
+          .groupHosts()
+          .forEach((zone, hosts) ->
+              text.append("  " + zone + ": [\"" + String.join("\", \"", hosts) + "\"]\n"));
+    }
     text.append("# Written by 'cluster replace' and 'restore'.\ngenerations:\n");
     for (NodeConfig node : config.servers()) {
       if (node.generation() > 0) {
@@ -73,6 +82,7 @@ public final class ClusterFile {
     }
     return new ClusterConfig(clusterId, settings, nodes.values())
         .withMysql(mysql)
+        .withZones(zones)
         .withRestoreIds(RestoreIds.of(restoreId, formerRestoreIds));
   }
 
@@ -97,13 +107,18 @@ public final class ClusterFile {
           document.forEachItem(value, id -> formerRestoreIds.add(RestoreIds.checkId(getText(id))));
       case "settings" -> document.forEachEntry(value, this::parseSetting);
       case "nodes" -> document.forEachEntry(value, this::parseNode);
+      case "zones" ->
+          document.forEachEntry(
+              value,
+              (zone, hosts) ->
+                  document.forEachItem(hosts, host -> zones = zones.withHost(zone, getText(host))));
       case "generations" -> document.forEachEntry(value, this::parseGeneration);
       case "mysql" -> mysql = new MysqlFile(document).parseSection(value);
       default ->
           throw new IllegalArgumentException(
               "unknown key '"
                   + key
-                  + "'; expected version, cluster_id, restore_id, former_restore_ids, settings, nodes, generations or mysql");
+                  + "'; expected version, cluster_id, restore_id, former_restore_ids, settings, nodes, zones, generations or mysql");
     }
   }
 

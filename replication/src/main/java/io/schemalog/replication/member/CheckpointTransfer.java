@@ -13,7 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Downloads a checkpoint from either peer, and serves their downloads. Owned by the event loop. The receiver pulls one chunk at a time, so neither side queues. Chunks grow until each takes about half a heartbeat interval, which fills a long link and delays no heartbeat on a slow one.
+ * Downloads a checkpoint from either peer, and serves their downloads. Owned by the event loop. The
+ * receiver pulls one chunk at a time, so neither side queues. Chunks grow until each takes about
+ * half a heartbeat interval, which fills a long link and delays no heartbeat on a slow one.
  */
 final class CheckpointTransfer {
   private static final Logger LOG = LoggerFactory.getLogger(CheckpointTransfer.class);
@@ -26,7 +28,7 @@ final class CheckpointTransfer {
 
   private static final int MAX_BATCHES_PER_CHUNK = 64;
 
-private final MemberRuntime runtime;
+  private final MemberRuntime runtime;
   private final Peers peers;
   private final Checkpointer checkpointer;
   private final ReplicationSettings settings;
@@ -37,8 +39,8 @@ private final MemberRuntime runtime;
   private long checkpointIndex;
   private long offset;
   private int chunkBytes;
-private long requestMillis;
-private int attemptCount;
+  private long requestMillis;
+  private int attemptCount;
   private long attemptLimit = INITIAL_ATTEMPT_LIMIT;
   private long uploadExpiryMillis = MemberRuntime.NO_DEADLINE;
   private long deadlineMillis;
@@ -97,8 +99,10 @@ private int attemptCount;
         }
         startDownload(peers.getNextPeer(source));
       }
-      if (attemptCount++ == 0) { requestMillis = runtime.nowMillis(); }
- deadlineMillis = runtime.nowMillis() + settings.heartbeatMillis();
+      if (attemptCount++ == 0) {
+        requestMillis = runtime.nowMillis();
+      }
+      deadlineMillis = runtime.nowMillis() + settings.heartbeatMillis();
       peers.send(source, new CheckpointRequest(missingIndex, checkpointIndex, offset, chunkBytes));
     }
     return deadlineMillis;
@@ -175,7 +179,8 @@ private int attemptCount;
   }
 
   private int limitChunkBytes(int byteCount) {
-    return Math.clamp(byteCount, settings.batchBytes(), MAX_BATCHES_PER_CHUNK * settings.batchBytes());
+    return Math.clamp(
+        byteCount, settings.batchBytes(), MAX_BATCHES_PER_CHUNK * settings.batchBytes());
   }
 
   private void startDownload(int peer) {

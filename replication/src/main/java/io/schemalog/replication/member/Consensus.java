@@ -1,10 +1,7 @@
 package io.schemalog.replication.member;
 
-import io.schemalog.replication.storage.StopRecord;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
-import static io.schemalog.replication.message.PeerMessage.NO_TOKEN;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
+import static io.schemalog.replication.message.PeerMessage.NO_TOKEN;
 
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
@@ -18,7 +15,10 @@ import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
+import io.schemalog.replication.storage.StopRecord;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link RaftNode} to the member's files and peers, and fences. Event loop only. */
 final class Consensus implements RaftHost, Peers {
@@ -32,7 +32,7 @@ final class Consensus implements RaftHost, Peers {
 
   private RaftNode raft;
   private boolean replayLimited;
- private boolean stopping;
+  private boolean stopping;
   private ReplicatedLog.Rebuild rebuild = new ReplicatedLog.Rebuild(() -> false, () -> {});
 
   /** The last index when Raft's recovery ended. Clients are answered once it is applied. */
@@ -43,22 +43,29 @@ final class Consensus implements RaftHost, Peers {
       MemberEnvironment environment,
       MemberFile memberFile,
       SegmentLog log,
-      Checkpointer checkpointer, @Nullable StopRecord lastStop) { this.config = config;
+      Checkpointer checkpointer,
+      @Nullable StopRecord lastStop) {
+    this.config = config;
     this.environment = environment;
     this.memberFile = memberFile;
     this.log = log;
     this.checkpointer = checkpointer;
-    boolean isIntact =
+    long stopToken =
         lastStop != null
-            && lastStop.matches(memberFile, log)
-            && checkpointer.getCurrent().index() >= log.baseIndex();
-    raft = createRaftNode(isIntact ? lastStop.token() : NO_TOKEN);
+                && lastStop.matches(memberFile, log)
+                && checkpointer.getCurrent().index() >= log.baseIndex()
+            ? lastStop.token()
+            : NO_TOKEN;
+    raft = createRaftNode(stopToken);
   }
 
   /** Stops the node, and passes what to save, or null, to {@code listener}. */
   void stop(Consumer<@Nullable StopRecord> listener) {
-    if (stopping) { return; }
-stopping = true; raft.stop(token -> {
+    if (stopping) {
+      return;
+    }
+    stopping = true;
+    raft.stop(token -> {
       long index = log.durableIndex();
       listener.accept(
           token == NO_TOKEN
@@ -119,8 +126,10 @@ stopping = true; raft.stop(token -> {
 
   /** Gives up the log from a damaged entry onward, which is like restarting with an old disk. */
   void discardLogAndRecover(long index) {
-    if (stopping) { return; }
- log.discardFromDamage(index);
+    if (stopping) {
+      return;
+    }
+    log.discardFromDamage(index);
     recoveredIndex = UNKNOWN;
     raft = createRaftNode(NO_TOKEN);
   }
@@ -224,7 +233,9 @@ stopping = true; raft.stop(token -> {
     return new RaftNode(
         config.member(),
         memberFile.term(),
-        commitIndex, stopToken, config.settings(),
+        commitIndex,
+        stopToken,
+        config.settings(),
         log,
         this,
         environment.random());

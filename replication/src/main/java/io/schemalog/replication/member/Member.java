@@ -1,6 +1,5 @@
 package io.schemalog.replication.member;
 
-import io.schemalog.replication.storage.StopRecord;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReader;
 import io.schemalog.replication.LogTail;
@@ -25,6 +24,7 @@ import io.schemalog.replication.storage.CheckpointStore;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
+import io.schemalog.replication.storage.StopRecord;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -42,7 +42,7 @@ public final class Member implements ReplicatedLog {
 
   private final MemberConfig config;
   private final Disk disk;
- private final MemberRuntime runtime;
+  private final MemberRuntime runtime;
   private final SegmentLog log;
   private final Applier applier;
   private final Checkpointer checkpointer;
@@ -73,7 +73,7 @@ public final class Member implements ReplicatedLog {
   @SuppressWarnings("NullAway") // The callbacks run only after construction.
   public Member(MemberConfig config, Disk disk, MemberEnvironment environment) {
     this.config = config;
- this.disk = disk;
+    this.disk = disk;
     ReplicationSettings settings = config.settings();
     runtime = new MemberRuntime(environment, this::runStep, this::onFailure);
     MemberFile memberFile =
@@ -83,7 +83,8 @@ public final class Member implements ReplicatedLog {
     checkpointer =
         new Checkpointer(
             runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, config);
-    consensus = new Consensus(config, environment, memberFile, log, checkpointer, StopRecord.read(disk));
+    consensus =
+        new Consensus(config, environment, memberFile, log, checkpointer, StopRecord.read(disk));
     transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
     backfill = new LogBackfill(runtime, consensus, log, settings);
@@ -99,7 +100,8 @@ public final class Member implements ReplicatedLog {
 
   /**
    * Stops taking part, and saves a peer's token, with which the next start needs only that peer.
-   * {@code listener} runs on the event loop, unless the member fails; it should call {@link #close}.
+   * {@code listener} runs on the event loop, unless the member fails; it should call {@link
+   * #close}.
    */
   public void stopCleanly(Runnable listener) {
     runtime.handleInput(() -> {
@@ -178,9 +180,13 @@ public final class Member implements ReplicatedLog {
     return syncProgress.getStallMillis(runtime.nowMillis());
   }
 
-  @Override public long getMeanSyncMillis() { return syncProgress.getMeanStepMillis(); }
+  @Override
+  public long getMeanSyncMillis() {
+    return syncProgress.getMeanStepMillis();
+  }
 
-@Override public long getCommitStallMillis() {
+  @Override
+  public long getCommitStallMillis() {
     return commitProgress.getStallMillis(runtime.nowMillis());
   }
 

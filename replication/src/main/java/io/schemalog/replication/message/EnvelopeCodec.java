@@ -1,7 +1,5 @@
 package io.schemalog.replication.message;
 
-import io.schemalog.replication.message.PeerMessage.StopReply;
-import io.schemalog.replication.message.PeerMessage.StopRequest;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.codec.ByteReader;
@@ -31,6 +29,8 @@ import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.RebuildNotice;
 import io.schemalog.replication.message.PeerMessage.RepairReply;
 import io.schemalog.replication.message.PeerMessage.RepairRequest;
+import io.schemalog.replication.message.PeerMessage.StopReply;
+import io.schemalog.replication.message.PeerMessage.StopRequest;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
@@ -44,18 +44,29 @@ final class EnvelopeCodec implements Codec<Envelope> {
   private static final Codec<PeerMessage> MESSAGE_CODEC =
       TaggedCodec.builder(PeerMessage.class)
           .add(1, Hello.class, (_, _) -> {}, _ -> new Hello())
-          .add(2, Probe.class, (probe, writer) -> writer.writeLong(probe.stopToken()), reader -> new Probe(reader.readLong()))
-.add(19, StopRequest.class, (_, _) -> {}, _ -> new StopRequest())
-.add(20, StopReply.class, (reply, writer) -> {
-writer.writeLong(reply.recipientIncarnation());
-writer.writeLong(reply.stopToken());
-}, reader -> new StopReply(reader.readLong(), reader.readLong()))
+          .add(
+              2,
+              Probe.class,
+              (probe, writer) -> writer.writeLong(probe.stopToken()),
+              reader -> new Probe(reader.readLong()))
+          .add(19, StopRequest.class, (_, _) -> {}, _ -> new StopRequest())
+          .add(
+              20,
+              StopReply.class,
+              (reply, writer) -> {
+                writer.writeLong(reply.recipientIncarnation());
+                writer.writeLong(reply.stopToken());
+              },
+              reader -> new StopReply(reader.readLong(), reader.readLong()))
           .add(
               3,
               ProbeReply.class,
               (reply, writer) -> {
                 writer.writeLong(reply.recipientIncarnation());
-                writer.writeVarLong(reply.term()); writer.writeBoolean(reply.acceptsToken()); }, reader -> new ProbeReply(reader.readLong(), readNumber(reader), reader.readBoolean()))
+                writer.writeVarLong(reply.term());
+                writer.writeBoolean(reply.acceptsToken());
+              },
+              reader -> new ProbeReply(reader.readLong(), readNumber(reader), reader.readBoolean()))
           .add(
               4,
               VoteRequest.class,
@@ -137,10 +148,15 @@ writer.writeLong(reply.stopToken());
               (request, writer) -> {
                 writer.writeVarLong(request.minimumIndex());
                 writer.writeVarLong(request.checkpointIndex());
-                writer.writeVarLong(request.offset()); writer.writeVarInt(request.maxBytes());
+                writer.writeVarLong(request.offset());
+                writer.writeVarInt(request.maxBytes());
               },
               reader ->
-                  new CheckpointRequest(readNumber(reader), readNumber(reader), readNumber(reader), reader.readVarInt()))
+                  new CheckpointRequest(
+                      readNumber(reader),
+                      readNumber(reader),
+                      readNumber(reader),
+                      reader.readVarInt()))
           .add(
               11,
               CheckpointChunk.class,

@@ -7,7 +7,6 @@ import java.util.List;
 public sealed interface PeerMessage {
   long NO_TOKEN = 0;
 
-
   /** Returns whether the sender expects an answer from a healthy recipient. */
   default boolean isRequest() {
     return this instanceof Append
@@ -43,7 +42,8 @@ public sealed interface PeerMessage {
    */
   record Probe(long stopToken) implements RaftMessage {}
 
-  record ProbeReply(long recipientIncarnation, long term, boolean acceptsToken) implements RaftMessage {}
+  record ProbeReply(long recipientIncarnation, long term, boolean acceptsToken)
+      implements RaftMessage {}
 
   /** Asks for a token. The sender has recovered, and will neither vote nor acknowledge again. */
   record StopRequest() implements RaftMessage {}

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * for any time, so only the reply to this member's own probe counts, from when that was sent.
  *
  * <p>A reply also renews the <em>lease</em> for quorum reads: this member has every entry that was
- * proposed before the lease began and can still commit. Until a peer has sent or answered its first probe, its messages count from their arrival.
+ * proposed before the lease began and can still commit. Until a peer has sent or answered its first
+ * probe, its messages count from their arrival.
  */
 public final class ContactTracker {
   private static final long NEVER = Long.MIN_VALUE;
@@ -54,7 +55,7 @@ public final class ContactTracker {
       requestAdvance.run();
     }
     suspensionEndMillis = Math.max(suspensionEndMillis, nowMillis + durationMillis);
-    return suspendedTerm == context.term ;
+    return suspendedTerm == context.term;
   }
 
   /** Returns the time since the last confirmed contact, or 0 while the next is not overdue. */

@@ -88,10 +88,11 @@ final class Follower {
       context.host.send(leaderMember, new RebuildNotice());
     }
     long durableIndex = Math.min(matchIndex, log.durableIndex());
-    if (context.catchingUp && durableIndex >= recoveryIndex
+    if (context.catchingUp
+        && durableIndex >= recoveryIndex
         && context.host.requireCheckpoint(log.baseIndex())) {
       context.recovering = false;
- context.catchingUp = false;
+      context.catchingUp = false;
       replyDue = true;
     }
     if (replyDue || durableIndex > reportedDurableIndex) {

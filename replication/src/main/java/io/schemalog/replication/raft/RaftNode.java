@@ -1,11 +1,8 @@
 package io.schemalog.replication.raft;
 
-import java.util.function.LongConsumer;
-import static io.schemalog.replication.message.PeerMessage.NO_TOKEN;
-import io.schemalog.replication.message.PeerMessage.StopReply;
-import io.schemalog.replication.message.PeerMessage.StopRequest;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
+import static io.schemalog.replication.message.PeerMessage.NO_TOKEN;
 
 import io.schemalog.replication.ReplicationSettings;
 import io.schemalog.replication.message.PeerMessage.Append;
@@ -20,9 +17,12 @@ import io.schemalog.replication.message.PeerMessage.Probe;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.RaftMessage;
 import io.schemalog.replication.message.PeerMessage.RebuildNotice;
+import io.schemalog.replication.message.PeerMessage.StopReply;
+import io.schemalog.replication.message.PeerMessage.StopRequest;
 import io.schemalog.replication.message.PeerMessage.TimeoutNow;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
 import io.schemalog.replication.message.PeerMessage.VoteRequest;
+import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A disk cannot show that it is old, so every node starts as <em>recovering</em>. Probing
  * restores what it may have forgotten about terms and votes. It stays recovering until it holds
- * everything it may have acknowledged: see {@link Follower} and {@link Election}. Only a {@link CleanStop} avoids that: one peer then vouches for the disk.
+ * everything it may have acknowledged: see {@link Follower} and {@link Election}. Only a {@link
+ * CleanStop} avoids that: one peer then vouches for the disk.
  */
 public final class RaftNode {
 
@@ -56,7 +57,7 @@ public final class RaftNode {
   private final ContactTracker contacts;
   private final IssuedTokens issuedTokens;
   private boolean probing = true;
- private @Nullable CleanStop stop;
+  private @Nullable CleanStop stop;
 
   /** Exists once a leader of the current term has been heard. */
   private @Nullable Follower follower;
@@ -79,7 +80,9 @@ public final class RaftNode {
   public RaftNode(
       int self,
       long savedTerm,
-      long commitIndex, long stopToken, ReplicationSettings settings,
+      long commitIndex,
+      long stopToken,
+      ReplicationSettings settings,
       RaftLog log,
       RaftHost host,
       RandomGenerator random) {
@@ -89,7 +92,7 @@ public final class RaftNode {
     election = new Election(context, random);
     detector = new FailureDetector(settings, context.nowMillis());
     probe = new TermProbe(context, stopToken);
- issuedTokens = new IssuedTokens(random);
+    issuedTokens = new IssuedTokens(random);
     contacts = new ContactTracker(context);
     lastLeaderContactMillis = context.nowMillis();
   }
@@ -235,8 +238,8 @@ public final class RaftNode {
       case AppendAccepted reply -> {
         if (adoptTerm(reply.term()) && leader != null) {
           leader.onAccepted(sender, reply);
-contacts.onMessage(sender);
-          }
+          contacts.onMessage(sender);
+        }
       }
       case AppendRejected reply -> {
         if (adoptTerm(reply.term()) && leader != null) {
@@ -258,7 +261,8 @@ contacts.onMessage(sender);
       probe.retryNow();
     } else if (leader != null) {
       leader.sendHeartbeat(peer);
-    } else if (stop == null) { election.onPeerConnected(peer);
+    } else if (stop == null) {
+      election.onPeerConnected(peer);
     }
   }
 
@@ -292,8 +296,10 @@ contacts.onMessage(sender);
 
   /** Treats a closed connection as a sign that {@code peer} has stopped. */
   public void onPeerDisconnected(int peer) {
-    if (stop != null) { stop.onPeerUnavailable(peer); }
- election.onPeerDisconnected(peer);
+    if (stop != null) {
+      stop.onPeerUnavailable(peer);
+    }
+    election.onPeerDisconnected(peer);
     suspectIfLeader(peer);
   }
 
@@ -311,8 +317,12 @@ contacts.onMessage(sender);
   /** Acts on elapsed timeouts, new entries and a new durable index. */
   public void advance() {
     context.applyLag.update(context.appliedIndex, context.commitIndex, context.nowMillis());
-    if (stop != null) { stop.advance(); return; }
- if (probing) { probe.sendIfDue();
+    if (stop != null) {
+      stop.advance();
+      return;
+    }
+    if (probing) {
+      probe.sendIfDue();
       return;
     }
     contacts.advance(leaderMember());
@@ -333,8 +343,11 @@ contacts.onMessage(sender);
   }
 
   public long nextDeadlineMillis() {
-    if (stop != null) { return stop.getDeadlineMillis(); }
- if (probing) { return probe.getDeadlineMillis();
+    if (stop != null) {
+      return stop.getDeadlineMillis();
+    }
+    if (probing) {
+      return probe.getDeadlineMillis();
     }
     long probeMillis = leaderMember() == NO_MEMBER ? Long.MAX_VALUE : contacts.getDeadlineMillis();
     if (leader != null) {
@@ -364,7 +377,8 @@ contacts.onMessage(sender);
 
   /**
    * Every term in which an earlier incarnation voted or acknowledged is known to the peer that
-   * asked it to, so after both replies this node's term is at least as high. An accepted token shows that it has forgotten nothing but its last vote.
+   * asked it to, so after both replies this node's term is at least as high. An accepted token
+   * shows that it has forgotten nothing but its last vote.
    */
   private void onProbeReply(int sender, ProbeReply reply) {
     if (!probing || reply.recipientIncarnation() != context.incarnation) {
@@ -372,7 +386,7 @@ contacts.onMessage(sender);
     }
     adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
     if (probe.recordReply(sender) || reply.acceptsToken()) {
- context.recovering = !reply.acceptsToken();
+      context.recovering = !reply.acceptsToken();
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
@@ -421,7 +435,7 @@ contacts.onMessage(sender);
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
         context.recovering = false;
- context.catchingUp = false;
+        context.catchingUp = false;
         leader = new Leader(context, /* keepsRoleWithBacklog= */ transferTerm == context.term);
       }
     }
@@ -441,8 +455,8 @@ contacts.onMessage(sender);
     lastLeaderContactMillis = context.nowMillis();
     election.onLeaderContact();
     detector.onContact(lastLeaderContactMillis);
-contacts.onMessage(sender);
-    
+    contacts.onMessage(sender);
+
     follower.onAppend(append);
   }
 

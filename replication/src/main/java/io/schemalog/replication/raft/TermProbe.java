@@ -12,7 +12,7 @@ final class TermProbe {
   private long deadlineMillis;
 
   TermProbe(RaftContext context, long stopToken) {
- this.stopToken = stopToken;
+    this.stopToken = stopToken;
     this.context = context;
     deadlineMillis = context.nowMillis();
   }

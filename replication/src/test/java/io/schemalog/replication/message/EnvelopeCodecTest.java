@@ -46,7 +46,9 @@ final class EnvelopeCodecTest {
           new RepairReply(4, 2, ENTRIES),
           new PeerMessage.BackfillRequest(1, 2, 3),
           new PeerMessage.BackfillReply(1, ENTRIES),
-          new PeerMessage.ClockStepNotice(), new PeerMessage.StopRequest(), new PeerMessage.StopReply(1, 2));
+          new PeerMessage.ClockStepNotice(),
+          new PeerMessage.StopRequest(),
+          new PeerMessage.StopReply(1, 2));
 
   @Test
   void everyMessageSurvivesEncoding() {

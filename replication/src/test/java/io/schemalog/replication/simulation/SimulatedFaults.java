@@ -1,12 +1,12 @@
 package io.schemalog.replication.simulation;
 
-import io.schemalog.replication.storage.StopRecord;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static io.schemalog.replication.ReplicatedLog.NO_TERM;
 
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.message.Generations;
+import io.schemalog.replication.storage.StopRecord;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,7 +52,7 @@ final class SimulatedFaults {
   private final int maxDowntimeMillis;
   private final int roleChangeFaultPercent;
   private boolean active = true;
-private boolean stopsCleanly;
+  private boolean stopsCleanly;
   private @Nullable Machine damaged;
   private Predicate<SimulatedDisk> damageGone = _ -> true;
 
@@ -70,7 +70,9 @@ private boolean stopsCleanly;
   }
 
   /** Makes half of all faults begin with a clean stop, of which a backup may be taken. */
-  void enableCleanStops() { stopsCleanly = true; }
+  void enableCleanStops() {
+    stopsCleanly = true;
+  }
 
   void start() {
     machines.forEach(this::startProcess);
@@ -171,8 +173,11 @@ private boolean stopsCleanly;
     int index = machine.memberIndex;
     int peer = (index + 1 + random.nextInt(2)) % MEMBER_COUNT;
     simulation.trace(fault + " on member " + index + ", peer " + peer);
-    if (stopsCleanly && random.nextBoolean()) { stopCleanly(machines.get(random.nextInt(MEMBER_COUNT))); }
-switch (fault) { case KILL -> crash(machine, false);
+    if (stopsCleanly && random.nextBoolean()) {
+      stopCleanly(machines.get(random.nextInt(MEMBER_COUNT)));
+    }
+    switch (fault) {
+      case KILL -> crash(machine, false);
       case POWER_LOSS -> crash(machine, true);
       case POWER_LOSS_OF_ALL -> machines.forEach(each -> crash(each, true));
       case DISK_FAILURE -> machine.disk.failAfter(random.nextInt(30));
@@ -221,16 +226,18 @@ switch (fault) { case KILL -> crash(machine, false);
     runOn(
         machine,
         process ->
-            process.member().stopCleanly(() -> {
-              if (process.isReplaced()) {
-                simulation.removeProcess(process);
-                return;
-              }
-              if (damaged == null && random.nextBoolean()) {
-                machine.backup = machine.disk.losePower(random);
-              }
-              crash(machine, random.nextBoolean());
-            }));
+            process
+                .member()
+                .stopCleanly(() -> {
+                  if (process.isReplaced()) {
+                    simulation.removeProcess(process);
+                    return;
+                  }
+                  if (damaged == null && random.nextBoolean()) {
+                    machine.backup = machine.disk.losePower(random);
+                  }
+                  crash(machine, random.nextBoolean());
+                }));
   }
 
   private void damageDisk(Fault fault, Machine machine) {
@@ -260,7 +267,8 @@ switch (fault) { case KILL -> crash(machine, false);
           disk.flipBit(name, random.nextInt(disk.getSize(name)), random.nextInt(Byte.SIZE));
       simulation.trace("flipped a bit of " + name);
       // A sparse index or stop record holds no data, and a damaged one is ignored.
-damageGone = name.endsWith(".index") || name.equals(StopRecord.FILE_NAME) ? _ -> true : repaired;
+      damageGone =
+          name.endsWith(".index") || name.equals(StopRecord.FILE_NAME) ? _ -> true : repaired;
     }
   }
 

@@ -1,7 +1,5 @@
 package io.schemalog.replication.simulation;
 
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.replication.message.PeerMessage;
@@ -9,8 +7,10 @@ import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -155,7 +155,8 @@ final class SimulationTest {
               new Invariant() {
                 @Override
                 public void onSent(SimulatedProcess process, PeerMessage message) {
-                  if (message instanceof PeerMessage.Probe(long token) && token != PeerMessage.NO_TOKEN) {
+                  if (message instanceof PeerMessage.Probe(long token)
+                      && token != PeerMessage.NO_TOKEN) {
                     incarnationsWithToken.add(process.member().createHello().incarnation());
                   }
                 }
@@ -167,7 +168,8 @@ final class SimulationTest {
         });
   }
 
-  @Test void seedDeterminesTheRun() {
+  @Test
+  void seedDeterminesTheRun() {
     assertThat(runSeed(7, _ -> {})).isEqualTo(runSeed(7, _ -> {}));
   }
 

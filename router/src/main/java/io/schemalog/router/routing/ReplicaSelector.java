@@ -10,10 +10,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses among one shard's replicas by their heartbeats and the state of their links.
  *
- * <p>Every router sends its cheap requests to the member after the primary, unless that is slow.
- * The replica then answers several of them per wake-up, and a request more often carries the TCP
- * acknowledgement of the previous response. Each {@code excludedMembers} is a set of {@link
- * ServerLink#getMemberBit}s.
+ * <p>A router prefers the replica in its own zone. Otherwise every router sends its cheap requests
+ * to the member after the primary, unless that is slow. The replica then answers several of them
+ * per wake-up, and a request more often carries the TCP acknowledgement of the previous response.
+ * Each {@code excludedMembers} is a set of {@link ServerLink#getMemberBit}s.
  */
 final class ReplicaSelector {
   /** A replica with no more lag than this is as good as any other. */
@@ -26,6 +26,7 @@ final class ReplicaSelector {
   private final int shard;
   private final List<ServerLink> links;
   private final long maxLagMillis;
+  private final int localMember;
   private int primaryMember;
   private @Nullable ServerLink slowLink;
   private long slowUntilNanos;
@@ -36,6 +37,7 @@ final class ReplicaSelector {
     this.context = context;
     this.shard = shard;
     this.links = links;
+    this.localMember = context.settings().localMembers().applyAsInt(shard);
     this.maxLagMillis = context.settings().maxReplicaLag().toMillis();
   }
 
@@ -61,7 +63,7 @@ final class ReplicaSelector {
    */
   @Nullable ServerLink chooseReader(int excludedMembers, boolean isPointLookup) {
     int lastMember = getLastChoiceMember();
-    if (!isPointLookup) {
+    if (!isPointLookup && !hasLocalReplica()) {
       lastMember = primaryMember + ThreadLocalRandom.current().nextInt(links.size() - 1);
     }
     return chooseReplica(lastMember, excludedMembers, CURRENT_LAG_MILLIS, maxLagMillis);
@@ -88,7 +90,14 @@ final class ReplicaSelector {
     if (slowLink != null) {
       return slowLink.getMember();
     }
+    if (hasLocalReplica()) {
+      return localMember + links.size() - 1;
+    }
     return coldLink == null ? primaryMember : drawLastChoiceMember(coldLink.getMember());
+  }
+
+  private boolean hasLocalReplica() {
+    return localMember >= 0 && localMember != primaryMember;
   }
 
   private int drawLastChoiceMember(int coldMember) {

@@ -2,8 +2,13 @@ package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.Settings;
 import java.time.Duration;
+import java.util.function.IntUnaryOperator;
 
-/** The cluster's settings that routing reads for every query, parsed once. */
+/**
+ * The cluster's settings that routing reads for every query, parsed once.
+ *
+ * @param localMembers gives the member of a shard that is in this router's zone, or -1
+ */
 public record RoutingSettings(
     String database,
     int shardCount,
@@ -11,8 +16,10 @@ public record RoutingSettings(
     Duration maxReplicaLag,
     Duration maxPollInterval,
     boolean usesDatagrams,
-    boolean allowsMultiShardWrites) {
-  public static RoutingSettings of(String database, int shardCount, Settings settings) {
+    boolean allowsMultiShardWrites,
+    IntUnaryOperator localMembers) {
+  public static RoutingSettings of(
+      String database, int shardCount, Settings settings, IntUnaryOperator localMembers) {
     return new RoutingSettings(
         database,
         shardCount,
@@ -22,6 +29,7 @@ public record RoutingSettings(
             ? PollInterval.DEFAULT_MAXIMUM
             : Duration.ZERO,
         settings.usesDatagrams(),
-        settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI);
+        settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI,
+        localMembers);
   }
 }

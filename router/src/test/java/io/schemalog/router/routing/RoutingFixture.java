@@ -54,6 +54,11 @@ final class RoutingFixture {
 
   /** {@code setUp} receives the primary of shard 1 before the router starts. */
   RoutingFixture(Settings clusterSettings, Consumer<ScriptedQueryServer> setUp) {
+    this(clusterSettings, setUp, -1);
+  }
+
+  /** {@code localMember} is in the router's zone. */
+  RoutingFixture(Settings clusterSettings, Consumer<ScriptedQueryServer> setUp, int localMember) {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       NodeName.serversOf(shard)
           .forEach(name -> servers.put(name, new ScriptedQueryServer(loop, name)));
@@ -64,7 +69,8 @@ final class RoutingFixture {
     SchemaSubscriber tracker = new SchemaSubscriber(loop, SHARD_COUNT);
     tracker.start();
     RoutingSettings settings =
-        RoutingSettings.of("orders", SHARD_COUNT, clusterSettings.with("query_timeout", "10s"));
+        RoutingSettings.of(
+            "orders", SHARD_COUNT, clusterSettings.with("query_timeout", "10s"), _ -> localMember);
     router =
         new QueryRouter(
             new RoutingContext(

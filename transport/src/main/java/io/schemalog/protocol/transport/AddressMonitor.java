@@ -2,6 +2,7 @@ package io.schemalog.protocol.transport;
 
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.LearnedAddresses;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import java.time.Duration;
@@ -11,9 +12,9 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Closes the outgoing connections to a node that has another address in the cluster file, so that
- * their owners connect to the new one. A replaced server that is paused or cut off from its peers
- * would otherwise keep them open indefinitely. Owned by the event loop.
+ * Closes the outgoing connections to a node that has another address in the cluster file or by its
+ * shard's report, so that their owners connect to the new one. A replaced server that is paused or
+ * cut off from its peers would otherwise keep them open indefinitely. Owned by the event loop.
  */
 final class AddressMonitor {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
@@ -21,6 +22,7 @@ final class AddressMonitor {
   private final NettyEventLoop loop;
   private final Map<Connection<?>, NodeConfig> targets = new HashMap<>();
   private @Nullable ClusterConfig checkedConfig;
+  private long checkedVersion;
   private boolean scheduled;
 
   AddressMonitor(NettyEventLoop loop) {
@@ -48,10 +50,15 @@ final class AddressMonitor {
   private void closeOutdatedConnections(ClusterConfig config) {
     scheduled = false;
     targets.keySet().removeIf(connection -> !loop.getScope().hasConnection(connection));
-    if (!config.equals(checkedConfig)) {
+    LearnedAddresses learned = loop.getDirectory().getLearnedAddresses();
+    long version = learned.getVersion();
+    if (!config.equals(checkedConfig) || version != checkedVersion) {
+      checkedVersion = version;
       checkedConfig = config;
       Map<NodeName, Address> addresses =
-          config.nodes().stream().collect(Collectors.toMap(NodeConfig::name, NodeConfig::address));
+          config.nodes().stream()
+              .map(learned::getCurrent)
+              .collect(Collectors.toMap(NodeConfig::name, NodeConfig::address));
       targets.forEach((connection, node) -> {
         if (!addresses.getOrDefault(node.name(), node.address()).equals(node.address())) {
           connection.close();

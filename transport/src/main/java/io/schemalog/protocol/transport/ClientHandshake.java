@@ -3,7 +3,9 @@ package io.schemalog.protocol.transport;
 import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.RestoreIds;
 import java.security.MessageDigest;
 import org.jspecify.annotations.Nullable;
@@ -14,21 +16,23 @@ final class ClientHandshake implements FrameReceiver {
   private final Hello hello;
   private final String secret;
   private final ClusterConfig config;
-  private final int generation;
+  private final ClusterDirectory directory;
+  private final NodeName node;
   private final NettyConnection<?> connection;
 
   ClientHandshake(
       Channel channel,
       Hello hello,
       String secret,
-      ClusterConfig config,
-      int generation,
+      ClusterDirectory directory,
+      NodeName node,
       NettyConnection<?> connection) {
     this.channel = channel;
     this.hello = hello;
     this.secret = secret;
-    this.config = config;
-    this.generation = generation;
+    this.config = directory.config();
+    this.directory = directory;
+    this.node = node;
     this.connection = connection;
   }
 
@@ -56,15 +60,23 @@ final class ClientHandshake implements FrameReceiver {
               .formatted(hello.serverName(), peerShardCount, config.shardCount()));
     }
     checkRestoreId(frame.readString());
+    int peerGeneration = frame.readVarInt();
+    ShardAddresses.readReport(directory, node, frame);
+    int generation = directory.locateNode(node).generation();
     // Peers and commands must still reach a former server, to fence or stop it.
-    if (frame.readVarInt() < generation && hello.service() == Service.TRACKER) {
+    if (peerGeneration < generation && hello.service() == Service.TRACKER) {
       throw new HandshakeException(
           "%s is older than its generation %d in this cluster.yaml; it has been replaced"
               .formatted(hello.serverName(), generation));
     }
     Hello.sendFrame(
         channel,
-        writer -> writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce)));
+        writer -> {
+          writer.writeBytes(hello.computeProof(Hello.Side.CLIENT, secret, serverNonce));
+          if (hello.service() == Service.REPLICATION) {
+            ShardAddresses.writeReport(directory, node, writer);
+          }
+        });
     connection.open();
     return connection;
   }

@@ -62,6 +62,15 @@ final class ConnectionScope {
     return closed;
   }
 
+  void closeConnections(Set<Service> services) {
+    for (Connection<?> connection : List.copyOf(connections)) {
+      if (connection instanceof NettyConnection<?> socket
+          && services.contains(socket.getService())) {
+        connection.close();
+      }
+    }
+  }
+
   void close() {
     closed = true;
     List.copyOf(connections).forEach(Connection::close);

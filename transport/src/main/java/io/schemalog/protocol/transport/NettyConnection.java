@@ -54,6 +54,10 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     this.peerName = peerName;
   }
 
+  Service getService() {
+    return protocol.service();
+  }
+
   void attach(Channel socket) {
     channel = socket;
     IoThread.detectDeadPeer(socket, protocol.service() == Service.STREAM);

@@ -169,8 +169,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     scope.addConnection(connection);
     AddressResolver.reloadConfig(directory)
         .thenComposeAsync(
-            current -> {
-              NodeConfig target = current.getNode(node);
+            _ -> {
+              NodeConfig target = directory.locateNode(node);
               addressMonitor.addConnection(target, connection);
               return AddressResolver.resolve(directory.getRoutes().getAddress(localName, target));
             },
@@ -208,8 +208,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
                               channel,
                               hello,
                               directory.getSecret(credential),
-                              directory.config(),
-                              directory.config().getNode(node).generation(),
+                              directory,
+                              node,
                               connection)));
             }))
         .connect(address)

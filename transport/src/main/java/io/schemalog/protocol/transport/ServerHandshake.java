@@ -46,6 +46,10 @@ final class ServerHandshake implements FrameReceiver {
             challenge.connection().getPeerName() + " holds a different secret");
       }
       HANDSHAKES.removeChannel(channel);
+      if (challenge.connection().getService() == Service.REPLICATION) {
+        ShardAddresses.readReport(loop.getDirectory(), node, frame);
+        dialedNode.announceMovedPeers(loop.getDirectory());
+      }
       challenge.connection().attach(channel);
       challenge.connection().open();
       return challenge.connection();
@@ -94,6 +98,7 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeVarInt(loop.getDirectory().config().shardCount());
           writer.writeString(instance.cluster().restoreIds().current());
           writer.writeVarInt(instance.cluster().getNode(node).generation());
+          ShardAddresses.writeReport(loop.getDirectory(), node, writer);
         });
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }

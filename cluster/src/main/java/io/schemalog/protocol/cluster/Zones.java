@@ -1,0 +1,58 @@
+package io.schemalog.protocol.cluster;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The zone of each labelled host, whether it runs nodes or MySQL. Immutable. */
+public final class Zones {
+  public static final Zones NONE = new Zones(Map.of());
+
+  private final Map<String, String> zonesByHost;
+
+  private Zones(Map<String, String> zonesByHost) {
+    this.zonesByHost = zonesByHost;
+  }
+
+  /** Throws if {@code host} already has another zone. */
+  public Zones withHost(String zone, String host) {
+    if (!zone.matches("[\\w.-]{1,64}")) {
+      throw new IllegalArgumentException(
+          "zone '" + zone + "' must be 1 to 64 letters, digits, dots or hyphens");
+    }
+    if (!host.matches("[\\w.:%-]+")) {
+      throw new IllegalArgumentException("'" + host + "' in zone " + zone + " is not a host");
+    }
+    Map<String, String> extended = new LinkedHashMap<>(zonesByHost);
+    String previous = extended.put(host, zone);
+    if (previous != null && !previous.equals(zone)) {
+      throw new IllegalArgumentException(host + " is in both zone " + previous + " and " + zone);
+    }
+    return new Zones(extended);
+  }
+
+  public boolean isEmpty() {
+    return zonesByHost.isEmpty();
+  }
+
+  public @Nullable String findZone(String host) {
+    return zonesByHost.get(host);
+  }
+
+  /** Returns false if either host has no label. */
+  public boolean shareZone(String firstHost, String secondHost) {
+    String zone = findZone(firstHost);
+    return zone != null && zone.equals(findZone(secondHost));
+  }
+
+  /** Returns the hosts of each zone, both in the order in which they were added. */
+  public Map<String, List<String>> groupHosts() {
+    Map<String, List<String>> groups = new LinkedHashMap<>();
+    zonesByHost.forEach(
+        (host, zone) -> groups.computeIfAbsent(zone, _ -> new ArrayList<>()).add(host));
+    return Collections.unmodifiableMap(groups);
+  }
+}
