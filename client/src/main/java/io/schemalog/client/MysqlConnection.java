@@ -37,6 +37,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     PREPARE_DEFINITIONS,
     RESULT_HEADER,
     RESULT_COLUMNS,
+    RESULT_COLUMNS_EOF,
     RESULT_ROWS
   }
 
@@ -210,7 +211,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       case PREPARE_REPLY -> {
         packet.skip(1);
         statementIds.put(requireNonNull(preparingTemplate), packet.readInt4());
-        unreadDefinitionCount = packet.readInt2() + packet.readInt2();
+        unreadDefinitionCount = countPackets(packet.readInt2()) + countPackets(packet.readInt2());
         state = State.PREPARE_DEFINITIONS;
         executeOncePrepared();
       }
@@ -222,9 +223,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
       case RESULT_COLUMNS -> {
         row.decodeColumn(row.getColumnCount() - unreadDefinitionCount, packet);
         if (--unreadDefinitionCount == 0) {
-          state = State.RESULT_ROWS;
+          state = login.sendsEofPackets() ? State.RESULT_COLUMNS_EOF : State.RESULT_ROWS;
         }
       }
+      case RESULT_COLUMNS_EOF -> state = State.RESULT_ROWS;
       case RESULT_ROWS -> {
         if (packet.peekInt1() == Marker.EOF) {
           takeHandler().onSuccess(0);
@@ -246,6 +248,10 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     row.beginResult(columnCount, binaryResult);
     unreadDefinitionCount = row.getColumnCount();
     state = State.RESULT_COLUMNS;
+  }
+
+  private int countPackets(int definitionCount) {
+    return definitionCount + (definitionCount > 0 && login.sendsEofPackets() ? 1 : 0);
   }
 
   private void executeOncePrepared() {

@@ -133,7 +133,7 @@ public final class ResultRow {
   public long getDateTimeDigits(int column) {
     int offset = offsets[column];
     long digits = 0;
-    if (binary && types[column] == FieldType.DATETIME && lengths[column] >= 4) {
+    if (isBinaryDateTime(column) && lengths[column] >= 4) {
       // Trailing zero fields are omitted.
       digits = readLittleEndian(offset, 2);
       for (int field = 2; field < 7; field++) {
@@ -162,7 +162,7 @@ public final class ResultRow {
     if (getBinaryIntegerWidth(column) > 0) {
       return Long.toString(getInteger(column));
     }
-    return binary && types[column] == FieldType.DATETIME
+    return isBinaryDateTime(column)
         ? Long.toString(getDateTimeDigits(column))
         : new String(values, offsets[column], lengths[column], UTF_8);
   }
@@ -172,6 +172,10 @@ public final class ResultRow {
     return IntStream.range(0, columnCount)
         .mapToObj(column -> getName(column) + "=" + getText(column))
         .collect(Collectors.joining(", ", "(", ")"));
+  }
+
+  private boolean isBinaryDateTime(int column) {
+    return binary && (types[column] == FieldType.DATETIME || types[column] == FieldType.TIMESTAMP);
   }
 
   /** Returns 0 for a value that is length-encoded. */

@@ -59,11 +59,17 @@ public final class ClientLogin {
   private byte[] nonce = {};
   private long connectionId;
   private boolean awaitsPublicKey;
+  private boolean sendsEofPackets;
 
   /** The connection is encrypted by {@code tlsHandler}, unless that is null. */
   public ClientLogin(Options options, @Nullable ChannelHandler tlsHandler) {
     this.options = options;
     this.tlsHandler = tlsHandler;
+  }
+
+  /** Returns whether the server lacks {@code CLIENT_DEPRECATE_EOF}, as some proxies do. */
+  public boolean sendsEofPackets() {
+    return sendsEofPackets;
   }
 
   /** Returns the id that {@code KILL} takes. */
@@ -115,7 +121,9 @@ public final class ClientLogin {
     if ((greeting.readInt2() & Capability.SSL) == 0 && tlsHandler != null) {
       throw new IOException("the server does not offer TLS");
     }
-    greeting.skip(16); // Collation, status, further capabilities and reserved bytes.
+    greeting.skip(3); // Collation and status.
+    sendsEofPackets = (greeting.readInt2() << 16 & Capability.DEPRECATE_EOF) == 0;
+    greeting.skip(11); // The nonce's length and reserved bytes.
     System.arraycopy(greeting.readRaw(nonce.length - 8), 0, nonce, 8, nonce.length - 8);
   }
 

@@ -13,7 +13,8 @@ import java.util.concurrent.atomic.AtomicIntegerArray;
  *
  * <p>A revision only grows, so any revision that was read anywhere, and one more than the floor of
  * an acknowledged increment, is a floor for every primary read sent later. That needs no clock and
- * no knowledge of other processes' writes.
+ * no knowledge of other processes' writes. On MySQL only acknowledgements give floors: a replica
+ * can show a write before its primary does, and a primary one that a failover then loses.
  */
 final class AnswerChecker {
   private static final long NAMED_COLUMN_MASK =
@@ -21,12 +22,17 @@ final class AnswerChecker {
 
   private final AtomicIntegerArray committedRevisions;
   private final int writableTableCount;
+  private final boolean areReadsCommitted;
   private final Violations violations;
   private final LongObjectHashMap<DatasetColumn> columnsByNameHash = new LongObjectHashMap<>();
   private DatasetColumn[] columns = new DatasetColumn[0];
 
   AnswerChecker(
-      AtomicIntegerArray committedRevisions, int writableTableCount, Violations violations) {
+      AtomicIntegerArray committedRevisions,
+      int writableTableCount,
+      boolean areReadsCommitted,
+      Violations violations) {
+    this.areReadsCommitted = areReadsCommitted;
     this.committedRevisions = committedRevisions;
     this.writableTableCount = writableTableCount;
     this.violations = violations;
@@ -107,7 +113,7 @@ final class AnswerChecker {
           "%s read revision %d, but %d was committed before it was sent"
               .formatted(operation, revision, operation.minRevisions[key]));
     }
-    if (revision > operation.minRevisions[key]) {
+    if (areReadsCommitted && revision > operation.minRevisions[key]) {
       raiseFloor(operation, key, revision);
     }
   }

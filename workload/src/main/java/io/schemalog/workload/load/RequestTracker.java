@@ -82,6 +82,7 @@ final class RequestTracker {
         new AnswerChecker(
             context.committedRevisions(),
             getTableCount() - settings.readOnlyTableCount(),
+            /* areReadsCommitted= */ !context.target().isMysql(),
             context.violations());
     this.measurements = measurements;
     this.listener = listener;

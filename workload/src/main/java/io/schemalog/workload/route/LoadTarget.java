@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param shardRoutes for statements on one shard's primary
  */
 public record LoadTarget(
+    boolean isMysql,
     Route routers,
     List<Route> primaryRoutes,
     List<Route> replicaRoutes,
@@ -59,6 +60,7 @@ public record LoadTarget(
             .mapToObj(shard -> new Route(endpoints, database + ":" + shard))
             .toList();
     return new LoadTarget(
+        mysql != null,
         primaries,
         List.of(primaries),
         List.of(new Route(endpoints, database + "@replica")),
@@ -88,7 +90,7 @@ public record LoadTarget(
       primaries.add(createDirectRoute(cluster, writable, portOffset));
       replicas.add(createDirectRoute(cluster, readOnly, portOffset));
     }
-    return new LoadTarget(routers, primaries, replicas, shards, shards);
+    return new LoadTarget(isMysql, routers, primaries, replicas, shards, shards);
   }
 
   /** Sends the load, but no audit, to a sharding proxy that accepts the account without TLS. */
@@ -99,6 +101,7 @@ public record LoadTarget(
     }
     List<MysqlEndpoint> endpoints = List.of(createEndpoint(cluster, "proxy", proxy, null));
     return new LoadTarget(
+        isMysql,
         routers,
         List.of(new Route(endpoints, routers.database())),
         List.of(new Route(endpoints, routers.database() + PROXY_REPLICA_SUFFIX)),

@@ -19,7 +19,7 @@ final class AnswerCheckerTest {
 
   private final Violations violations = new Violations();
   private final AnswerChecker checker =
-      new AnswerChecker(new AtomicIntegerArray(1), 10, violations);
+      new AnswerChecker(new AtomicIntegerArray(1), 10, /* areReadsCommitted= */ true, violations);
   private final List<String> names =
       new ArrayList<>(TABLE.columns().stream().map(DatasetColumn::getName).toList());
 
