@@ -181,6 +181,7 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     private final Map<String, Origin> origins = new HashMap<>();
     private final List<Origin> dropped = new ArrayList<>();
     private final Map<Event, Integer> occurrenceCounts = new HashMap<>();
+    private final Map<String, Integer> creationCounts = new HashMap<>();
 
     /** Adds a change after which {@code changedTables} exist and {@code removedTables} do not. */
     public void addChange(
@@ -202,6 +203,11 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
         }
         int occurrence =
             occurrenceCounts.merge(new Event(rolloutId, ddl.hashCode(), table, 0), 1, Integer::sum);
+        if (isCreation) {
+          // Outside a rollout, a second table of a name differs from a first, whatever their DDL.
+          int creationCount = creationCounts.merge(table, 1, Integer::sum);
+          occurrence = rolloutId == null ? creationCount : occurrence;
+        }
         Event event = new Event(rolloutId, ddl.hashCode(), table, occurrence);
         updated.put(
             table,

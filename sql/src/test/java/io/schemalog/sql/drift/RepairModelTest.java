@@ -46,7 +46,8 @@ class RepairModelTest {
 
   /** Each has drift that resembles another, whose repair discards other values. */
   @ParameterizedTest
-  @ValueSource(ints = {5130, 18411, 27197, 29313, 34436, 34747, 36435, 42542, 73519, 75783, 88286})
+  @ValueSource(
+      ints = {5130, 18411, 27197, 29313, 34436, 34747, 36435, 42542, 73519, 75783, 88286, 112336})
   void ambiguousDriftLosesNoValue(int seed) {
     runSeed(new ModelCluster(), new Random(new Random(seed).nextLong()), UnaryOperator.identity());
 
