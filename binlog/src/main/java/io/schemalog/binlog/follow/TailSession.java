@@ -213,6 +213,7 @@ final class TailSession {
               .advance(record)
               .context()
               .withScannedTables(start.context().scannedTables())
+              .withViewNames(start.context().viewNames())
               .equals(start.context())) {
         throw ResumeCheck.createForkError(
             address, "executed " + record.gtid() + " before the saved transaction " + anchor);

@@ -2,11 +2,12 @@ package io.schemalog.binlog.schema;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlError;
+import io.schemalog.sql.ddl.DdlErrors;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.SchemaHistory;
-import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
@@ -22,8 +23,13 @@ import org.jspecify.annotations.Nullable;
  */
 record ConditionalCreation(
     LoggedStatement statement, SchemaHistory history, LogLookahead lookahead) {
-  /** Returns whether the statement, which has no XID, is a creation without effect. */
-  boolean isSkipped(LoggedSession.Server server) {
+  /**
+   * Returns whether the statement, which has no XID, is a creation without effect. The server and
+   * the later statements take precedence, since they also reveal a view that was never logged.
+   *
+   * @param viewNames the views before the statement, or null if they are unknown
+   */
+  boolean isSkipped(@Nullable Set<String> viewNames) {
     TokenCursor cursor = statement.createCursor();
     if (!cursor.accept("CREATE", "TABLE", "IF", "NOT", "EXISTS")) {
       return false;
@@ -43,10 +49,15 @@ record ConditionalCreation(
       return isView != null ? isView : requireNonNull(shown).isView();
     }
     // DROP TABLE IF EXISTS and DROP DATABASE are logged alike for a view and for such a table.
-    return isInnodb == null
-        && server.getDefaultEngine().equalsIgnoreCase("InnoDB")
-        && lookahead.isComplete()
-        && !lookahead.isWritten(lookahead.traceTable(table.name()));
+    if (viewNames != null) {
+      return viewNames.contains(table.name());
+    } else if (lookahead.mayHaveBeenView(table.name())) {
+      throw DdlErrors.create(
+          SqlError.NOT_SUPPORTED,
+          "'%s' may have been a view, and no views are recorded for this position",
+          table.name());
+    }
+    return false;
   }
 
   /** Returns null if the statement leaves the engine to its session, or to an untracked table. */

@@ -70,10 +70,11 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
       Map<String, TableDefinition> tables =
           readTables(session, database, new ServerFacts(connector));
       boolean hasSmallBounds = RangeBounds.queryAreSmall(session, database);
+      Set<String> viewNames = ViewNames.queryNames(session, database);
       session.execute("UNLOCK INSTANCE");
       SourceContext context =
           new SourceContext(collation, Map.of(), waitForPreparedXa(session))
-              .withSmallBounds(hasSmallBounds);
+              .withSmallBounds(hasSmallBounds).withViewNames(viewNames);
       String changeId = "definitions@" + history.knownIndex();
       String comment = "-- The definitions at GTID set '" + executed + "'";
       return new FirstDefinitions(

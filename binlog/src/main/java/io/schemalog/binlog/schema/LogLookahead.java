@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.BinlogScanner;
-import io.schemalog.binlog.event.CompressedEvents;
-import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
@@ -18,12 +16,10 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -31,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The DDL and writes that the server has logged after the followed transaction. MySQL answers a
+ * The DDL that the server has logged after the followed transaction. MySQL answers a
  * query with its current state, and these say what that answer means for the transaction. Events
  * are read on demand, and once. Any method may block, and throw {@link UncheckedIOException}.
  * Confined to one thread.
@@ -45,17 +41,12 @@ public final class LogLookahead {
   /** Below MySQL's {@code net_write_timeout}, after which the rest of a transaction is not sent. */
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofSeconds(30);
 
-  private static final int TABLE_ID_LENGTH = 6;
-
   private final String database;
   private final ServerFacts server;
   private final BinlogScanner scanner;
 
   /** The statements that alter, rename or drop tables, by the offset after their GTID event. */
   private final NavigableMap<BinlogOffset, LoggedStatement> statements = new TreeMap<>();
-
-  /** The names under which later transactions may write. */
-  private final Set<String> writtenTables = new HashSet<>();
 
   private BinlogOffset scannedOffset = new BinlogOffset("", 0);
   private BinlogOffset transactionOffset = scannedOffset;
@@ -82,7 +73,6 @@ public final class LogLookahead {
     if (scannedOffset.compareTo(offset) <= 0) {
       scannedOffset = offset;
       scannedGtid = null;
-      writtenTables.clear();
     }
   }
 
@@ -175,13 +165,20 @@ public final class LogLookahead {
         || statements.values().stream().anyMatch(statement -> statement.mayRemoveObject(name));
   }
 
+  /** Returns whether {@code name} is a view now, or a later statement may have removed one. */
+  boolean mayHaveBeenView(String name) {
+    return server.query(session -> ViewNames.queryNames(session, database)).contains(name)
+        || !scanLog()
+        || statements.values().stream()
+            .anyMatch(statement ->
+                statement.dropsTrackedDatabase()
+                    || (statement.mayRemoveObject(name)
+                        && !statement.createCursor().isAt("DROP", "TABLE")));
+  }
+
   /** Returns the later statements read so far that alter, rename or drop something. */
   List<LoggedStatement> listStatements() {
     return List.copyOf(statements.values());
-  }
-
-  boolean isWritten(TableTrace trace) {
-    return trace.names().stream().anyMatch(writtenTables::contains);
   }
 
   /** Reads the new events, and returns {@link #isComplete}. */
@@ -219,22 +216,6 @@ public final class LogLookahead {
       case EventTypes.QUERY -> {
         if (scannedGtid != null && !readStatement(scannedGtid, event)) {
           return false;
-        }
-      }
-      case EventTypes.TABLE_MAP -> {
-        EventReader body = event.getHead();
-        body.skip(TABLE_ID_LENGTH + 2);
-        if (server.isSameName(body.readName(), database)) {
-          writtenTables.add(body.readName());
-        }
-      }
-      case EventTypes.TRANSACTION_PAYLOAD -> {
-        try (CompressedEvents events = new CompressedEvents(event)) {
-          for (BinlogEvent inner = events.readEvent(); inner != null; inner = events.readEvent()) {
-            if (!readEvent(inner)) {
-              return false;
-            }
-          }
         }
       }
       default -> {}

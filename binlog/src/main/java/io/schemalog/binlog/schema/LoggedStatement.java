@@ -2,6 +2,7 @@ package io.schemalog.binlog.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.Attempts;
@@ -145,7 +146,7 @@ public final class LoggedStatement {
   /** Returns the statement's effect on the current tables of {@code history}, or null for none. */
   public @Nullable SchemaChange resolveChange(
       SchemaHistory history,
-      Collation databaseCollation,
+      SourceContext context,
       Attempts attempts,
       LogLookahead lookahead,
       RangeBounds bounds,
@@ -153,9 +154,9 @@ public final class LoggedStatement {
       throws UnfollowableException {
     List<TableChange> changes = List.of();
     Set<Long> scannedTableIds = new HashSet<>();
-    LoggedDdl ddl = createResolver(databaseCollation);
+    LoggedDdl ddl = createResolver(context.databaseCollation());
     StatementAttempt attempt = attempts.findOrigin(gtid, event);
-    if (subject == Subject.DATABASE && verb.equals("DROP") && names.isTrackedDatabase(null)) {
+    if (dropsTrackedDatabase()) {
       changes =
           history.getVersionsAt(history.knownIndex()).entrySet().stream()
               .<TableChange>map(
@@ -180,7 +181,7 @@ public final class LoggedStatement {
       try {
         changes =
             !isAtomic
-                    && new ConditionalCreation(this, history, lookahead).isSkipped(session.server())
+                    && new ConditionalCreation(this, history, lookahead).isSkipped(context.viewNames())
                 ? List.of()
                 : ddl.resolve(
                     StringLiterals.rewriteLiterals(
@@ -216,6 +217,10 @@ public final class LoggedStatement {
   public @Nullable String findTrackedWrite(SchemaHistory history, LogLookahead lookahead) {
     return new ForeignWrites(database, names, server)
         .findTrackedWrite(event.accessedDatabases(), this::createCursor, history, lookahead);
+  }
+
+  boolean dropsTrackedDatabase() {
+    return subject == Subject.DATABASE && verb.equals("DROP") && names.isTrackedDatabase(null);
   }
 
   Gtid getGtid() {

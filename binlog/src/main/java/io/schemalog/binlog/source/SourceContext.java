@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param attachedSet includes the end of each XA transaction that was prepared before the first
  *     definitions were read
  * @param hasSmallBounds whether all partitions are known to have bounds below 2^63
+ * @param viewNames the views of the database, or null if they are unknown
  */
 public record SourceContext(
     Collation databaseCollation,
@@ -29,30 +30,38 @@ public record SourceContext(
     Set<String> emptyXa,
     GtidSet attachedSet,
     ScannedTables scannedTables,
-    boolean hasSmallBounds) {
+    boolean hasSmallBounds,
+    @Nullable Set<String> viewNames) {
+  private static final int SMALL_BOUNDS_FLAG = 1;
+  private static final int VIEW_NAMES_FLAG = 2;
 
   public SourceContext(
       Collation databaseCollation, Map<String, Gtid> preparedXa, GtidSet attachedSet) {
-    this(databaseCollation, preparedXa, Set.of(), attachedSet, ScannedTables.EMPTY, false);
+    this(databaseCollation, preparedXa, Set.of(), attachedSet, ScannedTables.EMPTY, false, null);
   }
 
   public SourceContext withScannedTables(ScannedTables tables) {
     return tables.equals(scannedTables)
         ? this
         : new SourceContext(
-            databaseCollation, preparedXa, emptyXa, attachedSet, tables, hasSmallBounds);
+            databaseCollation, preparedXa, emptyXa, attachedSet, tables, hasSmallBounds, viewNames);
   }
 
   public SourceContext withSmallBounds(boolean areSmall) {
     return areSmall == hasSmallBounds
         ? this
         : new SourceContext(
-            databaseCollation, preparedXa, emptyXa, attachedSet, scannedTables, areSmall);
+            databaseCollation, preparedXa, emptyXa, attachedSet, scannedTables, areSmall, viewNames);
+  }
+
+  public SourceContext withViewNames(@Nullable Set<String> names) {
+    return new SourceContext(
+        databaseCollation, preparedXa, emptyXa, attachedSet, scannedTables, hasSmallBounds, names);
   }
 
   public SourceContext withDatabaseCollation(Collation collation) {
     return new SourceContext(
-        collation, preparedXa, emptyXa, attachedSet, scannedTables, hasSmallBounds);
+        collation, preparedXa, emptyXa, attachedSet, scannedTables, hasSmallBounds, viewNames);
   }
 
   /** Returns the context in which {@code xid} is prepared by {@code gtid}, or ended if null. */
@@ -67,7 +76,7 @@ public record SourceContext(
         Set.copyOf(empty),
         attachedSet,
         scannedTables,
-        hasSmallBounds);
+        hasSmallBounds, viewNames);
   }
 
   public byte[] toBytes() {
@@ -82,7 +91,11 @@ public record SourceContext(
         });
     writer.writeString(attachedSet.toString());
     scannedTables.encode(writer);
-    writer.writeBoolean(hasSmallBounds);
+    writer.writeByte(
+        (hasSmallBounds ? SMALL_BOUNDS_FLAG : 0) | (viewNames == null ? 0 : VIEW_NAMES_FLAG));
+    if (viewNames != null) {
+      writer.writeStrings(viewNames.stream().sorted().toList());
+    }
     return writer.finish();
   }
 
@@ -96,12 +109,17 @@ public record SourceContext(
         empty.add(xid);
       }
     }
+    GtidSet attached = GtidSet.parse(reader.readString());
+    ScannedTables scanned =
+        reader.remaining() > 0 ? ScannedTables.decode(reader) : ScannedTables.EMPTY;
+    int flags = reader.remaining() > 0 ? reader.readByte() : 0;
     return new SourceContext(
         collation,
         Map.copyOf(prepared),
         Set.copyOf(empty),
-        GtidSet.parse(reader.readString()),
-        reader.remaining() > 0 ? ScannedTables.decode(reader) : ScannedTables.EMPTY,
-        reader.remaining() > 0 && reader.readBoolean());
+        attached,
+        scanned,
+        (flags & SMALL_BOUNDS_FLAG) != 0,
+        (flags & VIEW_NAMES_FLAG) == 0 ? null : Set.copyOf(reader.readStrings()));
   }
 }

@@ -3,6 +3,7 @@ package io.schemalog.binlog.translate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.binlog.schema.ViewNames;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogScanner;
 import io.schemalog.binlog.event.CompressedEvents;
@@ -95,6 +96,9 @@ public final class BinlogTranslator implements Closeable {
   private SourceContext returnedContext;
   private @Nullable Group group;
 
+  /** Replaces unknown views, as after an upgrade, before the first transaction that follows it. */
+  private ViewNames.@Nullable Inspection inspectedViews;
+
   /**
    * Creates a translator for the events that follow {@link SourceState#getResumeSet}.
    *
@@ -161,6 +165,9 @@ public final class BinlogTranslator implements Closeable {
     try {
       rangeBounds.inspectServer("");
       copyEvidence.inspectServer();
+      if (context.viewNames() == null) {
+        inspectedViews = ViewNames.inspectServer(server, database);
+      }
     } catch (UncheckedIOException failure) {
       throw failure.getCause();
     }
@@ -303,7 +310,7 @@ public final class BinlogTranslator implements Closeable {
       current.change =
           statement.resolveChange(
               history.get(),
-              context.databaseCollation(),
+              context,
               attempts.get(),
               lookahead,
               rangeBounds,
@@ -312,7 +319,8 @@ public final class BinlogTranslator implements Closeable {
       current.scannedTables = statement.getScannedTables();
       context =
           context.withDatabaseCollation(
-              statement.resolveDatabaseCollation(context.databaseCollation()));
+              statement.resolveDatabaseCollation(context.databaseCollation()))
+              .withViewNames(ViewNames.applyStatement(context.viewNames(), statement));
       if (current.change != null) {
         rowReader.clearCache();
       }
@@ -395,6 +403,10 @@ public final class BinlogTranslator implements Closeable {
       throw new UnfollowableException("it has no end before transaction " + header.gtid());
     }
     group = new Group(header, new RowSpool(spoolDirectory));
+    if (inspectedViews != null && !inspectedViews.executed().contains(header.gtid())) {
+      context = context.withViewNames(inspectedViews.names());
+      inspectedViews = null;
+    }
     rowReader.startTransaction();
     lookahead.startTransaction(event.getEndOffset());
   }
