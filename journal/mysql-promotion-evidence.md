@@ -30,7 +30,7 @@ summed by column name, as for partial JSON updates or a replica with an extra co
 - Judging errant rows by the tables that exist now missed a table that was renamed before the comparison. Any errant row in the database now counts.
 - A restart directly before or after a purge stopped the shard, as an independent tester (a model) and a racy test showed. Moving the mark with each rotation that a dump sees
   still failed under load, and covered only the purge before. Now a restart is accepted if this leader polled the server until it ended, and the server's count of logged
-  transactions since its start (`Binlog_cache_use`) is no more than it retains. A restore that reuses a GTID in a process that the leader never sees, and restarts once more, passes.
+  transactions since its start (`Binlog_cache_use`) is no more than it retains. A restore that reuses a GTID in a process that the leader never sees, and restarts once more, passed; see `mysql-unobserved-restore.md`.
 - A filter under load adds an interval for every other transaction. Beyond 64, the gaps are filled.
 
 **Skipped DDL** had a search for the return of a dropped name. Now the statement is applied to the replica's current definition: if it could still change a value there,

@@ -2,6 +2,7 @@ package io.schemalog.binlog.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.binlog.topology.TopologyMonitor.EndedConnection;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
@@ -25,7 +26,10 @@ final class ContinuityCheck {
     UNOBSERVED,
     /** It has only grown, and been purged. */
     INTACT,
-    /** The server has restarted, and purged the marked file. Only what it retains can differ. */
+    /**
+     * This leader saw the server end, and it has purged the marked file. Only what it retains can
+     * differ.
+     */
     RESTARTED,
     /** The server may have been restored. */
     BROKEN
@@ -42,6 +46,9 @@ final class ContinuityCheck {
   private @Nullable LogMark currentMark;
 
   private @Nullable LogMark recordedMark;
+
+  /** After a break, whether the server's oldest file is no newer than the recorded mark's. */
+  private boolean retainsEarlierFile;
 
   ContinuityCheck(TailerContext context, int server, MysqlSession session) throws SQLException {
     this.context = context;
@@ -85,7 +92,7 @@ final class ContinuityCheck {
    * Records the mark that was read with {@code continuity}.
    *
    * @param hasWitness whether another server is known to have kept the saved history. Only then
-   *     does a dump count, or what this server has received and purged before a break.
+   *     does a dump count, or what this server has received and purged before its mark.
    * @param unavailable what no reference server could send for another comparison
    */
   void updateRecord(Continuity continuity, boolean hasWitness, GtidSet unavailable)
@@ -111,14 +118,14 @@ final class ContinuityCheck {
                     record.addCompared(baseline.addAll(purged).subtract(record.missing()));
                 case INTACT -> record;
                 case RESTARTED -> record.retainResults(incomparable);
-                // Only a server's own GTIDs are assigned again after its restore.
+                // A restored server can reuse its own GTIDs, and skip any that it receives again.
                 case BROKEN ->
                     record
                         .retainResults(incomparable)
                         .removeResults(
                             record
                                 .getVerifiedSet()
-                                .intersect(hasWitness ? saved.selectOrigin(uuid) : saved));
+                                .intersect((hasWitness && retainsEarlierFile) ? saved.selectOrigin(uuid) : saved));
               };
           return (isDumped ? updated.removeResults(purged).addCompared(purged) : updated)
               .withLogMark(requireNonNull(currentMark));
@@ -136,11 +143,10 @@ final class ContinuityCheck {
       throws IOException, SQLException, UnfollowableException {
     BinlogFiles files = BinlogFiles.queryFiles(session);
     Long size = files.sizes().get(mark.fileName());
-    if (size != null) {
-      return (size >= mark.offset()
-              && readHeader(mark.fileName()).epochSecond() == mark.epochSecond())
-          ? Continuity.INTACT
-          : Continuity.BROKEN;
+    if (size != null
+        && size >= mark.offset()
+        && readHeader(mark.fileName()).epochSecond() == mark.epochSecond()) {
+      return Continuity.INTACT;
     }
     long distance = files.countFilesAfter(mark.fileName());
     // A restore needs a restart or RESET BINARY LOGS AND GTIDS, and a poll shows either.
@@ -150,29 +156,37 @@ final class ContinuityCheck {
                 && resetCount == mark.resetCount()))) {
       return Continuity.INTACT;
     }
-    if (distance > 0 && hasPurgedOnlyObservedTransactions()) {
-      return Continuity.RESTARTED;
-    }
-    // A server that has reused GTIDs after a restore has rotated its log once more, to purge them.
-    return (distance == 1 && readHeader(files.getFirstName()).isFirstAfterStart())
+    BinlogDump.FileHeader first = readHeader(files.getFirstName());
+    retainsEarlierFile = distance <= 0 && first.epochSecond() <= mark.epochSecond();
+    return (distance > 0 && hasPurgedOnlyObservedTransactions(first, distance))
         ? Continuity.RESTARTED
         : Continuity.BROKEN;
   }
 
   /**
-   * Returns whether this leader polled the server until it ended, and the server retains all that
-   * it has logged since its start. A reused GTID would then be among those.
+   * Returns whether this leader polled the server until it ended, and each purged file is accounted
+   * for by that process or by the current one. Each start of a server creates a file.
+   *
+   * @param first the header of the oldest file, which is {@code distance} files after the mark
    */
-  private boolean hasPurgedOnlyObservedTransactions() throws SQLException {
-    if (!context
-        .progress()
-        .isMarkedConnection(server, context.monitor().getPreviousConnection(server))) {
+  private boolean hasPurgedOnlyObservedTransactions(BinlogDump.FileHeader first, long distance)
+      throws SQLException {
+    EndedConnection previous = context.monitor().findPreviousConnection(server);
+    if (previous == null || !context.progress().isMarkedConnection(server, previous.number())) {
+      return false;
+    } else if (first.isFirstAfterStart()) {
+      return distance == 1;
+    } else if (first.epochSecond() <= previous.endSecond()
+        && first.epochSecond() <= session.queryStartSecond()) {
+      return true;
+    } else if (first.epochSecond() < session.queryStartSecond()) {
       return false;
     }
     long loggedCount =
         session.queryStatus("Binlog_cache_use") + session.queryStatus("Binlog_stmt_cache_use");
     GtidSet logged = session.queryExecutedAndOwnedSet();
-    return loggedCount <= logged.subtract(session.queryPurgedSet()).countTransactions();
+    return distance - 1 <= session.queryStatus("Com_flush")
+        && loggedCount <= logged.subtract(session.queryPurgedSet()).countTransactions();
   }
 
   private BinlogDump.FileHeader readHeader(String fileName)

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one MySQL server reports.
  *
+ * @param clockMillis its wall clock
  * @param isReceiving whether its replication receiver runs, connected or not
  * @param isApplying whether its replication applier runs
  * @param sourceUuid the server to which the receiver is connected, or null if it is not
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ServerState(
     String uuid,
+    long clockMillis,
     GtidSet executed,
     GtidSet purged,
     boolean isWritable,
@@ -48,7 +50,7 @@ public record ServerState(
   /** Reads the executed set first, so that nothing else is older than its transactions. */
   public static ServerState query(MysqlSession session) throws SQLException {
     List<String> row =
-        session.queryRows("SELECT @@GLOBAL." + String.join(", @@GLOBAL.", VARIABLES)).getFirst();
+        session.queryRows("SELECT @@GLOBAL." + String.join(", @@GLOBAL.", VARIABLES) + ", UNIX_TIMESTAMP(NOW(3)) * 1000 DIV 1").getFirst();
     Map<String, String> values = new HashMap<>();
     VARIABLES.forEach(name -> values.put(name, row.get(VARIABLES.indexOf(name))));
     List<String> problems = new ArrayList<>();
@@ -79,6 +81,7 @@ public record ServerState(
     }
     return new ServerState(
         row.get(0),
+        Long.parseLong(row.getLast()),
         GtidSet.parse(row.get(1)),
         GtidSet.parse(row.get(2)),
         row.get(3).equals("0"),

@@ -43,6 +43,13 @@ public final class TopologyMonitor implements AutoCloseable {
   /** MySQL hides that an account does not exist by requesting a random authentication plugin. */
   private static final Set<Integer> AUTHENTICATION_PLUGIN_ERRORS = Set.of(1251, 1524);
 
+  /**
+   * A connection on which a server has answered.
+   *
+   * @param endSecond the server's clock when the poller noticed the connection's end
+   */
+  public record EndedConnection(long number, long endSecond) {}
+
   private final MysqlShard shard;
   private final List<Poller> pollers = new ArrayList<>();
   private final ServerRecords records = new ServerRecords();
@@ -93,8 +100,8 @@ public final class TopologyMonitor implements AutoCloseable {
     sourceClock = clock;
   }
 
-  /** Returns the last connection on which {@code server} answered before its latest one, or 0. */
-  public long getPreviousConnection(int server) {
+  /** Returns the last connection on which {@code server} answered and that has ended, or null. */
+  public @Nullable EndedConnection findPreviousConnection(int server) {
     return pollers.get(server).previousConnection;
   }
 
@@ -159,8 +166,7 @@ public final class TopologyMonitor implements AutoCloseable {
     private final Thread thread;
     private final Semaphore requests = new Semaphore(0);
     private long connectionNumber;
-    private long answeredConnection;
-    private volatile long previousConnection;
+    private volatile @Nullable EndedConnection previousConnection;
 
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
@@ -182,7 +188,11 @@ public final class TopologyMonitor implements AutoCloseable {
           connectionNumber++;
           try (MysqlSession session =
               new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
-            pollSession(session, address);
+            try {
+              pollSession(session, address);
+            } finally {
+              recordConnectionEnd();
+            }
           } catch (SQLException e) {
 
             publish(
@@ -240,10 +250,6 @@ public final class TopologyMonitor implements AutoCloseable {
             return;
           }
           pollDue = Deadline.after(MAX_POLL_INTERVAL);
-          if (previous == null) {
-            previousConnection = answeredConnection;
-            answeredConnection = connectionNumber;
-          }
           recordWrites(previous == null ? state : previous, state);
 
           publish(
@@ -267,6 +273,20 @@ public final class TopologyMonitor implements AutoCloseable {
           }
           requests.drainPermits();
         }
+      }
+    }
+
+    private void recordConnectionEnd() {
+      Observation last = topology.servers().get(server);
+      ServerState state = last.state();
+      if (state != null && last.connectionNumber() == connectionNumber) {
+        long elapsedMillis =
+            Math.clamp(
+                System.currentTimeMillis() - last.polledMillis(), 0, MAX_POLL_INTERVAL.toMillis());
+        previousConnection =
+            new EndedConnection(
+                connectionNumber,
+                TimeUnit.MILLISECONDS.toSeconds(state.clockMillis() + elapsedMillis));
       }
     }
 
