@@ -18,7 +18,19 @@ The reader waits without that evidence, as for a shard that is down. It fails on
 **Failed first version.** "All answer and the followed server is writable" passed in the moment between the poll that showed the successor and the tailer's switch
 to it. The new test ended with 0 of 2 rows.
 
-**Left.** On a stopped shard a bounded reader still ends at the stop, which is how its saved events are drained. If a writable former primary's replicas are all detached, a promoted unlisted
-server cannot be seen.
+**An end that may be too early.** Two cases still exited with 0: a stopped shard, and an idle, writable former primary whose replicas were all detached while an unlisted server took the writes.
+The second looks, on every listed server, like replicas that are stopped for maintenance, so neither can count as complete.
 
-**Cost.** One more round trip for a bounded reader, and one poll of each MySQL server. **Test.** `MysqlTopologyTest`.
+| Option | Result |
+|---|---|
+| Wait, as for a shard that is down | The saved events of a stopped shard could not be drained before a resync, and a script would hang. |
+| Fail at once | The same, and one shard would block the events of all others. |
+| Remember the unlisted replicas of the primary | Misses one that was attached during an outage, or behind a relay. |
+| **Deliver the saved events of all shards, then fail** | Loses nothing, and the checkpoint continues. Disconnected replicas get 3 s, for a switchover. |
+
+The shard is also `waiting` without connected replicas, and refuses `--at TIME`. A replica behind an unlisted relay counts as connected: it would receive that server's own transactions.
+
+**Left.** With a pending transaction, a bounded reader ends before it with 0, as documented, also if the receivers are stopped. It then has all that any quorum of listed replicas has, and
+`status` and the alert report the wait. An unlisted server that is promoted while a quorum stays connected to the former primary is a second primary that no listed server knows of.
+
+**Cost.** One more round trip for a bounded reader, and one poll of each MySQL server. **Test.** `MysqlTopologyTest`, `MysqlStopTest`.

@@ -58,6 +58,7 @@ public final class ChangeStreamReader implements AutoCloseable {
   private final List<NettyEventLoop> ownedLoops = new ArrayList<>();
   private final List<PollProgress> shardProgress = new ArrayList<>();
   private final ProgressEstimator estimator = new ProgressEstimator();
+  private final List<String> incompleteMessages = new ArrayList<>();
   private final AtomicInteger unfinishedShardCount = new AtomicInteger();
   private volatile Delivery.@Nullable Failure failure;
 
@@ -128,7 +129,9 @@ public final class ChangeStreamReader implements AutoCloseable {
    * @throws IllegalArgumentException if a start time is over a minute ahead of a primary's clock,
    *     or a checkpoint of release 0.4.1 or earlier does not cover the selected tables
    * @throws IllegalStateException if no server of a shard accepts the reader's credentials, another
-   *     reader has {@linkplain ReaderOptions#resume fenced} it, or the event loop has failed
+   *     reader has {@linkplain ReaderOptions#resume fenced} it, or the event loop has failed. Also
+   *     after the last event {@linkplain ReaderOptions#untilNow until now}, if a shard's log may lack
+   *     some of MySQL's.
    */
   public List<ChangeEvent> poll(Duration timeout)
       throws StreamRefusedException, InterruptedException {
@@ -245,7 +248,8 @@ public final class ChangeStreamReader implements AutoCloseable {
             consumed.setStartTime(start.serverTime());
           }
         }
-        case Delivery.Finished _ -> unfinishedShardCount.decrementAndGet();
+        case Delivery.Finished _ -> endShard(null);
+        case Delivery.Incomplete(String message) -> endShard(message);
         case Delivery.Failure shardFailure -> failure = shardFailure;
       }
       queue.release();
@@ -254,6 +258,22 @@ public final class ChangeStreamReader implements AutoCloseable {
       failure = new Delivery.Failed(e);
     }
     return cost;
+  }
+
+  /** An incomplete shard stays unfinished, and does not keep the others from their ends. */
+  private void endShard(@Nullable String incompleteMessage) {
+    synchronized (incompleteMessages) {
+      if (incompleteMessage == null) {
+        unfinishedShardCount.decrementAndGet();
+      } else {
+        incompleteMessages.add(incompleteMessage);
+      }
+      if (!incompleteMessages.isEmpty()
+          && incompleteMessages.size() == unfinishedShardCount.get()) {
+        failure =
+            new Delivery.Failed(new IllegalStateException(String.join("\n", incompleteMessages)));
+      }
+    }
   }
 
   private void throwIfFailed() throws StreamRefusedException {

@@ -20,6 +20,9 @@ sealed interface Delivery {
   /** A shard has reached the requested end. */
   record Finished() implements Delivery {}
 
+  /** A shard's log ends before the requested end. The reader fails once all shards have ended. */
+  record Incomplete(String message) implements Delivery {}
+
   /** The reader cannot continue. */
   sealed interface Failure extends Delivery {}
 

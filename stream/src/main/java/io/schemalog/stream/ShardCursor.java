@@ -48,6 +48,7 @@ final class ShardCursor {
 
   private StartPoint next;
   private @Nullable LogMark end;
+  private @Nullable String incompleteReason;
   private @Nullable StartLocator locator;
   private @Nullable Subscribed subscription;
   private boolean listsPassedChanges;
@@ -90,6 +91,18 @@ final class ShardCursor {
     return requireNonNull(end).position().index();
   }
 
+  void onEndIncomplete(String reason) {
+    incompleteReason = reason;
+  }
+
+  /** Returns why the end may precede the requested one, or null. A later snapshot has all rows. */
+  @Nullable String findIncompleteReason() {
+    return (incompleteReason == null
+            || (next instanceof StartPoint.After after && after.position().index() > getEndIndex()))
+        ? null
+        : incompleteReason;
+  }
+
   boolean hasAdvancedOnConnection() {
     return advanced;
   }
@@ -112,6 +125,7 @@ final class ShardCursor {
     subscription = null;
     locator = needsPrimary() ? new StartLocator(next) : null;
     if (locator != null) {
+      incompleteReason = null;
       return locator.createFirstRequest(options.untilNow());
     }
     Origin origin = isInSnapshot() ? Origin.SNAPSHOT : Origin.EARLIEST;

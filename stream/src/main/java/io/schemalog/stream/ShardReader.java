@@ -204,6 +204,8 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
         case SnapshotEnd _ -> cursor.onSnapshotEnd(source);
         case Definitions fetched -> cursor.onDefinitions(fetched.definitions(), source);
         case LogEnd end when !group.options.untilNow() -> window.progress.setEndIndex(end.index());
+        case StreamMessage.EndIncomplete(String reason) -> cursor.onEndIncomplete(reason);
+        case LogEnd _ when !subscribed && cursor.findIncompleteReason() != null -> finishAtEnd();
         case LogEnd _ when !subscribed ->
             moveToNextServer("the shard is stopped; 'status' gives the cause");
         case Heartbeat _, LogEnd _ -> {}
@@ -236,8 +238,17 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
     if (!stopped && refusal != null) {
       onRefusal(refusal);
     } else if (!stopped && subscribed && cursor.isAtEnd()) {
-      finish(new Delivery.Finished());
+      finishAtEnd();
     }
+  }
+
+  private void finishAtEnd() {
+    String reason = cursor.findIncompleteReason();
+    finish(
+        reason == null
+            ? new Delivery.Finished()
+            : new Delivery.Incomplete(
+                "the stream of shard " + shard + " is incomplete: " + reason));
   }
 
   @Override

@@ -200,7 +200,21 @@ final class FollowedShard implements AutoCloseable {
 
   /** Returns the new row of each retained event, as JSON. */
   List<String> readRows() {
-    return runForJson("stream", "--from", "earliest", "--until", "now").stream()
+    return parseRows(run("stream", "--from", "earliest", "--until", "now").requireSuccess());
+  }
+
+  /** Like {@link #readRows} for a stream that must fail with {@code expectedCause} at its end. */
+  List<String> readIncompleteRows(String expectedCause) {
+    CommandResult result = run("stream", "--from", "earliest", "--until", "now");
+    assertThat(result.errors()).contains("the stream of shard 0 is incomplete", expectedCause);
+    assertThat(result.exitStatus()).isOne();
+    return parseRows(result.output());
+  }
+
+  private static List<String> parseRows(String output) {
+    return output
+        .lines()
+        .map(FollowedShard::parseJson)
         .filter(event -> event.hasNonNull("after"))
         .map(event -> event.get("after").toString())
         .toList();

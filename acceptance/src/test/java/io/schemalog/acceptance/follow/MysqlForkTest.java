@@ -200,7 +200,7 @@ final class MysqlForkTest extends FollowedShardFixture {
     shard.run("cluster", "up").requireSuccess();
 
     assertStopsAtNextWrite("two primaries");
-    assertThat(shard.readRows()).isEmpty();
+    assertThat(shard.readIncompleteRows("two primaries")).isEmpty();
   }
 
   /**

@@ -117,13 +117,13 @@ final class MysqlStopTest {
     String gtid = shard.execute("INSERT INTO item VALUES (2, 'new primary')");
 
     assertThat(shard.waitUntilStopped()).contains("two primaries", gtid);
-    assertThat(shard.readRows()).noneMatch(row -> row.contains("new primary"));
+    assertThat(shard.readIncompleteRows("two primaries")).noneMatch(row -> row.contains("new primary"));
 
     shard.run("cluster", "down").requireSuccess();
     former.execute("INSERT INTO shop.item VALUES (3, 'while stopped')");
     shard.run("cluster", "up").requireSuccess();
     shard.waitForStatus(status -> !status.pendingGtids().isEmpty());
-    assertThat(shard.readRows()).noneMatch(row -> row.contains("while stopped"));
+    assertThat(shard.readIncompleteRows("two primaries")).noneMatch(row -> row.contains("while stopped"));
     assertThat(shard.getStatus().problem()).contains("two primaries");
 
     shard.execute("SET GLOBAL super_read_only = ON");
@@ -180,10 +180,11 @@ final class MysqlStopTest {
             new ReaderOptions("bounded")
                 .from(new StartPoint.After(LogPosition.parse(lastEvent)))
                 .untilNow(true))) {
-      for (int count = 0; count < 4; count++) {
-        assertThat(bounded.poll(Duration.ofSeconds(1))).isEmpty();
-        assertThat(bounded.isFinished()).as("a reader with an end waits for the shard").isFalse();
-      }
+      assertThatThrownBy(() ->
+              FollowedShard.waitUntil(
+                  () -> !bounded.poll(Duration.ofSeconds(1)).isEmpty() || bounded.isFinished()))
+          .hasMessageContaining("is incomplete: the shard is stopped");
+      assertThat(bounded.isFinished()).isFalse();
     }
     try (ChangeStreamReader reader =
         ChangeStreamReader.open(
@@ -210,7 +211,7 @@ final class MysqlStopTest {
     TestCluster.waitUntil("the replicas release the first binary log", this::purgeBinaryLog);
     shard.run("cluster", "up").requireSuccess();
     assertThat(shard.waitUntilStopped()).contains("has purged the binary log of " + purged);
-    assertThat(shard.readRows()).containsExactly("{\"id\":1,\"name\":\"one\"}");
+    assertThat(shard.readIncompleteRows(purged)).containsExactly("{\"id\":1,\"name\":\"one\"}");
     shard.run("cluster", "resync", "--shard", "0").requireSuccess();
 
     shard.execute("INSERT INTO item VALUES (3, 'three')");

@@ -65,6 +65,39 @@ final class MysqlTopologyTest extends FollowedShardFixture {
   }
 
   @Test
+  void writablePrimaryWithoutAConnectedReplicaMayHaveAnUnlistedSuccessor() throws Exception {
+    shard.startCluster();
+    LocalMysql unlisted = shard.mysql.startUnlistedReplica();
+    shard.execute("INSERT item (id) VALUES (1)");
+    shard.waitUntilSaved();
+    ReplicaSet.waitUntilExecuted(unlisted, ReplicaSet.queryExecutedSet(primary));
+    shard.executeOnReplicas("STOP REPLICA", "RESET REPLICA ALL");
+    unlisted.execute(
+        "STOP REPLICA",
+        "RESET REPLICA ALL",
+        "SET GLOBAL read_only = OFF",
+        "INSERT shop.item (id) VALUES (2)");
+
+    assertThat(shard.readIncompleteRows("0 listed replica(s) are connected")).hasSize(1);
+    SourceStatus status = shard.getStatus();
+    assertThat(status.problem()).contains("list any promoted server");
+    assertThat(status.state()).isEqualTo(SourceStatus.State.WAITING);
+    assertThat(
+            shard
+                .run("schema", "show", "--table=item", "--shard=0", "--at=" + Instant.now())
+                .exitStatus())
+        .isEqualTo(3);
+
+    for (LocalMysql server : List.of(primary, replica, otherReplica)) {
+      server.replicateFrom(unlisted);
+    }
+    listServers("", primary, replica, otherReplica, unlisted).requireSuccess();
+    shard.waitForStatus(current -> current.servers().size() == 4 && current.problem() == null);
+    ReplicaSet.waitUntilExecuted(replica, ReplicaSet.queryExecutedSet(unlisted));
+    assertThat(shard.readRows()).hasSize(2);
+  }
+
+  @Test
   void boundedReaderWaitsForEvidenceOfThePrimaryAndGetsTheBacklog() throws Exception {
     shard.startCluster();
     shard.run("cluster", "down").requireSuccess();

@@ -12,6 +12,9 @@ public interface EndCheck {
   sealed interface Outcome {
     record Complete() implements Outcome {}
 
+    /** The log cannot advance, and may lack transactions that the database has replicated. */
+    record Incomplete(String reason) implements Outcome {}
+
     /** The end is known, and the log advances to it. */
     record Saving() implements Outcome {}
 

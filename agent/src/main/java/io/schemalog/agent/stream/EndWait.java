@@ -35,6 +35,10 @@ final class EndWait {
     }
     switch (check.getOutcome()) {
       case EndCheck.Outcome.Complete _ -> onComplete.run();
+      case EndCheck.Outcome.Incomplete(String reason) -> {
+        channel.reply(new StreamMessage.EndIncomplete(reason));
+        onComplete.run();
+      }
       case EndCheck.Outcome.Refused(String reason) ->
           channel.finish(new StreamMessage.EndRefused(reason));
       case EndCheck.Outcome.Unknown(String reason) -> {

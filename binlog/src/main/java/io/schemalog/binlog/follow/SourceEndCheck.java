@@ -2,6 +2,8 @@ package io.schemalog.binlog.follow;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.agent.state.EndCheck;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.topology.Topology;
@@ -10,16 +12,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the end from polls that begin after this check, and that show the followed server to be the
- * primary. A pending transaction ends the log, as does the one at which the shard is stopped.
+ * primary. A pending transaction ends the log. That of a stopped shard is incomplete.
  */
 final class SourceEndCheck implements EndCheck {
   private final TailerContext context;
   private final long startMillis = System.currentTimeMillis();
 
+  private final Deadline switchoverEnd = Deadline.after(TopologyMonitor.SWITCHOVER_DURATION);
+
   /** Null until the primary is confirmed. */
   private @Nullable GtidSet end;
 
   private TailerProgress.@Nullable VerifiedSource endSource;
+
+  /** Null unless too few replicas were connected at {@link #end}. */
+  private @Nullable String replicaShortage;
 
   SourceEndCheck(TailerContext context) {
     this.context = context;
@@ -28,8 +35,9 @@ final class SourceEndCheck implements EndCheck {
   @Override
   public Outcome getOutcome() {
     Topology topology = context.monitor().getTopology();
-    if (context.applied().get().stopReason() != null) {
-      return new Outcome.Complete();
+    String stopReason = context.applied().get().stopReason();
+    if (stopReason != null) {
+      return new Outcome.Incomplete("the shard is stopped: " + stopReason);
     }
     TailerProgress.VerifiedSource source = context.progress().getVerifiedSource();
     if (end == null || source == null || !source.equals(endSource)) {
@@ -52,14 +60,22 @@ final class SourceEndCheck implements EndCheck {
       }
       end = requireNonNull(topology.findState(source.server())).executed();
       endSource = source;
+      replicaShortage = topology.findReplicaShortage(source.server());
+    }
+    if (context.applied().get().getSavedSet().containsAll(end)) {
+      if (replicaShortage == null) {
+        return new Outcome.Complete();
+      }
+      end = null;
+      return switchoverEnd.hasPassed()
+          ? new Outcome.Incomplete(replicaShortage)
+          : new Outcome.Saving();
     }
     TailerProgress.Pending pending = context.progress().getPending();
     boolean isBlocked =
         pending != null
             && !topology.getReplicatedSet(source.server()).containsAll(pending.gtids())
             && context.appender().isApplied();
-    return (isBlocked || context.applied().get().getSavedSet().containsAll(end))
-        ? new Outcome.Complete()
-        : new Outcome.Saving();
+    return isBlocked ? new Outcome.Complete() : new Outcome.Saving();
   }
 }

@@ -177,11 +177,17 @@ public final class Tailer implements AutoCloseable {
   private @Nullable String findWaitReason(Topology topology, int source) {
     String reason = topology.findOtherPrimary(source);
     reason = reason != null ? reason : context.progress().getWaitReason();
-    return (reason == null
-            && topology.findPrimary(context.applied().get().getSavedSet(), source)
-                == Topology.NO_SERVER)
-        ? NO_PRIMARY_REASON
-        : reason;
+    GtidSet saved = context.applied().get().getSavedSet();
+    if (reason != null) {
+      return reason;
+    } else if (topology.findPrimary(saved, source) == Topology.NO_SERVER) {
+      return NO_PRIMARY_REASON;
+    }
+    // Otherwise the pending transactions report the missing replicas.
+    ServerState primary = topology.findState(source);
+    return (primary != null && saved.containsAll(primary.executed()))
+        ? topology.findReplicaShortage(source)
+        : null;
   }
 
   /** Returns at once. The threads end soon, and append nothing more. */

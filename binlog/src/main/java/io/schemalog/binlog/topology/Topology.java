@@ -147,7 +147,7 @@ public record Topology(List<Observation> servers, int confirmationCount) {
    */
   public @Nullable Long findCoveredMillis(GtidSet saved, int source) {
     List<Observation> witnesses = findWitnesses(source);
-    if (witnesses == null) {
+    if (witnesses == null || findReplicaShortage(source) != null) {
       return null;
     }
     // Without a quorum's evidence, another server may have been promoted and have taken writes.
@@ -158,7 +158,24 @@ public record Topology(List<Observation> servers, int confirmationCount) {
         : null;
   }
 
-  /** Returns whether the observations show that {@code source} is the primary. */
+  /**
+   * Returns why an unlisted server may have replaced {@code source} without a sign on any listed
+   * one, or null. A connected receiver would show that server, or the transactions that it relays.
+   */
+  public @Nullable String findReplicaShortage(int source) {
+    long connectedCount =
+        IntStream.range(0, servers.size())
+            .filter(server -> server != source)
+            .mapToObj(this::findState)
+            .filter(state -> state != null && state.sourceUuid() != null)
+            .count();
+    return connectedCount >= confirmationCount
+        ? null
+        : "%d listed replica(s) are connected to a source, and %d must be to show that %s is still the primary; start their receivers, and list any promoted server in the file of --mysql"
+            .formatted(connectedCount, confirmationCount, servers.get(source).address());
+  }
+
+  /** Returns whether the observations show that no other listed server is the primary. */
   public boolean isConfirmedPrimary(int source) {
     return findWitnesses(source) != null;
   }

@@ -45,6 +45,11 @@ public sealed interface StreamMessage {
               (message, writer) -> writer.writeString(message.reason()),
               reader -> new EndRefused(reader.readString()))
           .add(
+              62,
+              EndIncomplete.class,
+              (message, writer) -> writer.writeString(message.reason()),
+              reader -> new EndIncomplete(reader.readString()))
+          .add(
               30,
               Claim.class,
               (message, writer) -> message.claim().encode(writer),
@@ -108,6 +113,9 @@ public sealed interface StreamMessage {
 
   /** Ends an {@link AwaitEnd} that cannot succeed until an operator acts. */
   record EndRefused(String reason) implements Response {}
+
+  /** Precedes the answer to an {@link AwaitEnd} if the log may end before the database's. */
+  record EndIncomplete(String reason) implements Response {}
 
   /** Asks the leader to log that this run has the reader's name, and ends the connection. */
   record Claim(ReaderClaim claim) implements Request {}

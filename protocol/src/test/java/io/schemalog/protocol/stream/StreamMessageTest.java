@@ -62,6 +62,7 @@ class StreamMessageTest {
             new StreamMessage.ReadClock(),
             new StreamMessage.AwaitEnd(),
             new StreamMessage.EndRefused("reason"),
+            new StreamMessage.EndIncomplete("reason"),
             new StreamMessage.Clock(10),
             new Credit(8, 9, 10),
             new FetchDefinitions(List.of(FINGERPRINT)),
