@@ -130,8 +130,8 @@ public final class ChangeStreamReader implements AutoCloseable {
    *     or a checkpoint of release 0.4.1 or earlier does not cover the selected tables
    * @throws IllegalStateException if no server of a shard accepts the reader's credentials, another
    *     reader has {@linkplain ReaderOptions#resume fenced} it, or the event loop has failed. Also
-   *     after the last event {@linkplain ReaderOptions#untilNow until now}, if a shard's log may lack
-   *     some of MySQL's.
+   *     after the last event {@linkplain ReaderOptions#untilNow until now}, if a shard's log may
+   *     lack some of MySQL's.
    */
   public List<ChangeEvent> poll(Duration timeout)
       throws StreamRefusedException, InterruptedException {

@@ -6,8 +6,8 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.workload.mysql.ReplicaSet;
-import org.junit.jupiter.api.Test;
 import java.time.Instant;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

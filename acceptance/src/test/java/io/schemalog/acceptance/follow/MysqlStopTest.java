@@ -117,13 +117,15 @@ final class MysqlStopTest {
     String gtid = shard.execute("INSERT INTO item VALUES (2, 'new primary')");
 
     assertThat(shard.waitUntilStopped()).contains("two primaries", gtid);
-    assertThat(shard.readIncompleteRows("two primaries")).noneMatch(row -> row.contains("new primary"));
+    assertThat(shard.readIncompleteRows("two primaries"))
+        .noneMatch(row -> row.contains("new primary"));
 
     shard.run("cluster", "down").requireSuccess();
     former.execute("INSERT INTO shop.item VALUES (3, 'while stopped')");
     shard.run("cluster", "up").requireSuccess();
     shard.waitForStatus(status -> !status.pendingGtids().isEmpty());
-    assertThat(shard.readIncompleteRows("two primaries")).noneMatch(row -> row.contains("while stopped"));
+    assertThat(shard.readIncompleteRows("two primaries"))
+        .noneMatch(row -> row.contains("while stopped"));
     assertThat(shard.getStatus().problem()).contains("two primaries");
 
     shard.execute("SET GLOBAL super_read_only = ON");

@@ -2,13 +2,13 @@ package io.schemalog.binlog.follow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.binlog.topology.TopologyMonitor.EndedConnection;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.ServerRecord;
 import io.schemalog.binlog.topology.ServerRecord.LogMark;
 import io.schemalog.binlog.topology.ServerRecords;
+import io.schemalog.binlog.topology.TopologyMonitor.EndedConnection;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -125,7 +125,10 @@ final class ContinuityCheck {
                         .removeResults(
                             record
                                 .getVerifiedSet()
-                                .intersect((hasWitness && retainsEarlierFile) ? saved.selectOrigin(uuid) : saved));
+                                .intersect(
+                                    (hasWitness && retainsEarlierFile)
+                                        ? saved.selectOrigin(uuid)
+                                        : saved));
               };
           return (isDumped ? updated.removeResults(purged).addCompared(purged) : updated)
               .withLogMark(requireNonNull(currentMark));

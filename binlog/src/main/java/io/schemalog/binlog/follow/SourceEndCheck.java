@@ -2,11 +2,11 @@ package io.schemalog.binlog.follow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.agent.state.EndCheck;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.topology.Topology;
+import io.schemalog.binlog.topology.TopologyMonitor;
+import io.schemalog.protocol.rpc.Deadline;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

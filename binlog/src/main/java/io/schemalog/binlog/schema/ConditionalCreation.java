@@ -2,12 +2,12 @@ package io.schemalog.binlog.schema;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
-import io.schemalog.sql.ddl.DdlErrors;
 import io.schemalog.catalog.Constraint;
+import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.catalog.history.SchemaHistory;
+import io.schemalog.sql.ddl.DdlErrors;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;

@@ -74,7 +74,8 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
       session.execute("UNLOCK INSTANCE");
       SourceContext context =
           new SourceContext(collation, Map.of(), waitForPreparedXa(session))
-              .withSmallBounds(hasSmallBounds).withViewNames(viewNames);
+              .withSmallBounds(hasSmallBounds)
+              .withViewNames(viewNames);
       String changeId = "definitions@" + history.knownIndex();
       String comment = "-- The definitions at GTID set '" + executed + "'";
       return new FirstDefinitions(

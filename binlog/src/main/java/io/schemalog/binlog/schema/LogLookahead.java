@@ -27,10 +27,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The DDL that the server has logged after the followed transaction. MySQL answers a
- * query with its current state, and these say what that answer means for the transaction. Events
- * are read on demand, and once. Any method may block, and throw {@link UncheckedIOException}.
- * Confined to one thread.
+ * The DDL that the server has logged after the followed transaction. MySQL answers a query with its
+ * current state, and these say what that answer means for the transaction. Events are read on
+ * demand, and once. Any method may block, and throw {@link UncheckedIOException}. Confined to one
+ * thread.
  */
 public final class LogLookahead {
   /** A parsed statement retains many times its text. */

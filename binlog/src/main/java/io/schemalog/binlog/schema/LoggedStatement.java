@@ -2,13 +2,13 @@ package io.schemalog.binlog.schema;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ScannedTables;
 import io.schemalog.binlog.source.ServerFacts;
+import io.schemalog.binlog.source.SourceContext;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SchemaChange;
@@ -181,7 +181,8 @@ public final class LoggedStatement {
       try {
         changes =
             !isAtomic
-                    && new ConditionalCreation(this, history, lookahead).isSkipped(context.viewNames())
+                    && new ConditionalCreation(this, history, lookahead)
+                        .isSkipped(context.viewNames())
                 ? List.of()
                 : ddl.resolve(
                     StringLiterals.rewriteLiterals(

@@ -51,7 +51,13 @@ public record SourceContext(
     return areSmall == hasSmallBounds
         ? this
         : new SourceContext(
-            databaseCollation, preparedXa, emptyXa, attachedSet, scannedTables, areSmall, viewNames);
+            databaseCollation,
+            preparedXa,
+            emptyXa,
+            attachedSet,
+            scannedTables,
+            areSmall,
+            viewNames);
   }
 
   public SourceContext withViewNames(@Nullable Set<String> names) {
@@ -76,7 +82,8 @@ public record SourceContext(
         Set.copyOf(empty),
         attachedSet,
         scannedTables,
-        hasSmallBounds, viewNames);
+        hasSmallBounds,
+        viewNames);
   }
 
   public byte[] toBytes() {

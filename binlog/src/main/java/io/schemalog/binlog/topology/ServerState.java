@@ -50,7 +50,12 @@ public record ServerState(
   /** Reads the executed set first, so that nothing else is older than its transactions. */
   public static ServerState query(MysqlSession session) throws SQLException {
     List<String> row =
-        session.queryRows("SELECT @@GLOBAL." + String.join(", @@GLOBAL.", VARIABLES) + ", UNIX_TIMESTAMP(NOW(3)) * 1000 DIV 1").getFirst();
+        session
+            .queryRows(
+                "SELECT @@GLOBAL."
+                    + String.join(", @@GLOBAL.", VARIABLES)
+                    + ", UNIX_TIMESTAMP(NOW(3)) * 1000 DIV 1")
+            .getFirst();
     Map<String, String> values = new HashMap<>();
     VARIABLES.forEach(name -> values.put(name, row.get(VARIABLES.indexOf(name))));
     List<String> problems = new ArrayList<>();

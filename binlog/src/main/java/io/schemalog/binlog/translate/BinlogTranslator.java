@@ -3,7 +3,6 @@ package io.schemalog.binlog.translate;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.binlog.schema.ViewNames;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogScanner;
 import io.schemalog.binlog.event.CompressedEvents;
@@ -15,6 +14,7 @@ import io.schemalog.binlog.schema.CopyEvidence;
 import io.schemalog.binlog.schema.LogLookahead;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.schema.RangeBounds;
+import io.schemalog.binlog.schema.ViewNames;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.source.ScannedTables;
@@ -309,17 +309,13 @@ public final class BinlogTranslator implements Closeable {
     if (!isPartlyLogged(current.header.gtid())) {
       current.change =
           statement.resolveChange(
-              history.get(),
-              context,
-              attempts.get(),
-              lookahead,
-              rangeBounds,
-              copyEvidence);
+              history.get(), context, attempts.get(), lookahead, rangeBounds, copyEvidence);
       rangeBounds.acceptStatement(statement, current.change);
       current.scannedTables = statement.getScannedTables();
       context =
-          context.withDatabaseCollation(
-              statement.resolveDatabaseCollation(context.databaseCollation()))
+          context
+              .withDatabaseCollation(
+                  statement.resolveDatabaseCollation(context.databaseCollation()))
               .withViewNames(ViewNames.applyStatement(context.viewNames(), statement));
       if (current.change != null) {
         rowReader.clearCache();

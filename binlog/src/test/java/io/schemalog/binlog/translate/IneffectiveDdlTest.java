@@ -2,11 +2,12 @@ package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.schemalog.binlog.source.SourceState;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,7 +71,8 @@ final class IneffectiveDdlTest {
   void recordedViewsSurviveAResume(FollowedDatabase database) throws Exception {
     database.reset();
     database.executeAndCheck("CREATE VIEW v AS SELECT 1");
-    database.execute("CREATE TABLE IF NOT EXISTS v (n INT) ENGINE = MyISAM", "DROP DATABASE orders");
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS v (n INT) ENGINE = MyISAM", "DROP DATABASE orders");
 
     database.resume();
     database.check();
@@ -86,7 +88,8 @@ final class IneffectiveDdlTest {
     };
     database.reset();
     database.executeAndCheck("CREATE VIEW v AS SELECT 1");
-    database.execute("CREATE TABLE IF NOT EXISTS u (n INT) ENGINE = MEMORY", "DROP TABLE IF EXISTS u");
+    database.execute(
+        "CREATE TABLE IF NOT EXISTS u (n INT) ENGINE = MEMORY", "DROP TABLE IF EXISTS u");
     resumeWithoutViews(database);
     database.execute(skipped);
     database.check();
