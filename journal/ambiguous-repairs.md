@@ -25,3 +25,16 @@ The type was a wrong guess: 27197 narrows another column than the one that cause
 - In 75783, the script leaves one difference without a `not repaired` comment. The next `schema diff` reports it.
 
 **Confirmed names.** `ALTER TABLE t RENAME TO t` now outranks the history. Trusting every alignment was rejected: a rollout also aligns tables that differ by a missed cut-over, which is no conflict for routers, and the repair must still see that.
+
+## Those five seeds, and two more
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 65060, 66404, 69656 | The model was wrong. Columns that two shards add to one table under one name have one origin, and routers merge them, as for a migration that is run on each shard. | The model accepts that rename, for the first addition of the name since the last common rollout. Its checks of lost values and hidden drift are unchanged. |
+| 73519 | A new table has the first name and generation of a predecessor that a rename had named so. The missing alignment was only half of it: DDL outside a rollout has none. | A common rollout outranks the name. A table with an evicted creation is not matched by name while an unmatched table has had that name. |
+| 75783 | The lineage of a renamed column was predicted as if later shards had already renamed their tables, which the script does afterwards. | It is predicted from the tables that have the name at that point of the script. |
+| 88286 | Separately added columns had equal ids, so the exemption above let a repair shift values by one column and discard the last. | No exemption if the repair both drops and adds a column with a name of the one that stays. |
+| 112336 | A shard dropped a table and created it with the statement that the others had used once. | Outside rollouts, creations are counted by name, not by statement. |
+
+Seeds 0 to 119,999 then pass, with 277,920 complete repairs of 325,288 (85.4%, from 85.6% in the first 40,000). The last two seeds were found in the 40,000 that no earlier fix had seen,
+so a further run may find one in 20,000: without a common rollout, equal ids and names are evidence, not proof.
