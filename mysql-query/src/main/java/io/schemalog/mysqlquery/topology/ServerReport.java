@@ -74,12 +74,13 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
   boolean hasSaved(String uuid, long number) {
     boolean keepsRelayLog = "1".equals(variables.get("keeps_relay_log"));
     return appliesEverything()
-        && channels.stream()
+        && (containsGtid(variables.getOrDefault("executed", ""), uuid, number)
+            || channels.stream()
             .flatMap(channel ->
                 Stream.of(
                     channel.getOrDefault("Executed_Gtid_Set", ""),
                     keepsRelayLog ? channel.getOrDefault("Retrieved_Gtid_Set", "") : ""))
-            .anyMatch(set -> containsGtid(set, uuid, number));
+            .anyMatch(set -> containsGtid(set, uuid, number)));
   }
 
   /** Searches the untagged intervals, which MySQL prints right after their UUID. */

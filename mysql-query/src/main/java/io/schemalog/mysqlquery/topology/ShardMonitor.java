@@ -34,9 +34,10 @@ public final class ShardMonitor {
    * A condition that enough replicas must report.
    *
    * @param number only a poll with a higher one counts
+   * @param isHopeless whether the reports so far end the wait
    */
   private record Confirmation(
-      Predicate<ServerReport> condition, long number, long startNanos, Listener listener) {}
+      Predicate<ServerReport> condition, Predicate<Confirmation> isHopeless, long number, long startNanos, Listener listener) {}
 
   /** Receives the outcome of a confirmation, in a later task. */
   public interface Listener {
@@ -132,7 +133,8 @@ public final class ShardMonitor {
    * failover stops one of those receivers first, so no successor had been promoted before.
    */
   public void confirmPrimary(String uuid, Listener listener) {
-    addConfirmation(report -> report.receivesFrom(uuid), listener);
+    addConfirmation(report -> report.receivesFrom(uuid),
+        confirmation -> probes.stream().noneMatch(probe -> mayConfirm(probe, uuid, confirmation.number)), listener);
   }
 
   /** Confirms that replicas have saved {@code gtid}, so that a failover keeps it. */
@@ -140,7 +142,8 @@ public final class ShardMonitor {
     String uuid = gtid.substring(0, gtid.indexOf(':'));
     long number = Long.parseLong(gtid.substring(uuid.length() + 1));
     addConfirmation(
-        report -> !report.getUuid().equals(uuid) && report.hasSaved(uuid, number), listener);
+        report -> !report.getUuid().equals(uuid) && report.hasSaved(uuid, number),
+        _ -> isLostInFailover(uuid, number), listener);
   }
 
   public void close() {
@@ -148,12 +151,27 @@ public final class ShardMonitor {
     probes = List.of();
   }
 
-  private void addConfirmation(Predicate<ServerReport> condition, Listener listener) {
+  /** Returns whether {@code probe} is a replica whose answer to a later poll is outstanding. */
+  private static boolean mayConfirm(ServerProbe probe, String uuid, long number) {
+    ServerReport report = findFreshReport(probe);
+    return report != null && !report.getUuid().equals(uuid) && probe.getReportNumber() < number;
+  }
+
+  private boolean isLostInFailover(String uuid, long number) {
+    Server successor = primary;
+    return successor != null
+        && !successor.uuid.equals(uuid)
+        && probes.stream()
+            .map(ServerProbe::findReport)
+            .noneMatch(report -> report != null && report.getUuid().equals(successor.uuid) && report.hasSaved(uuid, number));
+  }
+
+  private void addConfirmation(Predicate<ServerReport> condition, Predicate<Confirmation> isHopeless, Listener listener) {
     if (confirmationCount == 0) {
       loop.execute(() -> listener.onConfirmation(true));
       return;
     }
-    confirmations.add(new Confirmation(condition, ++eventCount, loop.nanoTime(), listener));
+    confirmations.add(new Confirmation(condition, isHopeless, ++eventCount, loop.nanoTime(), listener));
     pollReplicas();
   }
 
@@ -194,7 +212,7 @@ public final class ShardMonitor {
     long now = loop.nanoTime();
     for (Confirmation confirmation : waiting) {
       boolean isConfirmed = countConfirming(confirmation) >= confirmationCount;
-      if (isConfirmed || now - confirmation.startNanos > timeout.toNanos()) {
+      if (isConfirmed || confirmation.isHopeless.test(confirmation) || now - confirmation.startNanos > timeout.toNanos()) {
         outcomes.add(() -> confirmation.listener.onConfirmation(isConfirmed));
       } else {
         confirmations.add(confirmation);
