@@ -13,6 +13,7 @@ import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -146,7 +147,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       respond(new QueryResponse.Unavailable(getId(), monitor.describeServers()), false);
     } else {
       pool = executor.servers.getPool(primary.address());
-      pool.borrow(ConnectionSettings.decode(request.plan()), tableNames, this);
+      pool.borrow(ConnectionSettings.decode(request.plan()), tableNames, Pin.Purpose.of(StatementPayload.decode(request.parameters()).kind()), executor.loop.nanoTime(), this);
     }
   }
 
@@ -334,12 +335,10 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
   }
 
   private void respond(QueryResponse response, boolean keepsTransaction) {
-    if (pool != null) {
-      pool.finishStatement(tableNames);
-    }
     Transaction open = transaction;
     boolean isAnswered = response instanceof QueryResponse.LastChunk;
     if (open != null) {
+      open.connection.finishStatement();
       restoreHolder(open);
       if (!keepsTransaction
           || isAutocommit

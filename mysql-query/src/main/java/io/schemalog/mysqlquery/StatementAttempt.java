@@ -78,12 +78,7 @@ final class StatementAttempt implements TableGuard.Listener {
     this.statement = statement;
     this.onProgress = onProgress;
     this.onFinished = onFinished;
-    Pin.Purpose purpose =
-        switch (statement.kind()) {
-          case READ, DESCRIBE -> Pin.Purpose.READ;
-          case LOCKING_READ, WRITE -> Pin.Purpose.WRITE;
-          case PLACED_WRITE -> Pin.Purpose.PLACED_WRITE;
-        };
+    Pin.Purpose purpose = Pin.Purpose.of(statement.kind());
     this.guard =
         new TableGuard(connection, tables, versions, purpose, statement.kind().isWrite(), this);
   }

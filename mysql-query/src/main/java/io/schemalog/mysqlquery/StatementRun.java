@@ -15,6 +15,7 @@ import io.schemalog.mysqlquery.StatementAttempt.Outcome;
 import io.schemalog.mysqlquery.StatementAttempt.Overflowed;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -53,7 +54,9 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   /** The replicas that a replica read has not tried. After them it goes to the primary. */
   private final Queue<ShardMonitor.Server> replicas = new ArrayDeque<>();
 
+  private final long startNanos;
   private boolean isOnPrimary;
+  private boolean isPreempted;
   private @Nullable ServerPool pool;
   private @Nullable PooledConnection connection;
   private @Nullable Transaction transaction;
@@ -82,6 +85,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     this.statement = StatementPayload.decode(request.parameters());
     this.tableNames = request.tables().stream().map(PlannedTable::name).toList();
     this.onFinished = onFinished;
+    this.startNanos = executor.loop.nanoTime();
   }
 
   @Override
@@ -121,6 +125,11 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     } else if (connection != null && attempt != null && outcome == null) {
       attempt.cancel();
       resumeReply();
+      if (isAutocommit() && !hasSentChunk) {
+        // Sentinels may follow the statement, and wait for the same lock.
+        connection.kill(new IOException("the statement was cancelled"));
+        return;
+      }
       // The connection stays with this statement, so that the KILL cannot hit another.
       isKilling = true;
       connection.killQuery(() -> {
@@ -163,14 +172,21 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     onOutcome(new Failed(failure));
   }
 
+  @Override
+  public boolean tryPreempt() {
+    isPreempted = outcome == null && attempt != null && !isCancelled;
+    return isPreempted;
+  }
+
   private void tryNextServer() {
+    isPreempted = false;
     isOnPrimary = replicas.isEmpty();
     ShardMonitor.Server server = isOnPrimary ? monitor.findPrimary() : replicas.remove();
     if (server == null) {
       onFinished.accept(new QueryResponse.Unavailable(getId(), monitor.describeServers()), null);
     } else {
       pool = executor.servers.getPool(server.address());
-      pool.borrow(settings, tableNames, this);
+      pool.borrow(settings, tableNames, Pin.Purpose.of(statement.kind()), startNanos, this);
     }
   }
 
@@ -214,6 +230,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       return;
     }
     hasSentChunk |= isConfirmed;
+    // It has its locks, and a slow client must not keep others from its tables.
+    requireNonNull(connection).finishStatement();
     // After a cancellation the router only discards chunks, and may grant no more credit.
     if (!isConfirmed || (!router.sendChunk(getId(), reply.takeContent()) && !isCancelled)) {
       requireNonNull(connection).getChannel().setReading(false);
@@ -251,8 +269,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     Outcome result = isConfirmed ? outcome : new Failed(createConfirmationFailure());
     outcome = null;
     attempt = null;
-    if (pool != null) {
-      pool.finishStatement(tableNames);
+    if (connection != null) {
+      connection.finishStatement();
     }
     boolean beganHere = isAutocommit() || request.beginsTransaction();
     switch (result) {
@@ -320,7 +338,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
               ? new QueryResponse.Failed(getId(), error)
               : new QueryResponse.RolledBack(getId(), error),
           false);
-    } else if (isOnPrimary && !isCancelled) {
+    } else if (isOnPrimary && !isCancelled && !isPreempted) {
       respond(new QueryResponse.Unavailable(getId(), String.valueOf(cause.getMessage())), false);
     } else {
       retry();

@@ -108,6 +108,7 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
   }
 
   final ReplicaSet mysql;
+  volatile boolean grantsCredit = true;
   private final LocalCluster nodes;
   private final NettyEventLoop loop;
   private final AtomicLong ids = new AtomicLong();
@@ -233,7 +234,9 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
     Call call = calls.get(response.correlationId());
     if (response instanceof QueryResponse.Chunk chunk) {
       call.content.writeBytes(chunk.content());
-      source.send(new QueryRequest.Credit(call.id, chunk.content().length));
+      if (grantsCredit) {
+        source.send(new QueryRequest.Credit(call.id, chunk.content().length));
+      }
       return;
     }
     if (response instanceof QueryResponse.LastChunk last) {

@@ -194,7 +194,7 @@ final class MysqlExecutorTest {
   void manyLockedTablesLeaveConnectionsForOthers() throws Exception {
     PlannedTable free = fixture.createTable("unlocked", COLUMNS);
     List<PlannedTable> tables = new ArrayList<>();
-    for (int index = 0; index < 12; index++) {
+    for (int index = 0; index < 200; index++) {
       tables.add(fixture.createTable("locked" + index, COLUMNS));
     }
     List<Call> calls = new ArrayList<>();
@@ -204,13 +204,71 @@ final class MysqlExecutorTest {
               .map(table -> "orders." + table.name() + " WRITE")
               .collect(Collectors.joining(", ", "LOCK TABLES ", "")));
       for (PlannedTable table : tables) {
-        for (int count = 0; count < 16; count++) {
+        for (int count = 0; count < (calls.size() < 300 ? 16 : 2); count++) {
           calls.add(fixture.send(new Request("SELECT name FROM " + table.name(), table)));
         }
       }
       assertSucceeds(new Request("SELECT name FROM unlocked", free));
+      assertSucceeds(new Request("INSERT INTO unlocked VALUES (1, 'a')", free));
     }
     assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(0, 9004));
+  }
+
+  @Test
+  void writesThatWaitForARowLockLeaveTheirTableToReads() throws Exception {
+    PlannedTable table = fixture.createTable("hot", COLUMNS);
+    fixture.executeDirectly("INSERT INTO hot VALUES (1, '0')");
+    List<Call> calls;
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      session.execute("BEGIN");
+      session.execute("DELETE FROM orders.hot");
+      calls =
+          Stream.generate(() -> fixture.send(new Request("UPDATE hot SET name = name + 1", table)))
+              .limit(40)
+              .toList();
+      assertThat(fixture.execute(new Request("SELECT name FROM hot", table)).getValues())
+          .containsExactly("0");
+    }
+    assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(0, 9004));
+  }
+
+  @Test
+  void readOfALockedTableCanBeCancelled() throws Exception {
+    Request read = new Request("SELECT name FROM stock", fixture.createTable("stock", COLUMNS));
+    assertSucceeds(read);
+    try (MysqlSession session = new MysqlSession(fixture.mysql.getPrimary())) {
+      session.execute("LOCK TABLES orders.stock WRITE");
+      Call call = fixture.send(read);
+      String waiters = "FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+      waitUntil("SELECT COUNT(*) = 1 " + waiters);
+      fixture.sendMessage(new QueryRequest.Cancel(call.id()));
+      assertThat(call.await().getErrorNumber()).isEqualTo(1317);
+      waitUntil("SELECT COUNT(*) = 0 " + waiters);
+    }
+  }
+
+  @Test
+  void clientsThatDoNotReadStopMysqlAndLeaveTheirTableToOthers() throws Exception {
+    PlannedTable table = fixture.createTable("wide", COLUMNS);
+    fixture.executeDirectly("INSERT INTO wide VALUES (1, 'a')");
+    Request large =
+        new Request(
+            "WITH RECURSIVE n (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 1000)"
+                + " SELECT REPEAT(name, 1000000) FROM n JOIN wide",
+            table);
+    fixture.grantsCredit = false;
+    List<Call> calls = Stream.generate(() -> fixture.send(large)).limit(20).toList();
+    try {
+      waitUntil(
+          "SELECT COUNT(*) = 20 FROM information_schema.processlist WHERE state = 'Sending to client'");
+      assertThat(fixture.execute(new Request("SELECT name FROM wide", table)).getValues())
+          .containsExactly("a");
+      assertThat(calls).allSatisfy(call -> assertThat(call.content().size()).isLessThan(1 << 20));
+    } finally {
+      fixture.grantsCredit = true;
+      calls.forEach(call -> fixture.sendMessage(new QueryRequest.Cancel(call.id())));
+    }
+    assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isEqualTo(1317));
   }
 
   @Test

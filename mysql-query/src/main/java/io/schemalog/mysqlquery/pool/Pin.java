@@ -1,6 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
 import io.schemalog.catalog.Fingerprint;
+import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.util.List;
@@ -36,7 +37,15 @@ public record Pin(
     /** It takes the lock of a write, whose later upgrade would deadlock with waiting DDL. */
     WRITE,
     /** As {@link #WRITE}, and no trigger or cascade of the table escapes the placement. */
-    PLACED_WRITE
+    PLACED_WRITE;
+
+    public static Purpose of(StatementPayload.Kind kind) {
+      return switch (kind) {
+        case READ, DESCRIBE -> READ;
+        case LOCKING_READ, WRITE -> WRITE;
+        case PLACED_WRITE -> PLACED_WRITE;
+      };
+    }
   }
 
   Pin withVersion(Fingerprint resolved) {

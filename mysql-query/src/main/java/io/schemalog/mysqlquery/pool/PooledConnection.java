@@ -17,7 +17,6 @@ import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.text.TableText;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -40,6 +39,8 @@ public final class PooledConnection {
   }
 
   final ServerPool pool;
+  StatementQueue.@Nullable Ticket ticket;
+  long lastUseNanos;
   private final MysqlChannel channel;
   private final SequencedMap<Pin.Key, Pin> pins = new LinkedHashMap<>(16, 0.75f, true);
 
@@ -107,7 +108,21 @@ public final class PooledConnection {
 
   /** Interrupts the running statement from another connection, and then calls {@code onDone}. */
   public void killQuery(Runnable onDone) {
-    pool.killQuery(this, onDone);
+    pool.getKiller().killQuery(this, onDone);
+  }
+
+  /** Closes the connection with {@code cause}, and ends whatever it runs. */
+  public void kill(IOException cause) {
+    pool.getKiller().killConnection(this, cause);
+  }
+
+  /** Stops counting the borrower's statement against the limit of its tables. Idempotent. */
+  public void finishStatement() {
+    StatementQueue.Ticket finished = ticket;
+    if (finished != null) {
+      ticket = null;
+      pool.finishStatement(this, finished);
+    }
   }
 
   /** Changes the settings inside a transaction, after which no other client gets the connection. */
@@ -196,9 +211,8 @@ public final class PooledConnection {
     return isReusable && channel.isOpen();
   }
 
-  boolean hasPinned(String table) {
-    return Arrays.stream(Pin.Purpose.values())
-        .anyMatch(purpose -> pins.containsKey(new Pin.Key(table, purpose)));
+  boolean hasPinned(Pin.Key key) {
+    return pins.containsKey(key);
   }
 
   int getMaxStatementCount() {

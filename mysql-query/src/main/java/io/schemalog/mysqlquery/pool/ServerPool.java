@@ -9,6 +9,7 @@ import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.MysqlException;
+import io.schemalog.mysqlquery.pool.StatementQueue.Ticket;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.query.QueryRequest.CommitLease;
@@ -18,16 +19,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** One executor's connections to one MySQL server, for all accounts. Owned by the event loop. */
+/**
+ * One executor's connections to one MySQL server, for all accounts. Statements that wait for
+ * metadata locks cannot keep it full; see journal/blocked-tables.md. Owned by the event loop.
+ */
 public final class ServerPool {
   static final int MAX_CONNECTION_COUNT = 128;
 
@@ -47,15 +53,29 @@ public final class ServerPool {
 
   private static final Duration HEARTBEAT_INTERVAL = CommitLease.MYSQL_IDLE_TIMEOUT.dividedBy(5);
 
-  /** A statement that needs a connection. It gets one call of either method. */
+  /** A statement that has run for this long is looked at when connections are scarce. */
+  private static final Duration SUSPICION_DELAY = Duration.ofMillis(50);
+
+  /** Blocked tables take turns at their share of the connections, each turn costing logins. */
+  private static final Duration ROTATION_INTERVAL = Duration.ofSeconds(1);
+
+  private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(1);
+  private static final int MIN_CONNECTION_COUNT = 4;
+
+  /** A statement that needs a connection. It gets one call of the first two methods. */
   public interface Borrower {
     void onConnection(PooledConnection connection);
 
     void onFailure(Exception failure);
-  }
 
-  private record Waiter(
-      ConnectionSettings settings, List<String> tables, long deadlineNanos, Borrower borrower) {}
+    /**
+     * Returns whether the statement, which waits for a lock, will borrow again if its connection is
+     * closed now.
+     */
+    default boolean tryPreempt() {
+      return false;
+    }
+  }
 
   final SideEffectInspector sideEffects;
   private final Address address;
@@ -68,8 +88,19 @@ public final class ServerPool {
   /** The most recently used last. */
   private final List<PooledConnection> idleConnections = new ArrayList<>();
 
-  private final Set<Waiter> waiters = new LinkedHashSet<>();
-  private final Map<String, Integer> statementCountsByTable = new HashMap<>();
+  private final ThreadKiller killer = new ThreadKiller(this);
+  private final Map<StatementQueue.Key, StatementQueue> queues = new HashMap<>();
+
+  /** The queues with waiters, in the order of their turns. */
+  private final SequencedSet<StatementQueue> waitingQueues = new LinkedHashSet<>();
+
+  private final SequencedSet<StatementQueue> blockedWaitingQueues = new LinkedHashSet<>();
+
+  /** The running statements of blocked queues. */
+  private int blockedCount;
+
+  private boolean isInspecting;
+  private long rotationNanos;
   private int openingCount;
   private int statementCount;
   private int maxStatementCount = Integer.MAX_VALUE;
@@ -94,56 +125,63 @@ public final class ServerPool {
     this.timeout = timeout;
     this.nextOpeningNanos = loop.nanoTime();
     this.heartbeatNanos = nextOpeningNanos;
+    this.rotationNanos = nextOpeningNanos;
   }
 
   /**
    * Lends {@code borrower} a connection for a statement on {@code tables}, possibly at once. That
-   * statement counts against each table's limit until {@link #finishStatement}.
+   * statement counts against their limit until {@link PooledConnection#finishStatement}.
+   *
+   * @param startNanos when the statement has arrived
    */
-  public void borrow(ConnectionSettings settings, List<String> tables, Borrower borrower) {
-    Waiter waiter = new Waiter(settings, tables, loop.nanoTime() + timeout.toNanos(), borrower);
-    PooledConnection connection = isDispatchScheduled ? null : takeIdleConnection(waiter);
+  public void borrow(
+      ConnectionSettings settings,
+      List<String> tables,
+      Pin.Purpose purpose,
+      long startNanos,
+      Borrower borrower) {
+    StatementQueue queue =
+        queues.computeIfAbsent(new StatementQueue.Key(settings, tables, purpose), StatementQueue::new);
+    Ticket ticket = new Ticket(queue, startNanos, borrower);
+    PooledConnection connection =
+        isDispatchScheduled || !queue.waiters.isEmpty() || !mayRun(queue) ? null : takeIdleConnection(queue);
     if (connection == null) {
-      waiters.add(waiter);
+      queue.waiters.add(ticket);
+      updateQueue(queue);
       scheduleDispatch();
     } else {
+      startStatement(connection, ticket);
       borrower.onConnection(connection);
     }
   }
 
   /** Returns whether {@code borrower} was waiting, in which case it gets no call. */
   public boolean cancelBorrowing(Borrower borrower) {
-    return waiters.removeIf(waiter -> waiter.borrower.equals(borrower));
+    return !removeWaiters(ticket -> ticket.borrower().equals(borrower)).isEmpty();
   }
 
-  public void finishStatement(List<String> tables) {
-    for (String table : tables) {
-      statementCountsByTable.compute(
-          table, (_, count) -> count == null || count == 1 ? null : count - 1);
-    }
-    scheduleDispatch();
-  }
-
-  /** Sends heartbeats, and ends the waits that are overdue. Called periodically. */
+  /** Sends heartbeats, enforces timeouts, and preempts blocked statements. Called periodically. */
   public void refresh() {
     long now = loop.nanoTime();
     if (now - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       heartbeatNanos = now;
       connections.forEach(connection -> connection.getChannel().sendHeartbeat());
     }
-    List<Waiter> expired =
-        waiters.stream().filter(waiter -> now - waiter.deadlineNanos > 0).toList();
-    for (Waiter waiter : expired) {
-      failWaiter(
-          waiter,
-          new SqlException(
-              SqlError.OVERLOADED,
-              hasFullTable(waiter)
-                  ? "Other statements on %s were running or waiting for a lock on %s for %s; retry"
-                      .formatted(waiter.tables, address, timeout)
-                  : "All %d connections to %s were busy for %s; retry"
-                      .formatted(connections.size(), address, timeout)));
+    if (idleConnections.size() > MIN_CONNECTION_COUNT
+        && now - idleConnections.getFirst().lastUseNanos > MAX_IDLE_TIME.toNanos()) {
+      closeIdleConnection();
     }
+    for (Ticket ticket : removeWaiters(waiter -> now - waiter.startNanos() > timeout.toNanos())) {
+      String reason =
+          mayRun(ticket.queue())
+              ? "All %d connections to %s were busy".formatted(connections.size(), address)
+              : "Other statements on %s were running or waiting for a lock on %s"
+                  .formatted(ticket.queue().key.tables(), address);
+      ticket
+          .borrower()
+          .onFailure(new SqlException(SqlError.OVERLOADED, reason + " for " + timeout + "; retry"));
+    }
+    preemptBlockedStatements(now);
     scheduleDispatch();
   }
 
@@ -151,7 +189,7 @@ public final class ServerPool {
   public void disconnect(IOException cause) {
     sideEffects.disconnect(cause);
     connections.forEach(connection -> connection.getChannel().close(cause));
-    List.copyOf(waiters).forEach(waiter -> failWaiter(waiter, cause));
+    removeWaiters(_ -> true).forEach(ticket -> ticket.borrower().onFailure(cause));
   }
 
   public void close() {
@@ -170,6 +208,25 @@ public final class ServerPool {
     }
   }
 
+  void finishStatement(PooledConnection connection, Ticket ticket) {
+    StatementQueue queue = ticket.queue();
+    boolean isBlocked = queue.isBlocked && !connection.getChannel().isOpen();
+    setBlocked(queue, false);
+    queue.runningCount--;
+    setBlocked(queue, isBlocked);
+    if (isBlocked) {
+      // A preempted statement borrows again in this task, and must find its queue.
+      loop.execute(() -> updateQueue(queue));
+    } else {
+      updateQueue(queue);
+    }
+    scheduleDispatch();
+  }
+
+  ThreadKiller getKiller() {
+    return killer;
+  }
+
   void addStatementCount(int difference) {
     statementCount += difference;
   }
@@ -178,45 +235,8 @@ public final class ServerPool {
     return statementCount >= maxStatementCount;
   }
 
-  /** If no other connection can be opened, closing the victim at least frees the executor. */
-  void killQuery(PooledConnection victim, Runnable onDone) {
-    MysqlChannel target = victim.getChannel();
-    Consumer<IOException> abandon =
-        failure -> {
-          target.close(failure);
-          onDone.run();
-        };
-    connect(
-        victim.getSettings(),
-        channel -> {
-          // After a restart or a change of address, the id is that of another client.
-          channel.sendQuery(
-              "SELECT @@server_uuid AS uuid",
-              reply -> {
-                boolean isSameServer =
-                    reply.findFailure() == null
-                        && victim.getServerUuid().equals(reply.decodeRows().getFirst().get("uuid"));
-                channel.sendQuery(
-                    isSameServer && target.isOpen()
-                        ? "KILL QUERY " + target.getConnectionId()
-                        : "DO 0",
-                    killed -> {
-                      channel.quit();
-                      if (isSameServer && killed.findFailure() == null) {
-                        onDone.run();
-                      } else {
-                        abandon.accept(new IOException("KILL QUERY failed on " + address));
-                      }
-                    });
-                channel.flush();
-              });
-          channel.flush();
-        },
-        abandon);
-  }
-
   private void scheduleDispatch() {
-    if (!isDispatchScheduled && !waiters.isEmpty()) {
+    if (!isDispatchScheduled && !(waitingQueues.isEmpty() && blockedWaitingQueues.isEmpty())) {
       isDispatchScheduled = true;
       loop.execute(this::dispatchWaiters);
     }
@@ -224,58 +244,168 @@ public final class ServerPool {
 
   private void dispatchWaiters() {
     List<Runnable> grants = new ArrayList<>();
+    List<StatementQueue> servedQueues = new ArrayList<>();
     int unservedCount = 0;
-    for (Iterator<Waiter> iterator = waiters.iterator(); iterator.hasNext(); ) {
-      Waiter waiter = iterator.next();
-      PooledConnection connection = takeIdleConnection(waiter);
-      if (connection != null) {
-        iterator.remove();
-        grants.add(() -> waiter.borrower.onConnection(connection));
-      } else if (!hasFullTable(waiter)) {
-        if (++unservedCount > openingCount
-            && !tryOpenConnection(waiter.settings)
-            && idleConnections.isEmpty()) {
+    for (SequencedSet<StatementQueue> candidates : List.of(waitingQueues, blockedWaitingQueues)) {
+      for (StatementQueue queue : candidates) {
+        int formerGrantCount = grants.size();
+        PooledConnection idle;
+        while (!queue.waiters.isEmpty() && mayRun(queue) && (idle = takeIdleConnection(queue)) != null) {
+          PooledConnection connection = idle;
+          Ticket ticket = queue.waiters.remove();
+          startStatement(connection, ticket);
+          grants.add(() -> ticket.borrower().onConnection(connection));
+        }
+        if (grants.size() > formerGrantCount) {
+          servedQueues.add(queue);
+        }
+        if (queue.isBlocked && !hasRoomForBlocked()) {
+          break;
+        }
+        unservedCount += mayRun(queue) ? Math.min(queue.waiters.size(), getLimit(queue) - queue.runningCount) : 0;
+        while (unservedCount > openingCount && mayRun(queue) && tryOpenConnection(queue.key.settings())) {
+          // Each call begins a login.
+        }
+        if (unservedCount > openingCount && idleConnections.isEmpty()) {
           break;
         }
       }
+    }
+    for (StatementQueue queue : servedQueues) {
+      getWaitingQueues(queue).remove(queue);
+      updateQueue(queue);
     }
     isDispatchScheduled = false;
     grants.forEach(Runnable::run);
   }
 
-  private boolean hasFullTable(Waiter waiter) {
-    int freeCount = MAX_CONNECTION_COUNT - connections.size() + idleConnections.size();
-    int limit = Math.clamp(freeCount / TABLE_SHARE_DIVISOR, 1, MAX_STATEMENTS_PER_TABLE);
-    for (String table : waiter.tables) {
-      if (statementCountsByTable.getOrDefault(table, 0) >= limit) {
-        return true;
+  private void startStatement(PooledConnection connection, Ticket ticket) {
+    connection.ticket = ticket;
+    connection.lastUseNanos = loop.nanoTime();
+    ticket.queue().runningCount++;
+    blockedCount += ticket.queue().isBlocked ? 1 : 0;
+  }
+
+  private SequencedSet<StatementQueue> getWaitingQueues(StatementQueue queue) {
+    return queue.isBlocked ? blockedWaitingQueues : waitingQueues;
+  }
+
+  /** Lists {@code queue} as waiting, or forgets it, after a change of its statements. */
+  private void updateQueue(StatementQueue queue) {
+    if (!queue.waiters.isEmpty()) {
+      getWaitingQueues(queue).add(queue);
+      return;
+    }
+    getWaitingQueues(queue).remove(queue);
+    if (queue.runningCount == 0) {
+      queues.remove(queue.key, queue);
+    }
+  }
+
+  private void setBlocked(StatementQueue queue, boolean isBlocked) {
+    if (queue.isBlocked != isBlocked) {
+      boolean isWaiting = getWaitingQueues(queue).remove(queue);
+      queue.isBlocked = isBlocked;
+      blockedCount += isBlocked ? queue.runningCount : -queue.runningCount;
+      if (isWaiting) {
+        getWaitingQueues(queue).add(queue);
       }
     }
-    return false;
+  }
+
+  private List<Ticket> removeWaiters(Predicate<Ticket> filter) {
+    List<Ticket> removed = new ArrayList<>();
+    for (SequencedSet<StatementQueue> candidates : List.of(waitingQueues, blockedWaitingQueues)) {
+      for (StatementQueue queue : List.copyOf(candidates)) {
+        queue.waiters.removeIf(ticket -> filter.test(ticket) && removed.add(ticket));
+        updateQueue(queue);
+      }
+    }
+    return removed;
+  }
+
+  private int countFreeConnections() {
+    return MAX_CONNECTION_COUNT - connections.size() + idleConnections.size();
+  }
+
+  private int getLimit(StatementQueue queue) {
+    if (queue.isBlocked) {
+      return hasRoomForBlocked() ? 1 : 0;
+    }
+    return queue.pinKey == null
+        ? MAX_CONNECTION_COUNT
+        : Math.clamp(countFreeConnections() / TABLE_SHARE_DIVISOR, 1, MAX_STATEMENTS_PER_TABLE);
+  }
+
+  private boolean mayRun(StatementQueue queue) {
+    return queue.runningCount < getLimit(queue);
+  }
+
+  private boolean hasRoomForBlocked() {
+    return blockedCount < MAX_CONNECTION_COUNT / 4;
+  }
+
+  /** Takes back the connections of statements that wait for a lock, once others may need them. */
+  private void preemptBlockedStatements(long now) {
+    boolean rotates =
+        !hasRoomForBlocked()
+            && !blockedWaitingQueues.isEmpty()
+            && now - rotationNanos > ROTATION_INTERVAL.toNanos();
+    boolean isScarce =
+        countFreeConnections() < MAX_CONNECTION_COUNT / 4 || now - nextOpeningNanos < 0;
+    if (isInspecting || !(rotates || isScarce)) {
+      return;
+    }
+    rotationNanos = rotates ? now : rotationNanos;
+    Map<PooledConnection, Ticket> suspects = new HashMap<>();
+    for (PooledConnection connection : connections) {
+      Ticket ticket = connection.ticket;
+      if (ticket != null
+          && now - connection.lastUseNanos > SUSPICION_DELAY.toNanos()
+          && (rotates || !ticket.queue().isBlocked)) {
+        suspects.put(connection, ticket);
+      }
+    }
+    suspects.keySet().stream()
+        .collect(Collectors.groupingBy(connection -> connection.getSettings().account()))
+        .values()
+        .forEach(group -> {
+          isInspecting = true;
+          killer.killLockWaiters(
+              group, victim -> tryPreempt(victim, suspects.get(victim)), () -> isInspecting = false);
+        });
+  }
+
+  private boolean tryPreempt(PooledConnection victim, @Nullable Ticket suspect) {
+    Ticket ticket = victim.ticket;
+    if (ticket == null || !ticket.equals(suspect) || !ticket.borrower().tryPreempt()) {
+      return false;
+    }
+    setBlocked(ticket.queue(), true);
+    victim.getChannel().close(new IOException("the statement has waited for a lock"));
+    return true;
   }
 
   /** Prefers a connection that has pinned the first table, and then the most recently used. */
-  private @Nullable PooledConnection takeIdleConnection(Waiter waiter) {
-    if (hasFullTable(waiter)) {
-      return null;
-    }
+  private @Nullable PooledConnection takeIdleConnection(StatementQueue queue) {
     int bestIndex = -1;
     for (int index = idleConnections.size() - 1; index >= 0; index--) {
       PooledConnection connection = idleConnections.get(index);
-      if (connection.isReusable() && connection.getSettings().equals(waiter.settings)) {
-        boolean isPinned =
-            waiter.tables.isEmpty() || connection.hasPinned(waiter.tables.getFirst());
+      if (connection.isReusable() && connection.getSettings().equals(queue.key.settings())) {
+        boolean isPinned = queue.pinKey == null || connection.hasPinned(queue.pinKey);
         bestIndex = isPinned || bestIndex < 0 ? index : bestIndex;
         if (isPinned) {
           break;
         }
       }
     }
-    if (bestIndex < 0) {
-      return null;
-    }
-    waiter.tables.forEach(table -> statementCountsByTable.merge(table, 1, Integer::sum));
-    return idleConnections.remove(bestIndex);
+    return bestIndex < 0 ? null : idleConnections.remove(bestIndex);
+  }
+
+  private void closeIdleConnection() {
+    PooledConnection oldest = idleConnections.removeFirst();
+    connections.remove(oldest);
+    oldest.getChannel().quit();
   }
 
   private boolean tryOpenConnection(ConnectionSettings settings) {
@@ -288,9 +418,7 @@ public final class ServerPool {
         return false;
       }
       // It has other settings.
-      PooledConnection replaced = idleConnections.removeFirst();
-      connections.remove(replaced);
-      replaced.getChannel().quit();
+      closeIdleConnection();
     }
     openingCount++;
     connect(
@@ -298,7 +426,7 @@ public final class ServerPool {
     return true;
   }
 
-  private void connect(
+  void connect(
       ConnectionSettings settings, Consumer<MysqlChannel> onOpen, Consumer<IOException> onFailure) {
     int capabilities =
         Capability.SESSION_TRACK
@@ -345,6 +473,7 @@ public final class ServerPool {
     openingCount--;
     maxStatementCount = connection.getMaxStatementCount() / STATEMENT_SHARE_DIVISOR;
     connections.add(connection);
+    connection.lastUseNanos = loop.nanoTime();
     connection
         .getChannel()
         .setCloseListener(() -> {
@@ -363,17 +492,9 @@ public final class ServerPool {
         && error.getNumber() == MysqlException.TOO_MANY_CONNECTIONS) {
       nextOpeningNanos = loop.nanoTime() + FULL_SERVER_DELAY.toNanos();
     } else {
-      waiters.stream()
-          .filter(waiter -> waiter.settings.equals(settings))
-          .toList()
-          .forEach(waiter -> failWaiter(waiter, failure));
+      removeWaiters(ticket -> ticket.queue().key.settings().equals(settings))
+          .forEach(ticket -> ticket.borrower().onFailure(failure));
     }
     scheduleDispatch();
-  }
-
-  private void failWaiter(Waiter waiter, Exception failure) {
-    if (waiters.remove(waiter)) {
-      waiter.borrower.onFailure(failure);
-    }
   }
 }
