@@ -15,12 +15,13 @@ statement that takes 47 µs (read) or 188 µs (write without fsync).
 | None | 826,430 | | | |
 | A sentinel that cannot be prepared again | 0 | +15 | +64 | Chosen |
 | GTID set of the reply, and a binary log tail | 0 | +0 | +129 | Needs a tail on every server, and misses unlogged DDL |
-| `SHOW CREATE TABLE` in the statement's transaction | 0 | +100 | +217 | Needs only metadata locks; the fallback, not built |
+| `SHOW CREATE TABLE` in the statement's transaction | 0 | +100 | +217 | Needs only metadata locks; the fallback |
 | Result metadata | | | | Equal after a swap of names, and writes have none |
 | A lease on the metadata lock | | | | DDL finished 8 ms after the lease's connection ended |
 
 The sentinel is `SELECT 1 FROM "t" WHERE 1 = NOT 1`, prepared under `ANSI_QUOTES,HIGH_NOT_PRECEDENCE`. After DDL, MySQL parses it again under the
-session's mode, and fails with 1064. No manual promises that, so each new connection tests it, and is refused if the test fails.
+session's mode, and fails with 1064. No manual promises that, so each new connection tests it. If the test fails,
+every statement runs in a transaction, and pins its tables afresh after it has taken their metadata locks. `GuardRaceTest` races that form too.
 
 ## The executor
 

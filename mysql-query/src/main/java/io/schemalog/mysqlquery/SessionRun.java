@@ -147,7 +147,12 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       respond(new QueryResponse.Unavailable(getId(), monitor.describeServers()), false);
     } else {
       pool = executor.servers.getPool(primary.address());
-      pool.borrow(ConnectionSettings.decode(request.plan()), tableNames, Pin.Purpose.of(StatementPayload.decode(request.parameters()).kind()), executor.loop.nanoTime(), this);
+      pool.borrow(
+          ConnectionSettings.decode(request.plan()),
+          tableNames,
+          Pin.Purpose.of(StatementPayload.decode(request.parameters()).kind()),
+          executor.loop.nanoTime(),
+          this);
     }
   }
 

@@ -89,6 +89,9 @@ final class StatementAttempt implements TableGuard.Listener {
     } else if (transaction == null) {
       guard.pinTables(this::prepareIfNeeded);
     } else {
+      if (!connection.hasWorkingSentinels()) {
+        guard.tables().forEach(table -> connection.discardPin(guard.getKey(table)));
+      }
       guard.pinTables(() -> {
         guard.sendSentinels(() -> {
           for (PlannedTable table : guard.tables()) {

@@ -2,6 +2,7 @@ package io.schemalog.mysqlquery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -24,6 +25,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -40,6 +42,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class StatementRun implements RequestRun, ServerPool.Borrower {
   private static final int CHUNK_BYTES = 32 << 10;
+
+  /** After a cancellation the router may grant no more credit for the rows that MySQL has sent. */
+  private static final Duration CANCELLED_STREAM_TIMEOUT = Duration.ofSeconds(2);
 
   private final MysqlExecutor executor;
   private final ShardMonitor monitor;
@@ -130,6 +135,9 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
         connection.kill(new IOException("the statement was cancelled"));
         return;
       }
+      if (hasSentChunk) {
+        executor.loop.schedule(CANCELLED_STREAM_TIMEOUT, this::closeIfStreaming);
+      }
       // The connection stays with this statement, so that the KILL cannot hit another.
       isKilling = true;
       connection.killQuery(() -> {
@@ -158,6 +166,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     startConfirmation(borrowed);
     if (!isAutocommit()
         || statement.kind().isWrite()
+        || !borrowed.hasWorkingSentinels()
         || (!tableNames.isEmpty() && executor.expectsLargeResult(tableNames))) {
       transaction = new Transaction(borrowed, isOnPrimary);
       borrowed.getChannel().sendRequiredQuery("BEGIN");
@@ -176,6 +185,12 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   public boolean tryPreempt() {
     isPreempted = outcome == null && attempt != null && !isCancelled;
     return isPreempted;
+  }
+
+  private void closeIfStreaming() {
+    if (connection != null && attempt != null && outcome == null) {
+      connection.getChannel().close(new IOException("the cancelled result was not read"));
+    }
   }
 
   private void tryNextServer() {
@@ -214,7 +229,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
         new StatementAttempt(
             requireNonNull(connection),
             transaction,
-            request.tables(),
+            FaultHooks.INSTANCE.skipsQueryGuard() ? List.of() : request.tables(),
             executor.versions,
             statement,
             this::forwardRows,
@@ -232,8 +247,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     hasSentChunk |= isConfirmed;
     // It has its locks, and a slow client must not keep others from its tables.
     requireNonNull(connection).finishStatement();
-    // After a cancellation the router only discards chunks, and may grant no more credit.
-    if (!isConfirmed || (!router.sendChunk(getId(), reply.takeContent()) && !isCancelled)) {
+    if (!isConfirmed || !router.sendChunk(getId(), reply.takeContent())) {
       requireNonNull(connection).getChannel().setReading(false);
     }
   }

@@ -6,6 +6,7 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.routing.ExecutorFixture.Request;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.PlannedTable;
@@ -29,6 +30,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Statements with random plans race with direct DDL that swaps two column names or two tables. Each
@@ -48,6 +51,7 @@ final class GuardRaceTest {
   private final AtomicLong acceptedCount = new AtomicLong();
   private final Semaphore acceptances = new Semaphore(0);
   private volatile boolean isFinished;
+  private ConnectionSettings settings = ExecutorFixture.SETTINGS;
 
   /** One of the four structures that the name {@code live} can have. */
   private record Plan(int table, boolean isSwapped) {
@@ -80,16 +84,27 @@ final class GuardRaceTest {
     fixture.close();
   }
 
-  @Test
-  void noStatementRunsOnAnotherStructure() throws Exception {
-    runRace(SWAP_COUNT, true);
+  /** Under the sentinels' own {@code sql_mode} they cannot fail, as on a server without them. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noStatementRunsOnAnotherStructure(boolean hasWorkingSentinels) throws Exception {
+    if (!hasWorkingSentinels) {
+      settings =
+          new ConnectionSettings(
+              "shop",
+              false,
+              List.of("sql_mode = 'ANSI_QUOTES,HIGH_NOT_PRECEDENCE'"),
+              Set.of("ANSI_QUOTES", "HIGH_NOT_PRECEDENCE"));
+    }
+    int swapCount = hasWorkingSentinels ? SWAP_COUNT : SWAP_COUNT / 4;
+    runRace(swapCount, true);
     List<String> wrongRows = new ArrayList<>();
     Set<String> storedIds = readRows(wrongRows);
-    System.out.printf("%d swaps, %s accepted statements%n", SWAP_COUNT, acceptedCount);
+    System.out.printf("%d swaps, %s accepted statements%n", swapCount, acceptedCount);
     assertThat(wrongReadCount).hasValue(0);
     assertThat(wrongRows).isEmpty();
     storedIds.removeAll(uncertainIds);
-    assertThat(storedIds).isEqualTo(acknowledgedIds).hasSizeGreaterThan(SWAP_COUNT / 10);
+    assertThat(storedIds).isEqualTo(acknowledgedIds).hasSizeGreaterThan(swapCount / 10);
   }
 
   @Test
@@ -142,9 +157,9 @@ final class GuardRaceTest {
       Plan plan = new Plan(random.nextInt(2), random.nextBoolean());
       PlannedTable[] tables =
           isGuarded ? new PlannedTable[] {plan.getVersion()} : new PlannedTable[0];
-      Request read = new Request("SELECT a FROM live WHERE id = 0", tables);
+      Request read = new Request("SELECT a FROM live WHERE id = 0", tables).withSettings(settings);
       long id = fixture.createId();
-      Request write = new Request(plan.formatInsert("live", id), tables);
+      Request write = new Request(plan.formatInsert("live", id), tables).withSettings(settings);
       if (random.nextBoolean()) {
         read.asPrepared();
         write.asPrepared();

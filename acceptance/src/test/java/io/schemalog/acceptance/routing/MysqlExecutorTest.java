@@ -108,9 +108,6 @@ final class MysqlExecutorTest {
     assertFails(new Request(insert.formatted(3), table), 1406);
     assertFails(new Request("SELECT 1").withSettings(setMode("NO_SUCH_MODE")), 1231);
     assertFails(new Request("SELECT 1").withSettings(setMode("ANSI")), 1235);
-    assertFails(
-        new Request("SELECT 1").withSettings(setMode("HIGH_NOT_PRECEDENCE", "HIGH_NOT_PRECEDENCE")),
-        1235);
   }
 
   @Test
@@ -268,7 +265,8 @@ final class MysqlExecutorTest {
       fixture.grantsCredit = true;
       calls.forEach(call -> fixture.sendMessage(new QueryRequest.Cancel(call.id())));
     }
-    assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isEqualTo(1317));
+    assertThat(calls)
+        .allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(1317, 9002));
   }
 
   @Test

@@ -59,7 +59,7 @@ final class RoutedFailoverTest {
     try (Load load = new Load()) {
       for (int round = 0; round < ROUND_COUNT; round++) {
         load.waitForProgress();
-        switchPrimary();
+        shard.switchOver();
         load.waitForProgress();
       }
       assertThat(load.errors).isEmpty();
@@ -88,9 +88,8 @@ final class RoutedFailoverTest {
       for (int round = 0; round < ROUND_COUNT; round++) {
         load.waitForProgress();
         LocalMysql former = shard.getPrimary();
-        LocalMysql other = shard.promoteMostAdvanced();
+        shard.promoteMostAdvancedReplica();
         load.advanceEpoch();
-        other.replicateFrom(shard.getPrimary());
         load.waitForProgress();
         shard.rejoin(former);
         shard.waitForReplicas();
@@ -119,7 +118,7 @@ final class RoutedFailoverTest {
     try (Connection connection = fleet.connect("orders")) {
       execute(connection, "BEGIN");
       execute(connection, "INSERT INTO entry VALUES (2, 1)");
-      switchPrimary();
+      shard.switchOver();
       assertThatThrownBy(() -> execute(connection, "INSERT INTO entry VALUES (2, 2)"))
           .extracting("errorCode")
           .isIn(9002, 1213);
@@ -142,14 +141,6 @@ final class RoutedFailoverTest {
       }
       assertThat(load.errors).isSubsetOf("write 9005");
     }
-  }
-
-  private static void switchPrimary() throws SQLException {
-    LocalMysql former = shard.getPrimary();
-    former.execute("SET PERSIST super_read_only = ON");
-    shard.waitForReplicas();
-    shard.promoteMostAdvanced().replicateFrom(shard.getPrimary());
-    former.replicateFrom(shard.getPrimary());
   }
 
   private static void execute(Connection connection, String sql) throws SQLException {
@@ -191,8 +182,8 @@ final class RoutedFailoverTest {
 
     void waitForProgress() {
       long startNanos = System.nanoTime();
-      long expectedReadCount = readCount.get() + 5 * CLIENT_COUNT;
-      long expectedWriteCount = acknowledgedIds.size() + 5 * CLIENT_COUNT;
+      long expectedReadCount = readCount.get() + 5L * CLIENT_COUNT;
+      long expectedWriteCount = acknowledgedIds.size() + 5L * CLIENT_COUNT;
       Deadline deadline = Deadline.after(Duration.ofMinutes(2));
       while ((readCount.get() < expectedReadCount || acknowledgedIds.size() < expectedWriteCount)
           && clients.stream().noneMatch(Future::isDone)) {

@@ -42,6 +42,7 @@ public final class PooledConnection {
   StatementQueue.@Nullable Ticket ticket;
   long lastUseNanos;
   private final MysqlChannel channel;
+  private final boolean hasPassedSelfTest;
   private final SequencedMap<Pin.Key, Pin> pins = new LinkedHashMap<>(16, 0.75f, true);
 
   /** By the statement's bytes, each as one character. */
@@ -59,7 +60,9 @@ public final class PooledConnection {
       ServerPool pool,
       MysqlChannel channel,
       ConnectionSettings settings,
-      SessionSetup.Facts facts) {
+      SessionSetup.Facts facts,
+      boolean hasPassedSelfTest) {
+    this.hasPassedSelfTest = hasPassedSelfTest;
     this.pool = pool;
     this.channel = channel;
     this.settings = settings;
@@ -76,6 +79,14 @@ public final class PooledConnection {
 
   public ConnectionSettings getSettings() {
     return settings;
+  }
+
+  /**
+   * Returns whether DDL makes a sentinel fail. If not, a pin takes its tables' metadata locks
+   * before it reads the definition, and holds only until its transaction releases them.
+   */
+  public boolean hasWorkingSentinels() {
+    return hasPassedSelfTest && !facts.parsesSentinels();
   }
 
   /** Returns the connection to its pool. A transaction must have been ended, or its end sent. */
@@ -240,6 +251,8 @@ public final class PooledConnection {
     Reply preparation =
         channel.sendQuery(
             Pin.formatPreparation(name, key.table(), reachedTables, locksForWrite), _ -> {});
+    Reply locking =
+        hasWorkingSentinels() ? preparation : channel.sendQuery("EXECUTE " + name, _ -> {});
     channel.sendRequiredQuery("SET sql_mode = ''");
     Reply shown =
         channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
@@ -263,7 +276,13 @@ public final class PooledConnection {
                     "the account needs SELECT on %s, which its triggers or cascades use"
                         .formatted(reachedTables)));
           } else {
-            finishPin(key, reachedTables, name, preparation, shown, listener);
+            finishPin(
+                key,
+                reachedTables,
+                name,
+                preparation,
+                locking.findFailure() == null ? shown : locking,
+                listener);
           }
         });
     channel.flush();

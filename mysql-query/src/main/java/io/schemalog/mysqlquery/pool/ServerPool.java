@@ -9,6 +9,7 @@ import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.MysqlException;
+import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.StatementQueue.Ticket;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
@@ -24,10 +25,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.function.Predicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,10 +142,13 @@ public final class ServerPool {
       long startNanos,
       Borrower borrower) {
     StatementQueue queue =
-        queues.computeIfAbsent(new StatementQueue.Key(settings, tables, purpose), StatementQueue::new);
+        queues.computeIfAbsent(
+            new StatementQueue.Key(settings, tables, purpose), StatementQueue::new);
     Ticket ticket = new Ticket(queue, startNanos, borrower);
     PooledConnection connection =
-        isDispatchScheduled || !queue.waiters.isEmpty() || !mayRun(queue) ? null : takeIdleConnection(queue);
+        isDispatchScheduled || !queue.waiters.isEmpty() || !mayRun(queue)
+            ? null
+            : takeIdleConnection(queue);
     if (connection == null) {
       queue.waiters.add(ticket);
       updateQueue(queue);
@@ -250,7 +254,9 @@ public final class ServerPool {
       for (StatementQueue queue : candidates) {
         int formerGrantCount = grants.size();
         PooledConnection idle;
-        while (!queue.waiters.isEmpty() && mayRun(queue) && (idle = takeIdleConnection(queue)) != null) {
+        while (!queue.waiters.isEmpty()
+            && mayRun(queue)
+            && (idle = takeIdleConnection(queue)) != null) {
           PooledConnection connection = idle;
           Ticket ticket = queue.waiters.remove();
           startStatement(connection, ticket);
@@ -262,8 +268,13 @@ public final class ServerPool {
         if (queue.isBlocked && !hasRoomForBlocked()) {
           break;
         }
-        unservedCount += mayRun(queue) ? Math.min(queue.waiters.size(), getLimit(queue) - queue.runningCount) : 0;
-        while (unservedCount > openingCount && mayRun(queue) && tryOpenConnection(queue.key.settings())) {
+        unservedCount +=
+            mayRun(queue)
+                ? Math.min(queue.waiters.size(), getLimit(queue) - queue.runningCount)
+                : 0;
+        while (unservedCount > openingCount
+            && mayRun(queue)
+            && tryOpenConnection(queue.key.settings())) {
           // Each call begins a login.
         }
         if (unservedCount > openingCount && idleConnections.isEmpty()) {
@@ -372,7 +383,9 @@ public final class ServerPool {
         .forEach(group -> {
           isInspecting = true;
           killer.killLockWaiters(
-              group, victim -> tryPreempt(victim, suspects.get(victim)), () -> isInspecting = false);
+              group,
+              victim -> tryPreempt(victim, suspects.get(victim)),
+              () -> isInspecting = false);
         });
   }
 
@@ -448,20 +461,25 @@ public final class ServerPool {
   }
 
   private void setUp(MysqlChannel channel, ConnectionSettings settings) {
-    List<Exception> failures = new ArrayList<>();
     Consumer<Exception> abandon =
         failure -> {
           channel.quit();
-          failOpening(settings, failures.isEmpty() ? failure : failures.getFirst());
+          failOpening(settings, failure);
         };
-    SessionSetup.sendInitialSettings(channel, failures::add);
+    Reply selfTest = SessionSetup.sendInitialSettings(channel);
     SessionSetup.applySettings(
         channel,
         settings.assignments(),
         settings.syntaxModes(),
         facts -> {
-          if (failures.isEmpty() && !isClosed) {
-            addConnection(new PooledConnection(this, channel, settings, facts));
+          if (!isClosed) {
+            addConnection(
+                new PooledConnection(
+                    this,
+                    channel,
+                    settings,
+                    facts,
+                    selfTest.hasError(MysqlException.SYNTAX_ERROR)));
           } else {
             abandon.accept(new IOException(address + " is no longer used"));
           }

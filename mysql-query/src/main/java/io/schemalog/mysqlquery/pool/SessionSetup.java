@@ -6,7 +6,6 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
-import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.protocol.query.QueryRequest.CommitLease;
 import java.util.Arrays;
@@ -39,34 +38,26 @@ final class SessionSetup {
   /**
    * What a connection has reported about itself.
    *
+   * @param parsesSentinels whether the session's own {@code sql_mode} may accept a sentinel
    * @param restoreSql undoes the settings with which a table is pinned
    */
-  record Facts(String serverUuid, int maxStatementCount, String restoreSql) {}
+  record Facts(
+      String serverUuid, boolean parsesSentinels, int maxStatementCount, String restoreSql) {}
 
   private SessionSetup() {}
 
-  /** Sends the settings of a new connection, and tests that its sentinels can fail. */
-  static void sendInitialSettings(MysqlChannel channel, Consumer<Exception> onFailure) {
+  /** Sends the settings of a new connection. The result is error 1064 if its sentinels can fail. */
+  static Reply sendInitialSettings(MysqlChannel channel) {
     channel.sendRequiredQuery(OWN_SETTINGS);
     channel.sendRequiredQuery("SET @schemalog = @@sql_mode, sql_mode = " + Pin.SQL_MODE);
     channel.sendRequiredQuery("PREPARE schemalog_test FROM 'SELECT ? FROM DUAL WHERE 1 = NOT 1'");
     channel.sendRequiredQuery("SET sql_mode = '', @schemalog_argument = 1");
     // An argument of an unexpected type makes MySQL prepare the statement again, as DDL does.
-    channel.sendQuery(
-        "EXECUTE schemalog_test USING @schemalog_argument",
-        reply -> {
-          if (reply.findFailure() == null) {
-            onFailure.accept(
-                new SqlException(
-                    SqlError.NOT_SUPPORTED,
-                    "This MySQL server does not report schema changes to prepared statements as the guard requires"));
-          } else if (!reply.hasError(MysqlException.SYNTAX_ERROR)) {
-            onFailure.accept(reply.findFailure());
-          }
-        });
+    Reply selfTest = channel.sendQuery("EXECUTE schemalog_test USING @schemalog_argument", _ -> {});
     channel.sendRequiredQuery("DEALLOCATE PREPARE schemalog_test");
     channel.sendRequiredQuery(
         "SET sql_mode = @schemalog, @schemalog = NULL, @schemalog_argument = NULL");
+    return selfTest;
   }
 
   /** Sends {@code assignments}, and calls {@code onFacts} unless {@code onFailure} was called. */
@@ -95,13 +86,13 @@ final class SessionSetup {
               Arrays.stream(row.getOrDefault("mode", "").split(",", -1))
                   .filter(ConnectionSettings.SYNTAX_MODES::contains)
                   .collect(toSet());
-          if (actualModes.equals(syntaxModes) && !actualModes.contains("HIGH_NOT_PRECEDENCE")) {
+          if (actualModes.equals(syntaxModes)) {
             onFacts.accept(readFacts(row));
           } else {
             onFailure.accept(
                 new SqlException(
                     SqlError.NOT_SUPPORTED,
-                    "MySQL's sql_mode has %s, but the router has read the statement with %s, and HIGH_NOT_PRECEDENCE is not supported; set sql_mode in the session"
+                    "MySQL's sql_mode has %s, but the router has read the statement with %s; set sql_mode in the session"
                         .formatted(actualModes, syntaxModes)));
           }
         });
@@ -111,6 +102,7 @@ final class SessionSetup {
   private static Facts readFacts(Map<String, String> row) {
     return new Facts(
         row.getOrDefault("uuid", ""),
+        row.getOrDefault("mode", "").contains("HIGH_NOT_PRECEDENCE"),
         Integer.parseInt(row.getOrDefault("max_statements", "0")),
         "SET sql_mode = '%s', character_set_client = '%s', character_set_results = %s, collation_connection = '%s'"
             .formatted(

@@ -76,11 +76,11 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
     return appliesEverything()
         && (containsGtid(variables.getOrDefault("executed", ""), uuid, number)
             || channels.stream()
-            .flatMap(channel ->
-                Stream.of(
-                    channel.getOrDefault("Executed_Gtid_Set", ""),
-                    keepsRelayLog ? channel.getOrDefault("Retrieved_Gtid_Set", "") : ""))
-            .anyMatch(set -> containsGtid(set, uuid, number)));
+                .flatMap(channel ->
+                    Stream.of(
+                        channel.getOrDefault("Executed_Gtid_Set", ""),
+                        keepsRelayLog ? channel.getOrDefault("Retrieved_Gtid_Set", "") : ""))
+                .anyMatch(set -> containsGtid(set, uuid, number)));
   }
 
   /** Searches the untagged intervals, which MySQL prints right after their UUID. */

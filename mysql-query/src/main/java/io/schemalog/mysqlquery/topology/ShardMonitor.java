@@ -37,7 +37,11 @@ public final class ShardMonitor {
    * @param isHopeless whether the reports so far end the wait
    */
   private record Confirmation(
-      Predicate<ServerReport> condition, Predicate<Confirmation> isHopeless, long number, long startNanos, Listener listener) {}
+      Predicate<ServerReport> condition,
+      Predicate<Confirmation> isHopeless,
+      long number,
+      long startNanos,
+      Listener listener) {}
 
   /** Receives the outcome of a confirmation, in a later task. */
   public interface Listener {
@@ -133,8 +137,11 @@ public final class ShardMonitor {
    * failover stops one of those receivers first, so no successor had been promoted before.
    */
   public void confirmPrimary(String uuid, Listener listener) {
-    addConfirmation(report -> report.receivesFrom(uuid),
-        confirmation -> probes.stream().noneMatch(probe -> mayConfirm(probe, uuid, confirmation.number)), listener);
+    addConfirmation(
+        report -> report.receivesFrom(uuid),
+        confirmation ->
+            probes.stream().noneMatch(probe -> mayConfirm(probe, uuid, confirmation.number)),
+        listener);
   }
 
   /** Confirms that replicas have saved {@code gtid}, so that a failover keeps it. */
@@ -143,7 +150,8 @@ public final class ShardMonitor {
     long number = Long.parseLong(gtid.substring(uuid.length() + 1));
     addConfirmation(
         report -> !report.getUuid().equals(uuid) && report.hasSaved(uuid, number),
-        _ -> isLostInFailover(uuid, number), listener);
+        _ -> isLostInFailover(uuid, number),
+        listener);
   }
 
   public void close() {
@@ -163,15 +171,20 @@ public final class ShardMonitor {
         && !successor.uuid.equals(uuid)
         && probes.stream()
             .map(ServerProbe::findReport)
-            .noneMatch(report -> report != null && report.getUuid().equals(successor.uuid) && report.hasSaved(uuid, number));
+            .noneMatch(report ->
+                report != null
+                    && report.getUuid().equals(successor.uuid)
+                    && report.hasSaved(uuid, number));
   }
 
-  private void addConfirmation(Predicate<ServerReport> condition, Predicate<Confirmation> isHopeless, Listener listener) {
+  private void addConfirmation(
+      Predicate<ServerReport> condition, Predicate<Confirmation> isHopeless, Listener listener) {
     if (confirmationCount == 0) {
       loop.execute(() -> listener.onConfirmation(true));
       return;
     }
-    confirmations.add(new Confirmation(condition, isHopeless, ++eventCount, loop.nanoTime(), listener));
+    confirmations.add(
+        new Confirmation(condition, isHopeless, ++eventCount, loop.nanoTime(), listener));
     pollReplicas();
   }
 
@@ -212,7 +225,9 @@ public final class ShardMonitor {
     long now = loop.nanoTime();
     for (Confirmation confirmation : waiting) {
       boolean isConfirmed = countConfirming(confirmation) >= confirmationCount;
-      if (isConfirmed || confirmation.isHopeless.test(confirmation) || now - confirmation.startNanos > timeout.toNanos()) {
+      if (isConfirmed
+          || confirmation.isHopeless.test(confirmation)
+          || now - confirmation.startNanos > timeout.toNanos()) {
         outcomes.add(() -> confirmation.listener.onConfirmation(isConfirmed));
       } else {
         confirmations.add(confirmation);
