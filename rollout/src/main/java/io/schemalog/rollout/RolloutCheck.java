@@ -3,8 +3,10 @@ package io.schemalog.rollout;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.identity.ColumnAlignment;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.UsageSubject;
@@ -129,7 +131,7 @@ record RolloutCheck(
             .forEach(dependents -> analysis.addDependents(effects, dependents));
       }
     }
-    requireEqualResults(plan, groups.getFirst());
+    requireEqualResults(plan, groups.getFirst(), context.placement());
     // Aligning only some shards could set their columns apart from those of the others.
     boolean coversCluster =
         plan.scriptsByShard().size() == context.shardCount()
@@ -143,7 +145,7 @@ record RolloutCheck(
   }
 
   /** Throws if the settings of two shards give the tables of {@code group} different results. */
-  private static void requireEqualResults(RolloutPlan plan, Group group) {
+  private static void requireEqualResults(RolloutPlan plan, Group group, Placement placement) {
     List<RolloutSettings.Group> settings = plan.spec().settings().groups();
     if (settings.size() < 2 || group.script().steps().isEmpty()) {
       return;
@@ -154,6 +156,9 @@ record RolloutCheck(
       int shard = other.shards().getFirst();
       resolveScript(plan, shard, group.tables())
           .forEach((table, version) -> {
+            if (placement.findHomeShard(table) >= 0) {
+              return;
+            }
             TableVersion first = expected.get(table);
             List<String> lines =
                 ShardAgreement.describeDifferences(
@@ -240,6 +245,23 @@ record RolloutCheck(
     }
   }
 
+  /** A client expects a failed statement to change nothing, on any shard. */
+  private static void validateStatement(
+      RolloutContext context, RolloutPlan plan, int shard, Map<String, TableVersion> tables) {
+    ParsedScript.Step step = plan.getScript(shard).steps().getFirst();
+    List<TableChange> changes =
+        step.listAlterClauses().isEmpty() || plan.scriptsByShard().size() == 1
+            ? List.of()
+            : ResolutionLock.callExclusively(() -> step.resolve(tables, Instant.EPOCH));
+    validateOnMysql(
+        context.withSessionVariables(step.getSettings().mapSessionVariables()),
+        shard,
+        /* requiresExactValues= */ false,
+        changes.isEmpty()
+            ? List.of()
+            : List.of(new SchemaChange("statement", step.statement().sql(), null, changes)));
+  }
+
   /** The history has no partitioning, so the notes on cost take that of the group's first shard. */
   private static StorageTracker fetchStorage(RolloutContext context, Group group) {
     StorageTracker storage = new StorageTracker();
@@ -261,7 +283,9 @@ record RolloutCheck(
     try {
       Map<String, TableVersion> tables =
           context.describeTables(shard, plan.spec().tables()).tables();
-      if (context.followsMysql()) {
+      if (context.followsMysql() && plan.spec().origin() == RolloutSpec.Origin.SESSION) {
+        validateStatement(context, plan, shard, tables);
+      } else if (context.followsMysql()) {
         boolean locksDefinitions =
             !plan.spec().allowBreaking()
                 && plan.getScript(shard).steps().stream()

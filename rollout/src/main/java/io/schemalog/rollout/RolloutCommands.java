@@ -135,17 +135,29 @@ final class RolloutCommands {
 
   /** Runs a session's statement on all shards; throws a {@link SqlException} unless all save it. */
   void runStatement(String sql, BooleanSupplier isDisconnected) {
+    runStatement(sql, List.of(), Map.of(), isDisconnected);
+  }
+
+  /** See {@link SchemaChangeService#applyOnMysql}. */
+  void runStatement(
+      String sql,
+      List<Integer> shards,
+      Map<String, String> variables,
+      BooleanSupplier isDisconnected) {
     RolloutPlan plan =
         RolloutPlan.create(
             RolloutSpec.Origin.SESSION,
             List.of(new RolloutSpec.Statement(0, sql)),
-            List.of(Map.of()),
-            List.of(),
+            List.of(variables),
+            shards,
             new RolloutPace(Duration.ZERO, null),
             0,
             /* allowBreaking= */ true,
             /* keepOldNames= */ false,
             context);
+    if (shards.isEmpty()) {
+      ScriptPlacement.checkShardingColumn(context, plan);
+    }
     Rollout rollout = controller.run(plan, sql, isDisconnected);
     String id = rollout.id();
     SqlException error =
@@ -173,7 +185,7 @@ final class RolloutCommands {
             + "; "
             + savedCount
             + " of "
-            + shardCount
+            + rollout.shards().size()
             + " shards have the change: see 'schemalog rollout show "
             + id
             + "'",

@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -35,7 +36,8 @@ record RolloutContext(
     Function<Fingerprint, @Nullable TableDefinition> knownDefinitions,
     Scheduler scheduler,
     int shardCount,
-    @Nullable String mysqlDatabase) {
+    @Nullable String mysqlDatabase,
+    Placement placement) {
   private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(200);
 
   boolean followsMysql() {
@@ -64,7 +66,7 @@ record RolloutContext(
                     ? changes.withSessionVariables(variables)
                     : request);
     return new RolloutContext(
-        caller, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
+        caller, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase, placement);
   }
 
   /**
@@ -86,7 +88,13 @@ record RolloutContext(
           }
         };
     return new RolloutContext(
-        repeating, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase);
+        repeating,
+        serverStatuses,
+        knownDefinitions,
+        scheduler,
+        shardCount,
+        mysqlDatabase,
+        placement);
   }
 
   /** Runs the changes of {@code request} in order, up to the first that is refused. */

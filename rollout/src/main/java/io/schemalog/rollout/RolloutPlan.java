@@ -28,9 +28,9 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
   private static final int MAX_CONCURRENT_TABLES = 20_000;
 
   /**
-   * Returns the plan that runs {@code statements} on {@code selectedShards}, or on all if that is
-   * empty. {@code assignments} has the MySQL variables that the script has set before each
-   * statement.
+   * Returns the plan that runs {@code statements} on {@code selectedShards}, or if that is empty,
+   * on the shards of their tables. {@code assignments} has the MySQL variables that the script has
+   * set before each statement.
    */
   static RolloutPlan create(
       RolloutSpec.Origin origin,
@@ -49,9 +49,14 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             ? IntStream.range(0, context.shardCount()).boxed().toList()
             : List.copyOf(new TreeSet<>(selectedShards));
     RolloutSettings settings = RolloutSettings.NONE;
+    List<RolloutSpec.Script> scripts = List.of(new RolloutSpec.Script(shards, statements));
     if (context.mysqlDatabase() != null) {
       ddl.requireMysqlRollout(context.mysqlDatabase());
       ddl = NameFolding.adaptScript(ddl, shards, context);
+      if (selectedShards.isEmpty()) {
+        scripts = new ScriptPlacement(context).splitScript(ddl, assignments);
+        shards = scripts.stream().flatMap(script -> script.shards().stream()).sorted().toList();
+      }
       settings = RolloutSettings.fetch(context, shards, ddl, assignments);
     }
     RolloutAliases aliases =
@@ -60,10 +65,10 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
     settings.applyToScripts(scriptsByShard);
-    return new RolloutPlan(
+    RolloutSpec spec =
         new RolloutSpec(
             origin,
-            List.of(new RolloutSpec.Script(shards, statements)),
+            scripts,
             ParsedScript.listTableNames(parsed.steps()),
             pace,
             pauseAfter,
@@ -73,8 +78,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             0,
             aliases,
             null,
-            settings),
-        scriptsByShard);
+            settings);
+    return scripts.size() == 1 ? new RolloutPlan(spec, scriptsByShard) : parse(spec, context);
   }
 
   static RolloutPlan parse(RolloutSpec spec, RolloutContext context) {

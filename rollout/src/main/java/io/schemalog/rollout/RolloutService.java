@@ -71,7 +71,8 @@ public final class RolloutService implements SchemaChangeService {
             view::findDefinition,
             new VirtualThreadScheduler(),
             controlLoop.getDirectory().config().shardCount(),
-            mysql == null ? null : mysql.database());
+            mysql == null ? null : mysql.database(),
+            controlLoop.getDirectory().config().getPlacement());
     store = new RolloutStore(context);
     controller =
         new RolloutController(
@@ -179,6 +180,15 @@ public final class RolloutService implements SchemaChangeService {
   @Override
   public CompletableFuture<Void> applyToAllShards(String sql, BooleanSupplier isDisconnected) {
     return runStatement(() -> commands.runStatement(sql, isDisconnected));
+  }
+
+  @Override
+  public CompletableFuture<Void> applyOnMysql(
+      String sql,
+      List<Integer> shards,
+      Map<String, String> variables,
+      BooleanSupplier isDisconnected) {
+    return runStatement(() -> commands.runStatement(sql, shards, variables, isDisconnected));
   }
 
   private static CompletableFuture<Void> runStatement(Runnable statement) {

@@ -50,7 +50,9 @@ record RolloutSpec(
   /** One DDL statement; {@code line} is 0 unless it comes from a script of several. */
   record Statement(int line, String sql) {}
 
-  /** The statements for some shards. Only a revert of format 1 has more than one script. */
+  /**
+   * The statements for some shards. A revert of format 1 and a placement can give several scripts.
+   */
   record Script(List<Integer> shards, List<Statement> statements) {
     private void encode(ByteWriter writer) {
       writer.writeList(shards, (shard, output) -> output.writeVarInt(shard));

@@ -1,5 +1,7 @@
 package io.schemalog.rollout;
 
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -14,4 +16,16 @@ public interface SchemaChangeService {
    * @param isDisconnected called on any thread; once it is true, a queued statement never runs
    */
   CompletableFuture<Void> applyToAllShards(String sql, BooleanSupplier isDisconnected);
+
+  /**
+   * Does the same on MySQL.
+   *
+   * @param shards empty for those on which the placement has the statement's tables
+   * @param variables the session's account, and the variables in which it differs from the server
+   */
+  CompletableFuture<Void> applyOnMysql(
+      String sql,
+      List<Integer> shards,
+      Map<String, String> variables,
+      BooleanSupplier isDisconnected);
 }

@@ -3,6 +3,7 @@ package io.schemalog.rollout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.RolloutPace;
@@ -93,7 +94,8 @@ final class RolloutSettingsTest {
               default -> cluster.shards.get(shard).handleRequest(request);
             };
     RolloutContext context =
-        new RolloutContext(caller, _ -> Map.of(), _ -> null, cluster.client, 2, "orders");
+        new RolloutContext(
+            caller, _ -> Map.of(), _ -> null, cluster.client, 2, "orders", Placement.NONE);
     RolloutPlan plan =
         RolloutPlan.create(
             RolloutSpec.Origin.COMMAND,

@@ -2,6 +2,7 @@ package io.schemalog.rollout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import java.time.Duration;
@@ -29,7 +30,8 @@ class ShardAuditTest {
       String id = router.startRollout("ALTER TABLE blue ADD c INT", Duration.ZERO, 1);
       cluster.waitUntilStopped(id);
       RolloutContext context =
-          new RolloutContext(laggingShard, _ -> Map.of(), _ -> null, cluster.client, 1, "orders");
+          new RolloutContext(
+              laggingShard, _ -> Map.of(), _ -> null, cluster.client, 1, "orders", Placement.NONE);
       RolloutPlan plan = RolloutPlan.parse(router.store().getSpec(id), context);
 
       assertThat(ShardAudit.findUndone(context, id, plan, MysqlBaseline.UNKNOWN, 0).orElseThrow())

@@ -3,6 +3,7 @@ package io.schemalog.rollout;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
@@ -71,7 +72,8 @@ final class SimulatedCluster {
                 this::findDefinition,
                 client,
                 SHARD_COUNT,
-                null));
+                null,
+                Placement.NONE));
     for (SimulatedShard shard : shards) {
       shard.execute("CREATE TABLE blue (id INT PRIMARY KEY, b INT)");
       shard.execute("CREATE TABLE green (id INT PRIMARY KEY, g INT)");
@@ -103,7 +105,8 @@ final class SimulatedCluster {
             this::findDefinition,
             process,
             SHARD_COUNT,
-            null);
+            null,
+            Placement.NONE);
     RolloutStore store = new RolloutStore(context);
     RolloutController controller =
         new RolloutController(

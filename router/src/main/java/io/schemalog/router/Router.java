@@ -195,6 +195,7 @@ final class Router {
     DriftMonitor driftMonitor =
         new DriftMonitor(
             tracker.view(),
+            controlLoop.getDirectory().config().getPlacement(),
             rollouts.getMetrics()::getUnfinished,
             rollouts::readStep,
             rollouts::findEqualTables,

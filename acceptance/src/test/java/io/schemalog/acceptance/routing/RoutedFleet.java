@@ -12,10 +12,15 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Two MySQL shards behind one router, with the account {@code shop}. */
+/**
+ * Two MySQL shards behind one router. The account {@code shop} may use rows, and {@code owner} may
+ * also change tables.
+ */
 final class RoutedFleet implements AutoCloseable {
   static final String PASSWORD = "shop secret";
 
@@ -26,11 +31,25 @@ final class RoutedFleet implements AutoCloseable {
   final List<ReplicaSet> shards;
   private final Path directory;
   private final Path cluster;
+  private List<String> placementRules = List.of();
+  private List<String> clusterOptions = List.of();
 
   RoutedFleet(Path directory) {
     this.directory = directory;
     this.cluster = directory.resolve("cluster");
     this.shards = List.of(new ReplicaSet(directory, OPTIONS), new ReplicaSet(directory, OPTIONS));
+  }
+
+  /** Puts {@code rules}, which are YAML mappings, before the default ones. */
+  RoutedFleet withRules(String... rules) {
+    placementRules = List.of(rules);
+    return this;
+  }
+
+  /** Adds {@code options} to {@code cluster up}. */
+  RoutedFleet withOptions(String... options) {
+    clusterOptions = List.of(options);
+    return this;
   }
 
   /** Runs {@code statements} on each shard, and then starts the cluster. */
@@ -41,7 +60,9 @@ final class RoutedFleet implements AutoCloseable {
           .getPrimary()
           .execute(
               "CREATE USER shop IDENTIFIED BY '" + PASSWORD + "'",
-              "GRANT SELECT, INSERT, UPDATE, DELETE ON orders.* TO shop");
+              "GRANT SELECT, INSERT, UPDATE, DELETE ON orders.* TO shop",
+              "CREATE USER owner IDENTIFIED BY '" + PASSWORD + "'",
+              "GRANT ALL ON orders.* TO owner");
     }
     executeDirectly(statements);
     for (ReplicaSet shard : shards) {
@@ -57,22 +78,36 @@ final class RoutedFleet implements AutoCloseable {
             user: schemalog
             password_file: mysql.secret
             shards: [%s, %s]
-            placement:
+            placement:%s
               - {tables: [currency], reference: true}
               - {tables: ["local_*"], shard: 0}
               - {tables: ["*"], column: seller_id, function: modulo}
             accounts:
               - {name: shop, password_file: shop.secret}
+              - {name: owner, password_file: shop.secret}
             """
-                .formatted(shards.get(0).getAddresses(), shards.get(1).getAddresses()));
-    CommandResult.runSchemalog(
-            "cluster",
-            "up",
-            "--mysql=" + file,
-            "--routers=1",
-            "--base-port=" + FreePorts.reservePorts(15),
-            "--cluster=" + cluster)
-        .requireSuccess();
+                .formatted(
+                    shards.get(0).getAddresses(),
+                    shards.get(1).getAddresses(),
+                    placementRules.stream()
+                        .map(rule -> "\n  - " + rule)
+                        .collect(Collectors.joining())));
+    List<String> arguments =
+        new ArrayList<>(
+            List.of(
+                "cluster",
+                "up",
+                "--mysql=" + file,
+                "--routers=1",
+                "--base-port=" + FreePorts.reservePorts(15)));
+    arguments.addAll(clusterOptions);
+    runCommand(arguments.toArray(String[]::new)).requireSuccess();
+  }
+
+  CommandResult runCommand(String... arguments) {
+    return CommandResult.runSchemalog(
+        Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + cluster))
+            .toArray(String[]::new));
   }
 
   /** Runs {@code statements} on each primary, past the router. */
@@ -103,11 +138,15 @@ final class RoutedFleet implements AutoCloseable {
   }
 
   Connection connect(String target, String... options) throws SQLException {
+    return connectAs("shop", target, options);
+  }
+
+  Connection connectAs(String account, String target, String... options) throws SQLException {
     String database = target.replace("@", "%40").replace(":", "%3A");
     return DriverManager.getConnection(
         "jdbc:mysql://127.0.0.1:%d/%s?%s"
             .formatted(getRouterPort(), database, String.join("&", options)),
-        "shop",
+        account,
         PASSWORD);
   }
 

@@ -197,7 +197,7 @@ class RoutedMysqlTest {
           orders         | SELECT GET_LOCK('a', 0)                               | 1235 | GET_LOCK
           orders         | SET @a = 1                                            | 1235 | user variable
           orders         | SET sql_log_bin = 0                                   | 1235 | sql_log_bin
-          orders         | CREATE TEMPORARY TABLE t (id INT)                     | 1235 | rollout
+          orders         | CREATE TEMPORARY TABLE t (id INT)                     | 1235 | anything but
           orders         | LOCK TABLES item READ                                 | 1235 | LOCK
           orders         | CALL cleanup()                                        | 1235 | CALL
           orders         | SELECT cleanup()                                      | 1235 | CLEANUP

@@ -85,13 +85,6 @@ final class AttemptWatchdog implements AutoCloseable {
     return row.getFirst().isEmpty() ? null : row.getLast();
   }
 
-  /** Ends {@code attempt}, unless the server of {@code observer} no longer has it. */
-  static void killAttempt(MysqlSession observer, StatementAttempt attempt) throws SQLException {
-    if (findState(observer, attempt) != null) {
-      observer.execute("KILL CONNECTION " + attempt.connectionId());
-    }
-  }
-
   private void abortWhenEnded(MysqlSession session, @Nullable MysqlSession firstObserver) {
     try {
       if (firstObserver == null || !observeUntilEnded(firstObserver)) {

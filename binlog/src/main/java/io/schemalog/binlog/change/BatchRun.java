@@ -13,6 +13,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.ZonedDefaults;
 import io.schemalog.sql.revert.ImplicitIndexes;
 import io.schemalog.sql.revert.Revert;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes the statements of one request in order, up to the first that is refused. Only one run at
@@ -134,7 +136,7 @@ final class BatchRun {
           // The failover may have lost the statements before this one.
           break;
         }
-        Optional<ChangeOutcome> outcome = executeChange(primary, change);
+        Optional<ChangeOutcome> outcome = executeAsAccount(primary, change);
         outcome.ifPresent(known -> outcomes.put(change.changeId(), known));
         if (outcome.isPresent() && !(outcome.get() instanceof ChangeOutcome.Saved)) {
           break;
@@ -145,6 +147,22 @@ final class BatchRun {
       }
     }
     return Duration.ZERO;
+  }
+
+  /** A client's statement runs with the privileges of its account. */
+  private Optional<ChangeOutcome> executeAsAccount(PrimarySession primary, SchemaChange change)
+      throws SQLException, InterruptedException {
+    String account = findAccount();
+    if (account == null) {
+      return executeChange(primary, change);
+    }
+    try (PrimarySession client = new PrimarySession(primary, account)) {
+      return executeChange(client, change);
+    }
+  }
+
+  private @Nullable String findAccount() {
+    return request.sessionVariables().get(MysqlSettings.ACCOUNT);
   }
 
   /** Returns nothing if MySQL has executed {@code change}. */
@@ -216,7 +234,9 @@ final class BatchRun {
         check.lockAndCheck(primary.getSession());
       }
 
-      if (Revert.isUndo(change.changeId()) && ImplicitIndexes.skipsForeignKeyChecks(change.ddl())) {
+      if ("0".equals(request.sessionVariables().get(MysqlSettings.FOREIGN_KEY_CHECKS))
+          || (Revert.isUndo(change.changeId())
+              && ImplicitIndexes.skipsForeignKeyChecks(change.ddl()))) {
         primary.getSession().execute("SET foreign_key_checks = OFF");
       }
       new DdlSession(primary.getSession())
@@ -257,7 +277,8 @@ final class BatchRun {
       waitReason = message;
       return RECONNECT_DELAY;
     }
-    String grants = PRIVILEGE_ERRORS.contains(number) ? describeMissingGrants() : "";
+    String grants =
+        PRIVILEGE_ERRORS.contains(number) && findAccount() == null ? describeMissingGrants() : "";
     outcomes.put(
         change.changeId(),
         new ChangeOutcome.Rejected(

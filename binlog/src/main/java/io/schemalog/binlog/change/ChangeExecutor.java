@@ -55,7 +55,8 @@ public final class ChangeExecutor implements AutoCloseable {
     }
   }
 
-  private record Validation(List<SchemaChange> changes, boolean requiresExactValues) {}
+  private record Validation(
+      List<SchemaChange> changes, boolean requiresExactValues, Map<String, String> variables) {}
 
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
@@ -111,7 +112,8 @@ public final class ChangeExecutor implements AutoCloseable {
     } else if (request.validateOnly()) {
       SchemaHistory history = context.state().getHistory();
       RolloutArchive archive = context.state().getRolloutArchive();
-      Validation validation = new Validation(changes, request.requiresExactValues());
+      Validation validation =
+          new Validation(changes, request.requiresExactValues(), request.sessionVariables());
       var _ =
           validations
               .computeIfAbsent(
@@ -119,7 +121,8 @@ public final class ChangeExecutor implements AutoCloseable {
                   _ ->
                       CompletableFuture.supplyAsync(
                           () ->
-                              new ChangeValidator(shard, monitor, log.applied())
+                              new ChangeValidator(
+                                      shard, monitor, log.applied(), request.sessionVariables())
                                   .validateChanges(
                                       history, archive, changes, request.requiresExactValues()),
                           Thread::startVirtualThread))

@@ -14,6 +14,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
@@ -21,13 +22,20 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 
 /**
- * Checks, without locks, that a shard can take changes, and that a revert neither fails nor
- * discards a value.
+ * Checks, without locks, that a shard can take changes, that a revert neither fails nor discards a
+ * value, and that no row fails a client's statement.
+ *
+ * @param variables the session variables of the changes
  */
-record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<AppliedSource> applied) {
+record ChangeValidator(
+    MysqlShard shard,
+    TopologyMonitor monitor,
+    Supplier<AppliedSource> applied,
+    Map<String, String> variables) {
   /** Outlasts a usual failover, and ends before the request times out. */
   static final Duration TIMEOUT = Duration.ofSeconds(8);
 
@@ -45,7 +53,9 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
     while (problem == null) {
       try (PrimarySession primary = new PrimarySession(shard, monitor)) {
         List<String> grants =
-            ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
+            variables.containsKey(MysqlSettings.ACCOUNT)
+                ? List.of()
+                : ServerRequirements.findRolloutGrants(primary.getSession(), shard.getDatabase());
         if (grants.isEmpty()) {
           return checkRows(primary, history, archive, changes, requiresExactValues);
         }
@@ -79,13 +89,16 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
 
   /** Other names that {@code change} expects to be free may be freed by an earlier change. */
   static boolean isCurrentUndo(SchemaHistory history, SchemaChange change) {
-    return Revert.isUndo(change.changeId())
-        && change.tables().stream()
-            .allMatch(table -> {
-              TableVersion current = history.findCurrent(table.name());
-              return table.expectedIndex() == TableChange.ABSENT
-                  || (current != null && current.index() == table.expectedIndex());
-            });
+    return Revert.isUndo(change.changeId()) && isCurrent(history, change);
+  }
+
+  private static boolean isCurrent(SchemaHistory history, SchemaChange change) {
+    return change.tables().stream()
+        .allMatch(table -> {
+          TableVersion current = history.findCurrent(table.name());
+          return table.expectedIndex() == TableChange.ABSENT
+              || (current != null && current.index() == table.expectedIndex());
+        });
   }
 
   /** A change that is skipped here is still checked when it runs, as all are. */
@@ -130,6 +143,7 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
         }
         if (!change.ddl().isEmpty()) {
           checkRenames(primary, history, change);
+          checkClientRows(primary, history, change);
         }
         outcomes.add(new ChangeOutcome.NoEffect());
       } catch (SqlException refusal) {
@@ -137,6 +151,35 @@ record ChangeValidator(MysqlShard shard, TopologyMonitor monitor, Supplier<Appli
       }
     }
     return outcomes;
+  }
+
+  /** A client expects a statement that fails on one shard to change no other. */
+  private void checkClientRows(PrimarySession primary, SchemaHistory history, SchemaChange change)
+      throws SQLException {
+    if (!variables.containsKey(MysqlSettings.ACCOUNT)
+        || "0".equals(variables.get(MysqlSettings.FOREIGN_KEY_CHECKS))
+        || shard.getSources().shards().size() == 1
+        || !isCurrent(history, change)) {
+      return;
+    }
+    primary.extendTimeout(FailureCheck.SCAN_TIMEOUT);
+    try {
+      new FailureCheck(
+              primary.getSession(),
+              primary.createInspector(),
+              history,
+              List.of(change),
+              /* allowsBreaking= */ true)
+          .checkChange(change);
+    } catch (SqlException refusal) {
+      throw new SqlException(refusal.error(), refusal.getMessage().replace(" restored ", " new "));
+    } catch (SQLException failure) {
+      // MySQL names the fault of a statement, such as an unknown parent table, when it runs.
+      if (BatchRun.isTransient(failure)
+          && failure.getErrorCode() != BatchRun.LOCK_WAIT_TIMEOUT_ERROR) {
+        throw failure;
+      }
+    }
   }
 
   private static void checkRenames(

@@ -385,10 +385,11 @@ public final class FailureCheck {
                 rows.formatTable(),
                 String.join(" IS NOT NULL AND ", values),
                 String.join(", ", values));
-    requireNoRow(
-        groups,
-        List.of("row_count > 1"),
-        "Two rows have the same value for the restored key " + index.name());
+    if (findMatch(groups, List.of("row_count > 1")) >= 0) {
+      throw new SqlException(
+          SqlError.DUPLICATE_ENTRY,
+          "Two rows have the same value for the restored key " + index.name());
+    }
   }
 
   private String formatOrphanCondition(ForeignKeySpec key) {

@@ -43,6 +43,25 @@ record FormerPrimaryGuard(MysqlShard shard, TopologyMonitor monitor, int server)
     }
   }
 
+  /** Kills the connection {@code id}, as its own account, which needs no privilege for that. */
+  void killConnection(MysqlSession session, String id) throws SQLException {
+    String user =
+        session
+            .queryRows("SELECT MAX(user) FROM information_schema.processlist WHERE id = ?", id)
+            .getFirst()
+            .getFirst();
+    if (user.equals(shard.getSources().user()) || !shard.getSources().accounts().contains(user)) {
+      session.execute("KILL CONNECTION " + id);
+      return;
+    }
+    try (MysqlSession owner =
+        new MysqlSession(shard.getConnector(server, user, PrimarySession.SERVER_TIMEOUT))) {
+      // A restart, which reuses ids, would have closed this session.
+      session.execute("DO 0");
+      owner.execute("KILL CONNECTION " + id);
+    }
+  }
+
   /** Returns false unless the server has answered, and had no attempt left. */
   private boolean killAttempts() {
     try (MysqlSession session =
@@ -53,7 +72,7 @@ record FormerPrimaryGuard(MysqlShard shard, TopologyMonitor monitor, int server)
               shard.getDatabase(),
               LOCK_PREFIX);
       for (List<String> row : rows) {
-        session.execute("KILL CONNECTION " + row.getFirst());
+        killConnection(session, row.getFirst());
       }
       return rows.isEmpty();
     } catch (SQLException _) {

@@ -43,10 +43,12 @@ final class PrimarySession implements AutoCloseable {
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
   private final int server;
+  private final @Nullable String account;
   private final MysqlSession session;
   private final String uuid;
 
   PrimarySession(MysqlShard shard, TopologyMonitor monitor) throws SQLException {
+    this.account = null;
     this.shard = shard;
     this.monitor = monitor;
     server = monitor.getSource();
@@ -62,6 +64,24 @@ final class PrimarySession implements AutoCloseable {
       }
       uuid = state.uuid();
       session.execute(SETTINGS);
+    } catch (SQLException failure) {
+      session.close();
+      throw failure;
+    }
+  }
+
+  /** Connects to the server of {@code primary} as an application's {@code account}. */
+  PrimarySession(PrimarySession primary, String account) throws SQLException {
+    this.shard = primary.shard;
+    this.monitor = primary.monitor;
+    this.server = primary.server;
+    this.uuid = primary.uuid;
+    this.account = account;
+    session = new MysqlSession(getConnector());
+    try {
+      session.execute(SETTINGS);
+      // The server has kept that connection, so it is still the one that was checked.
+      primary.session.execute("DO 0");
     } catch (SQLException failure) {
       session.close();
       throw failure;
@@ -113,7 +133,7 @@ final class PrimarySession implements AutoCloseable {
   }
 
   MysqlConnector getConnector() {
-    return shard.getConnector(server, SERVER_TIMEOUT);
+    return shard.getConnector(server, account, SERVER_TIMEOUT);
   }
 
   TableInspector createInspector() throws SQLException {
@@ -170,7 +190,10 @@ final class PrimarySession implements AutoCloseable {
       ServerState state = topology.findState(other);
       if (other != server && state != null && state.uuid().equals(attempt.serverUuid())) {
         try (MysqlSession former = new MysqlSession(shard.getConnector(other, SERVER_TIMEOUT))) {
-          AttemptWatchdog.killAttempt(former, attempt);
+          if (AttemptWatchdog.findState(former, attempt) != null) {
+            new FormerPrimaryGuard(shard, monitor, other)
+                .killConnection(former, Long.toString(attempt.connectionId()));
+          }
         } catch (SQLException _) {
           // A failover must not depend on the former primary.
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.MysqlSslMode;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The MySQL servers of one shard, as the cluster directory lists them now. They are numbered from 0
@@ -43,6 +45,29 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
     return () -> {
       directory.reloadConfig();
       return readLogin().createConnector(getAddress(server), timeout).connect();
+    };
+  }
+
+  /** Connects as an application's {@code account}, or as the cluster if that is null. */
+  public MysqlConnector getConnector(int server, @Nullable String account, Duration timeout) {
+    if (account == null) {
+      return getConnector(server, timeout);
+    }
+    return () -> {
+      directory.reloadConfig();
+      String password;
+      try {
+        password = directory.findAccountPassword(account);
+      } catch (ClusterConfigException e) {
+        throw new SQLException(e.getMessage(), e);
+      }
+      if (password == null) {
+        throw new SQLException("this server's cluster.yaml has no account '" + account + "'");
+      }
+      MysqlLogin own = readLogin();
+      return new MysqlLogin(account, password, own.authority(), own.sslMode())
+          .createConnector(getAddress(server), timeout)
+          .connect();
     };
   }
 

@@ -2,6 +2,7 @@ package io.schemalog.catalog.placement;
 
 import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 public record Placement(List<Entry> entries, int shardCount) {
   /** A rule for the tables whose names match one of {@code globs}. */
   public record Entry(List<String> globs, PlacementRule rule) {}
+
+  /** No table has a rule, so each is expected on all shards. */
+  public static final Placement NONE = new Placement(List.of(), 0);
 
   /** Returns the rule of {@code table}. With one shard, every table is on that shard. */
   public @Nullable PlacementRule findRule(String table) {
@@ -23,6 +27,18 @@ public record Placement(List<Entry> entries, int shardCount) {
       }
     }
     return null;
+  }
+
+  /** Returns the only shard that has {@code table}, or -1. */
+  public int findHomeShard(String table) {
+    return findRule(table) instanceof PlacementRule.OnShard(int shard) ? shard : -1;
+  }
+
+  /** Returns those of {@code valuesByShard} whose shards are meant to have {@code table}. */
+  public <V> NavigableMap<Integer, V> selectShards(
+      String table, NavigableMap<Integer, V> valuesByShard) {
+    int shard = findHomeShard(table);
+    return shard < 0 ? valuesByShard : valuesByShard.subMap(shard, true, shard, true);
   }
 
   /**

@@ -233,7 +233,10 @@ public final class StatusCommand implements Runnable {
   /** Omits the tables that MySQL shows as equal, if it answers in time. */
   private static List<String> listDifferingTables(
       ControlClient control, ClusterConfig config, ClusterSurvey survey) {
-    List<String> tables = TableDrift.listDifferingTables(survey.tablesByShard().values());
+    List<String> tables =
+        TableDrift.listDifferingTables(survey.tablesByShard().values()).stream()
+            .filter(table -> config.getPlacement().findHomeShard(table) < 0)
+            .toList();
     if (config.findMysql() == null) {
       return tables;
     }

@@ -1,6 +1,7 @@
 package io.schemalog.cli.schema;
 
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.admin.ClusterSurvey;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.ShardRanges;
@@ -29,6 +30,7 @@ final class DriftReport {
   private final ClusterSurvey survey;
   private final @Nullable IntendedSchema intended;
   private final DdlRules rules;
+  private final Placement placement;
 
   /** On MySQL, what its primaries have now. */
   private final NavigableMap<Integer, Map<String, TableDefinition>> tablesByShard;
@@ -40,7 +42,9 @@ final class DriftReport {
       @Nullable MysqlSchemas schemas,
       ClusterSurvey survey,
       @Nullable IntendedSchema intended,
-      DdlRules rules) {
+      DdlRules rules,
+      Placement placement) {
+    this.placement = placement;
     this.control = control;
     this.followed = followed;
     this.schemas = schemas;
@@ -74,7 +78,8 @@ final class DriftReport {
     Map<String, String> exclusions = new HashMap<>();
     if (followed != null && schemas != null) {
       List<String> differing =
-          new RepairPlanner(histories.shards(), intended, rules, true).listDifferingNames();
+          new RepairPlanner(histories.shards(), intended, rules, true, null, placement)
+              .listDifferingNames();
       exclusions.putAll(schemas.findUnrecordedChanges(survey.tablesByShard(), differing));
       if (!followed.listPendingShards().isEmpty()) {
         exclusions.putAll(followed.findUnsavedTables(control, differing));
@@ -92,7 +97,7 @@ final class DriftReport {
               table, "rollout " + id + " is unfinished; resume, revert or cancel it first"));
     }
     RepairScript script =
-        new RepairPlanner(histories.shards(), intended, rules, allowsBreaking, schemas)
+        new RepairPlanner(histories.shards(), intended, rules, allowsBreaking, schemas, placement)
             .planRepair(exclusions);
     for (String table : mapDifferingOptions().keySet()) {
       script.addOmission(
@@ -109,7 +114,7 @@ final class DriftReport {
   }
 
   private Map<String, Map<String, List<Integer>>> mapDifferingOptions() {
-    return schemas == null ? Map.of() : schemas.mapDifferingOptions(intended);
+    return schemas == null ? Map.of() : schemas.mapDifferingOptions(intended, placement);
   }
 
   private boolean printDefinitions() {
@@ -122,7 +127,12 @@ final class DriftReport {
     }
     boolean differs = false;
     for (String table : tables) {
-      TableDrift drift = TableDrift.compareShards(table, tablesByShard, Map::get);
+      TableDrift drift =
+          TableDrift.compareShards(table, placement.selectShards(table, tablesByShard), Map::get);
+      if (drift.findMajority() == null
+          && (intended == null || !intended.getTableNames().contains(table))) {
+        continue; // Only shards on which the placement does not expect the table have it.
+      }
       StringBuilder text = new StringBuilder(table + "\n");
       boolean tableDiffers = drift.variants().size() > 1;
       for (TableDrift.Variant variant : drift.variants()) {
@@ -156,7 +166,7 @@ final class DriftReport {
           }
         });
     RepairScript script =
-        new RepairPlanner(readHistories(shards).shards(), intended, rules, true)
+        new RepairPlanner(readHistories(shards).shards(), intended, rules, true, null, placement)
             .planRepair(Map.of());
     if (!script.isEmpty()) {
       System.out.println(

@@ -6,6 +6,7 @@ import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest.TryStatements;
 import io.schemalog.protocol.rpc.Futures;
@@ -132,10 +133,15 @@ final class MysqlSchemas implements MysqlTables {
    * {@code intended}, the shards by their options. Those of the file have no shard.
    */
   NavigableMap<String, Map<String, List<Integer>>> mapDifferingOptions(
-      @Nullable IntendedSchema intended) {
+      @Nullable IntendedSchema intended, Placement placement) {
     Map<String, Set<String>> optionsByTable = new TreeMap<>();
-    forEachText((table, text) ->
-        optionsByTable.computeIfAbsent(table, _ -> new HashSet<>()).add(getOptions(text)));
+    schemas.forEach((shard, schema) ->
+        schema.texts.forEach((table, text) -> {
+          int homeShard = placement.findHomeShard(table);
+          if (homeShard < 0 || homeShard == shard) {
+            optionsByTable.computeIfAbsent(table, _ -> new HashSet<>()).add(getOptions(text));
+          }
+        }));
     NavigableMap<String, Map<String, List<Integer>>> differing = new TreeMap<>();
     optionsByTable.forEach((table, options) -> {
       Map<String, List<Integer>> shardsByOptions = new LinkedHashMap<>();

@@ -82,7 +82,9 @@ final class SchemaDiffCommand implements Callable<Integer> {
         survey.tablesByShard().keySet().retainAll(followed.statuses().keySet());
         schemas = new MysqlSchemas(control, survey.tablesByShard().keySet(), scripts);
       }
-      DriftReport report = new DriftReport(control, followed, schemas, survey, intended, rules);
+      DriftReport report =
+          new DriftReport(
+              control, followed, schemas, survey, intended, rules, config.getPlacement());
       boolean differs =
           printsRepair ? report.printRepair(allowsBreaking, rolloutIds) : report.printDifferences();
       if (schemas != null && !schemas.getProblems().isEmpty()) {

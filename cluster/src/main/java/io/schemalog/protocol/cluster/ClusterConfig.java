@@ -1,5 +1,6 @@
 package io.schemalog.protocol.cluster;
 
+import io.schemalog.catalog.placement.Placement;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -74,6 +75,11 @@ public final class ClusterConfig {
   /** Returns null if the servers are stand-ins. */
   public @Nullable MysqlSources findMysql() {
     return mysql;
+  }
+
+  /** Returns the placement of the MySQL shards. That of stand-ins has no rule. */
+  public Placement getPlacement() {
+    return mysql == null ? Placement.NONE : mysql.placement();
   }
 
   /** Returns the name of the database that events give. */

@@ -6,6 +6,7 @@ import java.util.List;
 public sealed interface ClientStatement
     permits ForwardedSql,
         SetStatement,
+        TableDdl,
         ClientStatement.LocalSelect,
         ClientStatement.Savepoint,
         ClientStatement.Control,

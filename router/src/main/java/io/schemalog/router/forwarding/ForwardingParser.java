@@ -69,9 +69,7 @@ public record ForwardingParser(
       return new SetParser(text, cursor).parseStatement();
     }
     if (cursor.isAtAny("CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE")) {
-      throw new SqlException(
-          SqlError.NOT_SUPPORTED,
-          "Schema changes are not supported through a router on MySQL; use 'schemalog rollout start', or MySQL directly");
+      return TableDdl.parse(text, cursor);
     }
     ClientStatement other =
         cursor.isAtAny("SAVEPOINT", "RELEASE", "ROLLBACK")

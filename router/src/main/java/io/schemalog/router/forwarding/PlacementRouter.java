@@ -104,7 +104,7 @@ public final class PlacementRouter {
 
   /** Returns the only shard that has {@code table}, or -1. */
   public int findHomeShard(String table) {
-    return placement.findRule(table) instanceof PlacementRule.OnShard(int shard) ? shard : -1;
+    return placement.findHomeShard(table);
   }
 
   /**

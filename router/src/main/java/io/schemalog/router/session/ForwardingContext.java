@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.placement.Placement;
+import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.ServerDefaults;
@@ -24,6 +25,7 @@ final class ForwardingContext {
 
   private final QueryRouter router;
   private final SessionRegistry sessions;
+  private final SchemaChangeService schemaChanges;
   private final PlacementRouter placement;
   private @Nullable ServerDefaults defaults;
   private long defaultsNanos;
@@ -32,7 +34,12 @@ final class ForwardingContext {
   private final Cache<PreparedKey, ForwardingSession.Prepared> preparedStatements =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
 
-  ForwardingContext(QueryRouter router, SessionRegistry sessions, Placement placement) {
+  ForwardingContext(
+      QueryRouter router,
+      SessionRegistry sessions,
+      Placement placement,
+      SchemaChangeService schemaChanges) {
+    this.schemaChanges = schemaChanges;
     this.router = router;
     this.sessions = sessions;
     this.placement =
@@ -44,6 +51,10 @@ final class ForwardingContext {
 
   QueryRouter getRouter() {
     return router;
+  }
+
+  SchemaChangeService getSchemaChanges() {
+    return schemaChanges;
   }
 
   SessionRegistry getSessions() {

@@ -22,6 +22,7 @@ import io.schemalog.router.forwarding.KeyOrigin;
 import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.ServerDefaults;
 import io.schemalog.router.forwarding.SetStatement;
+import io.schemalog.router.forwarding.TableDdl;
 import io.schemalog.router.routing.ForwardedQuery;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
@@ -98,7 +99,7 @@ final class ForwardingSession implements SessionHandler {
   private ForwardingState state;
   private Target target = Target.DEFAULT;
   private @Nullable Execution execution;
-  private boolean closed;
+  private volatile boolean closed;
 
   ForwardingSession(ForwardingContext context, ClientConnection connection) {
     this.context = context;
@@ -250,6 +251,13 @@ final class ForwardingSession implements SessionHandler {
     switch (parsed) {
       case ForwardedSql forwarded -> forward(forwarded, sql, arguments, selected);
       case ClientStatement.Savepoint savepoint -> executeSavepoint(savepoint);
+      case TableDdl ddl -> {
+        if (!rollbackGuard.tryCloseForLateWrite()) {
+          rollbackGuard.checkQuery(/* isWrite= */ true);
+          requireWritable(selected);
+          new ForwardedDdl(this, context, state, connection, selected, () -> closed).execute(ddl);
+        }
+      }
       case ClientStatement.Empty _ -> connection.sendOk(0, 0);
       case ClientStatement.Control(String text) -> executeControl(parseControl(text));
       case ClientStatement.LocalSelect select -> {

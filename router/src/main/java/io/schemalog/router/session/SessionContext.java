@@ -57,7 +57,9 @@ public final class SessionContext {
     this.sessions = sessions;
     this.mysql = mysql;
     this.forwarding =
-        mysql == null ? null : new ForwardingContext(router, sessions, mysql.placement());
+        mysql == null
+            ? null
+            : new ForwardingContext(router, sessions, mysql.placement(), schemaChanges);
     this.usage = usage;
     this.router = router;
     this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());

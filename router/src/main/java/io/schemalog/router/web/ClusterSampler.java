@@ -56,7 +56,9 @@ final class ClusterSampler {
             System::nanoTime);
     schemas =
         new Sampler<>(
-            () -> schemaMonitor.compareShards(listFollowedShards()),
+            () ->
+                schemaMonitor.compareShards(
+                    listFollowedShards(), directory.config().getPlacement()),
             SCHEMA_INTERVAL,
             System::nanoTime);
     sources =
@@ -72,7 +74,7 @@ final class ClusterSampler {
             () ->
                 rolloutMonitor.readRollouts(
                     schemaMonitor
-                        .compareShards(shardMonitor.listShards())
+                        .compareShards(shardMonitor.listShards(), directory.config().getPlacement())
                         .comparison()
                         .aliasRollouts()),
             ROLLOUT_INTERVAL,

@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.ShardProgress;
@@ -67,6 +68,7 @@ public final class DriftMonitor {
   private record StepKey(String rolloutId, int shard) {}
 
   private final ClusterView view;
+  private final Placement placement;
   private final Supplier<Map<Rollout, List<String>>> unfinishedRollouts;
   private final Function<Collection<TableDrift>, Set<String>> equalTableFinder;
   private final InstantSource clock;
@@ -89,6 +91,7 @@ public final class DriftMonitor {
    */
   public DriftMonitor(
       ClusterView view,
+      Placement placement,
       Supplier<Map<Rollout, List<String>>> unfinishedRollouts,
       BiFunction<String, Integer, ShardStep> stepReader,
       Function<Collection<TableDrift>, Set<String>> equalTableFinder,
@@ -100,6 +103,7 @@ public final class DriftMonitor {
             .build(key -> stepReader.apply(key.rolloutId(), key.shard()));
     this.equalTableFinder = equalTableFinder;
     this.view = view;
+    this.placement = placement;
     this.unfinishedRollouts = unfinishedRollouts;
     this.clock = clock;
   }
@@ -248,6 +252,9 @@ public final class DriftMonitor {
             .sum();
     ShardView shardView = requireNonNull(view.getShardView(shard));
     for (String table : tables) {
+      if (placement.findHomeShard(table) >= 0) {
+        continue;
+      }
       TableDefinition current = saved.firstEntry().getValue().find(table);
       TableDefinition other =
           unreached.isEmpty() ? null : unreached.firstEntry().getValue().find(table);
@@ -305,10 +312,11 @@ public final class DriftMonitor {
   }
 
   /** Visits only the tables whose fingerprints differ, which the catalogs' hash trees give. */
-  private static Set<String> findDifferingTables(Collection<Catalog> catalogs) {
+  private Set<String> findDifferingTables(Collection<Catalog> catalogs) {
     SequencedSet<Catalog> distinct = new LinkedHashSet<>(catalogs);
     Set<String> tables = new HashSet<>();
     distinct.forEach(catalog -> tables.addAll(distinct.getFirst().findDifferences(catalog)));
+    tables.removeIf(table -> placement.findHomeShard(table) >= 0);
     Map<String, Integer> variantCounts = TableDrift.countVariants(tables, distinct, Catalog::find);
     variantCounts.values().removeIf(count -> count == 1);
     return variantCounts.keySet();

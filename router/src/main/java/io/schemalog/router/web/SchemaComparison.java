@@ -3,6 +3,7 @@ package io.schemalog.router.web;
 import io.schemalog.catalog.Catalog;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.sql.drift.TableDrift;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,7 +32,7 @@ record SchemaComparison(
   /**
    * {@code catalogs} must iterate in the order of their first shards, as {@code status} compares.
    */
-  static SchemaComparison compareCatalogs(Set<Catalog> catalogs) {
+  static SchemaComparison compareCatalogs(Set<Catalog> catalogs, Placement placement) {
     Set<String> names = new HashSet<>();
     Set<TableDefinition> definitions = new HashSet<>();
     catalogs.forEach(catalog ->
@@ -41,8 +42,11 @@ record SchemaComparison(
         }));
     SortedSet<String> aliasRollouts = new TreeSet<>();
     definitions.forEach(definition -> addAliasRollouts(definition, aliasRollouts));
-    return new SchemaComparison(
-        catalogs, TableDrift.countVariants(names, catalogs, Catalog::find), aliasRollouts);
+    NavigableMap<String, Integer> versionCounts =
+        TableDrift.countVariants(names, catalogs, Catalog::find);
+    versionCounts.replaceAll(
+        (table, count) -> count > 1 && placement.findHomeShard(table) >= 0 ? 1 : count);
+    return new SchemaComparison(catalogs, versionCounts, aliasRollouts);
   }
 
   List<String> listDifferingTables() {

@@ -1,6 +1,7 @@
 package io.schemalog.router.web;
 
 import io.schemalog.catalog.Catalog;
+import io.schemalog.catalog.placement.Placement;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -13,7 +14,7 @@ final class SchemaMonitor {
 
   private @Nullable SchemaComparison comparison;
 
-  synchronized Schemas compareShards(List<ShardMonitor.Shard> shards) {
+  synchronized Schemas compareShards(List<ShardMonitor.Shard> shards, Placement placement) {
     Set<Catalog> catalogs = new LinkedHashSet<>();
     int comparedShardCount = 0;
     for (ShardMonitor.Shard shard : shards) {
@@ -23,7 +24,7 @@ final class SchemaMonitor {
       }
     }
     if (comparison == null || !comparison.catalogs().equals(catalogs)) {
-      comparison = SchemaComparison.compareCatalogs(catalogs);
+      comparison = SchemaComparison.compareCatalogs(catalogs, placement);
     }
     return new Schemas(comparedShardCount, comparison);
   }

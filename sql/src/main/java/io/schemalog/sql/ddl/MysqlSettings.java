@@ -36,6 +36,11 @@ public record MysqlSettings(
   public static final MysqlSettings DEFAULT = new MysqlSettings(Map.of(), new TreeMap<>());
 
   public static final String TIME_ZONE = "time_zone";
+  public static final String FOREIGN_KEY_CHECKS = "foreign_key_checks";
+
+  /** Not a variable: the application's account, if that and not the cluster's runs the DDL. */
+  public static final String ACCOUNT = "account";
+
   private static final String SQL_MODE = "sql_mode";
   private static final String EXPLICIT_DEFAULTS = "explicit_defaults_for_timestamp";
   private static final String UTF8MB4_COLLATION = "default_collation_for_utf8mb4";

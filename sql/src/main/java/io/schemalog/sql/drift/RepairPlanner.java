@@ -3,6 +3,7 @@ package io.schemalog.sql.drift;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.RenameSequence;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ public final class RepairPlanner {
   private final NavigableMap<Integer, Shard> shards;
   private final @Nullable IntendedSchema schema;
   private final DdlRules rules;
+  private final Placement placement;
   private final RepairScript script;
 
   /** A null {@code schema} takes as intended what most of the {@code shards} have. */
@@ -48,6 +50,18 @@ public final class RepairPlanner {
       DdlRules rules,
       boolean allowsBreaking,
       @Nullable MysqlTables mysql) {
+    this(shards, schema, rules, allowsBreaking, mysql, Placement.NONE);
+  }
+
+  /** A table is repaired only on the shards on which {@code placement} expects it. */
+  public RepairPlanner(
+      NavigableMap<Integer, Shard> shards,
+      @Nullable IntendedSchema schema,
+      DdlRules rules,
+      boolean allowsBreaking,
+      @Nullable MysqlTables mysql,
+      Placement placement) {
+    this.placement = placement;
     this.mysql = mysql;
     this.shards = shards;
     this.schema = schema;
@@ -85,7 +99,12 @@ public final class RepairPlanner {
 
   private NavigableMap<Integer, Shard> selectGroup(Set<String> names) {
     NavigableMap<Integer, Shard> group = new TreeMap<>();
-    shards.forEach((number, shard) -> group.put(number, selectTables(shard, names)));
+    for (String name : names) {
+      placement
+          .selectShards(name, shards)
+          .forEach(
+              (number, shard) -> group.computeIfAbsent(number, _ -> selectTables(shard, names)));
+    }
     return group;
   }
 
@@ -105,7 +124,11 @@ public final class RepairPlanner {
       path.forEach(name -> merged.addAll(groups.getOrDefault(name, merged)));
       merged.forEach(name -> groups.put(name, merged));
     }
-    return groups.values().stream().distinct().toList();
+    return groups.values().stream()
+        .distinct()
+        .filter(names ->
+            names.stream().anyMatch(name -> !placement.selectShards(name, shards).isEmpty()))
+        .toList();
   }
 
   private static Shard selectTables(Shard shard, Set<String> names) {
