@@ -17,6 +17,10 @@ final class FollowUp {
   /** Must be the next command after the statement, since any other clears the warnings. */
   static final String WARNINGS_QUERY = "SHOW WARNINGS LIMIT 1024";
 
+  /** The second call restores 0 for the next client. */
+  private static final String INSERT_ID_QUERY =
+      "SELECT CAST(LAST_INSERT_ID() AS BINARY) AS id, LAST_INSERT_ID(0) LIMIT 1";
+
   private FollowUp() {}
 
   /** Returns whether {@link #run} has anything to read. */
@@ -32,28 +36,45 @@ final class FollowUp {
       Reply reply,
       boolean isWrite,
       Consumer<@Nullable IOException> onFinished) {
+    boolean readsInsertId = mayHaveInsertId(reply, isWrite);
     Reply warnings =
         reply.getWarningCount() > 0 || reply.findFailure() != null
-            ? channel.sendQuery(WARNINGS_QUERY, _ -> {})
+            ? channel.sendQuery(
+                WARNINGS_QUERY,
+                last -> {
+                  if (!readsInsertId) {
+                    finish(channel, last, onFinished, () -> setReport(reply, last, null));
+                  }
+                })
             : null;
-    // The second call restores 0 for the next client.
-    channel.sendQuery(
-        mayHaveInsertId(reply, isWrite)
-            ? "SELECT CAST(LAST_INSERT_ID() AS BINARY) AS id, LAST_INSERT_ID(0) LIMIT 1"
-            : "SELECT NULL AS id LIMIT 1",
-        last -> {
-          IOException failure = last.findFailure();
-          if (failure != null) {
-            IOException cause = new IOException(failure.getMessage(), failure);
-            channel.close(cause);
-            onFinished.accept(cause);
-            return;
-          }
-          String id = last.decodeRows().getFirst().get("id");
-          setReport(reply, warnings, id == null ? null : Long.parseUnsignedLong(id));
-          onFinished.accept(null);
-        });
+    if (readsInsertId) {
+      channel.sendQuery(
+          INSERT_ID_QUERY,
+          last ->
+              finish(
+                  channel, last, onFinished, () -> setReport(reply, warnings, readInsertId(last))));
+    }
     channel.flush();
+  }
+
+  private static void finish(
+      MysqlChannel channel,
+      Reply last,
+      Consumer<@Nullable IOException> onFinished,
+      Runnable onSuccess) {
+    IOException failure = last.findFailure();
+    if (failure == null) {
+      onSuccess.run();
+      onFinished.accept(null);
+    } else {
+      IOException cause = new IOException(failure.getMessage(), failure);
+      channel.close(cause);
+      onFinished.accept(cause);
+    }
+  }
+
+  private static long readInsertId(Reply reply) {
+    return Long.parseUnsignedLong(reply.decodeRows().getFirst().getOrDefault("id", "0"));
   }
 
   static void setReport(Reply reply, @Nullable Reply warnings, @Nullable Long lastInsertId) {

@@ -184,6 +184,19 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       }
     }
     transaction = transaction == null ? new Transaction(connection, true) : transaction;
+    ConnectionSettings settings = ConnectionSettings.decode(request.plan());
+    if (settings.equals(connection.getSettings())) {
+      confirmIfDirect(connection);
+    } else {
+      // They include the characteristics of the transaction, so they precede its beginning.
+      connection.changeSettings(
+          settings,
+          () -> confirmIfDirect(connection),
+          _ -> respond(createRollbackResponse(), false));
+    }
+  }
+
+  private void confirmIfDirect(PooledConnection connection) {
     if (!isDirect) {
       startStatement();
       return;

@@ -171,7 +171,8 @@ class RoutedMysqlTest {
       assertThat(queryRows(other, "SELECT LAST_INSERT_ID()")).containsExactly("0");
 
       other.setAutoCommit(false);
-      assertError(other, "SHOW VARIABLES LIKE 'auto%'", 1235, "autocommit");
+      assertThat(queryRows(other, "SHOW VARIABLES LIKE 'autocommit'"))
+          .containsExactly("autocommit|OFF");
       assertThat(queryRows(other, "SHOW VARIABLES LIKE 'time_zone'"))
           .containsExactly("time_zone|+00:00");
       execute(other, "INSERT INTO local_log (id, note) VALUES (600, @@time_zone)");
@@ -194,14 +195,12 @@ class RoutedMysqlTest {
           orders@replica | DELETE FROM item WHERE seller_id = 40                 | 1290 | read-only
           orders         | SELECT * FROM missing WHERE seller_id = 1             | 1146 | missing
           orders         | SELECT missing FROM item WHERE seller_id = 1          | 1054 | missing
-          orders         | SELECT GET_LOCK('a', 0)                               | 1235 | GET_LOCK
-          orders         | SET @a = 1                                            | 1235 | user variable
           orders         | SET sql_log_bin = 0                                   | 1235 | sql_log_bin
-          orders         | CREATE TEMPORARY TABLE t (id INT)                     | 1235 | anything but
           orders         | LOCK TABLES item READ                                 | 1235 | LOCK
-          orders         | CALL cleanup()                                        | 1235 | CALL
+          orders         | CALL cleanup()                                        | 1235 | cleanup
           orders         | SELECT cleanup()                                      | 1235 | CLEANUP
-          orders         | SELECT * FROM mysql.user                              | 1235 | mysql.user
+          orders         | SELECT * FROM mysql.user                              | 1142 | denied
+          orders         | SELECT * FROM other.item                              | 1235 | other.item
           orders         | SHOW TABLES WHERE (SELECT 1 FROM item)                | 1235 | subquery
           orders         | SELECT 1; DELETE FROM item                            | 1064 | syntax
           """)

@@ -87,7 +87,7 @@ public enum CharacterSet {
   }
 
   /** Encodes {@code text}, or throws where MySQL would substitute a question mark. */
-  byte[] encode(String text) {
+  public byte[] encode(String text) {
     if (this == UTF8MB4) {
       return text.getBytes(UTF_8);
     }

@@ -70,6 +70,8 @@ public final class ClientConnection {
   private boolean hasRolledBackSinceSuccess;
   private boolean statementTranscoded;
   private boolean isPreparing;
+  private boolean allowsMultiStatements;
+  private @Nullable Runnable nextStatement;
   private @Nullable Runnable errorListener;
   private byte @Nullable [] encodedArguments;
   private @Nullable PreparedDescription description;
@@ -91,6 +93,7 @@ public final class ClientConnection {
     this.commands = commands;
     this.replyTimeout = new TransferTimeout(channel, budget, () -> unsentBytes > 0);
     this.deprecateEof = handshake.hasCapability(Capability.DEPRECATE_EOF);
+    this.allowsMultiStatements = handshake.hasCapability(Capability.MULTI_STATEMENTS);
     this.statementCharacterSet = CharacterSet.forCollationId(handshake.collationId());
     this.resultCharacterSet = statementCharacterSet;
   }
@@ -118,6 +121,31 @@ public final class ClientConnection {
   /** Returns whether UPDATE reports the rows it matched rather than those it changed. */
   public boolean countsFoundRows() {
     return handshake.hasCapability(Capability.FOUND_ROWS);
+  }
+
+  public boolean allowsMultiStatements() {
+    return allowsMultiStatements;
+  }
+
+  /** Answers {@code COM_SET_OPTION}. */
+  void setMultiStatements(boolean isAllowed) {
+    allowsMultiStatements = isAllowed;
+    PacketWriter writer = beginReply();
+    StatusPackets.writeEndOfRows(writer, deprecateEof, getStatusFlags());
+    finishReply(writer);
+  }
+
+  /**
+   * Makes the next reply, unless it is an error, one result of the command. {@code next} runs once
+   * that is written, and a {@link SqlException} of it becomes the following result.
+   */
+  public void setNextStatement(@Nullable Runnable next) {
+    nextStatement = next;
+  }
+
+  /** Closes the connection after the replies that have been sent. */
+  public void close() {
+    commands.closeChannel();
   }
 
   public CharacterSet getStatementCharacterSet() {
@@ -209,6 +237,8 @@ public final class ClientConnection {
 
   private void sendError(SqlException error, boolean clearsReplayBuffer) {
     lastAffectedRows = -1;
+    nextStatement = null;
+    commands.getSession().onErrorSent(error.error().number(), error.getMessage());
     if (error.error().isRetryable()) {
       commands.getSession().rollBackTransaction(error.error());
       hasRolledBackSinceSuccess = true;
@@ -449,6 +479,19 @@ public final class ClientConnection {
         buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
   }
 
+  /** Writes the end of a result that another follows. The next chunk's credit bounds these. */
+  void writeResult(PacketWriter writer) {
+    channel.writeAndFlush(writer.drain(channel.alloc()), channel.voidPromise());
+  }
+
+  /** Reports MySQL's error, whose {@code message} is in the results' character set. */
+  void onErrorForwarded(int number, byte[] message) {
+    nextStatement = null;
+    commands
+        .getSession()
+        .onErrorSent(number, resultCharacterSet.decodeLeniently(message, 0, message.length));
+  }
+
   /** Ends a forwarded reply, whose last packet begins with {@code marker}. */
   void finishForwarding(PacketWriter writer, int marker, long affectedRows) {
     lastAffectedRows = marker == Marker.OK ? affectedRows : -1;
@@ -530,6 +573,7 @@ public final class ClientConnection {
     binaryRows = binary;
     replyPending = true;
     errorListener = null;
+    nextStatement = null;
     encodedArguments = null;
     description = null;
     statementTranscoded = false;
@@ -565,7 +609,8 @@ public final class ClientConnection {
   }
 
   int getStatusFlags() {
-    return commands.getSession().getStatusFlags();
+    return commands.getSession().getStatusFlags()
+        | (nextStatement == null ? 0 : StatusFlag.MORE_RESULTS);
   }
 
   PacketWriter beginReply() {
@@ -581,8 +626,16 @@ public final class ClientConnection {
     finishReply(writer, channel.voidPromise());
   }
 
-  private void finishReply(PacketWriter writer, ChannelPromise written) {
-    replyPending = false;
+  private void finishReply(PacketWriter writer, ChannelPromise promise) {
+    Runnable next = nextStatement;
+    ChannelPromise written = promise;
+    nextStatement = null;
+    replyPending = next != null;
+    if (next != null) {
+      firstSequence = writer.getSequence();
+      written = promise.unvoid();
+      written.addListener(_ -> channel.eventLoop().execute(() -> runNextStatement(next)));
+    }
     if (!channel.isActive()) {
       written.trySuccess();
     } else if (writer.size() < MIN_CHUNKED_BYTES) {
@@ -595,6 +648,22 @@ public final class ClientConnection {
       channel.writeAndFlush(
           new ChunkedStream(writer.drainToStream(), CHUNK_BYTES), written.unvoid());
     }
-    commands.onReplySent();
+    if (next == null) {
+      commands.onReplySent();
+    }
+  }
+
+  private void runNextStatement(Runnable next) {
+    if (!channel.isActive()) {
+      skipReply();
+      return;
+    }
+    runGuarded(() -> {
+      try {
+        next.run();
+      } catch (SqlException e) {
+        sendError(e);
+      }
+    });
   }
 }

@@ -44,6 +44,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
   private static final int ASSEMBLY_EXPANSION = 4;
 
   private final Channel channel;
+  private final MysqlServer server;
+  private final HandshakeResponse handshake;
+  private final Function<ClientConnection, SessionHandler> sessionFactory;
   private final ConnectionBudget budget;
   private final int maxPacketLength;
 
@@ -70,6 +73,9 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
       MysqlServer server,
       Function<ClientConnection, SessionHandler> sessionFactory) {
     this.channel = channel;
+    this.server = server;
+    this.handshake = handshake;
+    this.sessionFactory = sessionFactory;
     this.maxPacketLength = server.getLimits().maxPacketLength();
     this.discardsEarlyInput =
         handshake.driver() == Driver.CONNECTOR_J && server.getTlsHandlers() == null;
@@ -141,6 +147,10 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    endSession();
+  }
+
+  private void endSession() {
     while (!input.isEmpty()) {
       input.remove().release();
     }
@@ -327,14 +337,39 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         session.reset();
         connection.sendOk(0, 0);
       }
-      // Not UNKNOWN_COMMAND, whose SQLSTATE class 08 tells pools that the connection is broken.
-      case Command.SET_OPTION ->
+      case Command.SET_OPTION -> {
+        if (!session.forwardsStatements()) {
+          // Not UNKNOWN_COMMAND, whose SQLSTATE class 08 tells pools that the connection is broken.
           throw new SqlException(
               SqlError.NOT_SUPPORTED,
               "Multi-statement requests are not supported; with Connector/J, set rewriteBatchedStatements=false");
+        }
+        connection.setMultiStatements(packet.readInt2() == 0);
+      }
+      case Command.CHANGE_USER -> {
+        if (!session.forwardsStatements()) {
+          throw createUnknownCommand(command);
+        }
+        changeUser(handshake.decodeChangeOfUser(packet));
+      }
       case Command.QUIT -> closeChannel();
-      default -> throw new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
+      default -> throw createUnknownCommand(command);
     }
+  }
+
+  private static SqlException createUnknownCommand(int command) {
+    return new SqlException(SqlError.UNKNOWN_COMMAND, "Unsupported command " + command);
+  }
+
+  /** Ends the session, and lets a new handshake begin another on this channel. */
+  private void changeUser(HandshakeResponse requested) {
+    closing = true;
+    connection.skipReply();
+    endSession();
+    HandshakeHandler next = new HandshakeHandler(server, connection.getId(), sessionFactory);
+    channel.pipeline().replace(this, null, next);
+    next.authenticateAgain(
+        channel.pipeline().context(next), requested, assembler.getNextSequence());
   }
 
   private PacketReader convertToUtf8(PacketReader text) {

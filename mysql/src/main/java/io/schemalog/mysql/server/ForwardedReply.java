@@ -8,6 +8,8 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.wire.StatusFlag;
+import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,8 +21,14 @@ import org.jspecify.annotations.Nullable;
 public final class ForwardedReply {
   private static final int HEADER_LENGTH = 4;
 
-  /** The flags that describe the statement, not the session: no index, no good index, and slow. */
-  private static final int STATEMENT_FLAGS = 0x10 | 0x20 | 0x800;
+  /** With its marker. */
+  private static final int SQL_STATE_LENGTH = 6;
+
+  /**
+   * The flags that describe the statement, not the session: no index, no good index, slow, and
+   * output parameters.
+   */
+  private static final int STATEMENT_FLAGS = 0x10 | 0x20 | 0x800 | 0x1000;
 
   private final ClientConnection connection;
   private int sequence;
@@ -37,7 +45,8 @@ public final class ForwardedReply {
   private @Nullable SqlException refusal;
   private boolean hasWritten;
   private long affectedRows;
-  private long lastInsertId;
+  private long rowCount;
+  private boolean isResultSet;
   private int warningCount;
   private int errorNumber;
 
@@ -75,6 +84,17 @@ public final class ForwardedReply {
 
   /** Sends the rest of the reply, which includes its whole last packet. */
   public void sendLastChunk(byte[] content) {
+    sendEnd(content, /* isLastResult= */ true);
+  }
+
+  /** Sends the rest of a result that another follows, which includes its whole last packet. */
+  void sendEndOfResult(byte[] content) {
+    if (refusal == null) {
+      sendEnd(content, /* isLastResult= */ false);
+    }
+  }
+
+  private void sendEnd(byte[] content, boolean isLastResult) {
     byte[] bytes = prefix == null ? content : joinWithPrefix(content);
     PacketWriter writer = connection.beginReply();
     int offset = 0;
@@ -95,15 +115,28 @@ public final class ForwardedReply {
     int marker = last.readInt1();
     if (marker == Marker.ERROR) {
       errorNumber = last.readInt2();
+      connection.onErrorForwarded(
+          errorNumber,
+          Arrays.copyOfRange(
+              bytes, Math.min(bytes.length, last.position() + SQL_STATE_LENGTH), bytes.length));
       int payloadOffset = lastOffset + HEADER_LENGTH;
       writer
           .beginPacket()
           .writeBytes(bytes, payloadOffset, bytes.length - payloadOffset)
           .endPacket();
     } else {
-      writeSuccess(marker, last, writer);
+      writeSuccess(marker, last, writer, isLastResult ? 0 : StatusFlag.MORE_RESULTS);
     }
-    connection.finishForwarding(writer, marker, affectedRows);
+    if (isLastResult) {
+      isResultSet = marker == Marker.EOF;
+      connection.finishForwarding(writer, marker, affectedRows);
+    } else {
+      sequence = writer.getSequence();
+      prefix = ResultPackets.NO_BYTES;
+      frameLength = 0;
+      hasWritten = true;
+      connection.writeResult(writer);
+    }
   }
 
   /**
@@ -131,12 +164,9 @@ public final class ForwardedReply {
     return refusal != null;
   }
 
-  public long getAffectedRows() {
-    return affectedRows;
-  }
-
-  public long getLastInsertId() {
-    return lastInsertId;
+  /** Returns the number of rows that the reply has had, or -1 unless it is a complete result. */
+  public long getRowCount() {
+    return isResultSet ? rowCount : -1;
   }
 
   public int getWarningCount() {
@@ -177,6 +207,7 @@ public final class ForwardedReply {
         if (isLast && ResultPackets.skipPacket(bytes, offset) == bytes.length) {
           return offset;
         }
+        rowCount += frameLength == ResultPackets.MAX_FRAME_LENGTH ? 0 : 1;
         frameLength = 0;
       }
       for (; headerByteCount < HEADER_LENGTH && offset < bytes.length; offset++) {
@@ -201,10 +232,10 @@ public final class ForwardedReply {
     return offset;
   }
 
-  private void writeSuccess(int marker, PacketReader packet, PacketWriter writer) {
+  private void writeSuccess(int marker, PacketReader packet, PacketWriter writer, int addedFlags) {
     affectedRows = packet.readLengthEncodedInteger();
-    lastInsertId = packet.readLengthEncodedInteger();
-    int status = connection.getStatusFlags() | (packet.readInt2() & STATEMENT_FLAGS);
+    long lastInsertId = packet.readLengthEncodedInteger();
+    int status = connection.getStatusFlags() | addedFlags | (packet.readInt2() & STATEMENT_FLAGS);
     warningCount = packet.readInt2();
     writer.beginPacket().writeInt1(marker);
     if (marker == Marker.EOF && !connection.deprecatesEof()) {
@@ -212,7 +243,12 @@ public final class ForwardedReply {
     } else {
       writer.writeLengthEncodedInteger(affectedRows).writeLengthEncodedInteger(lastInsertId);
       writer.writeInt2(status).writeInt2(warningCount);
-      writer.writeBytes(packet.array(), packet.position(), packet.remaining());
+      // The changes of MySQL's own session may follow the message.
+      byte[] message =
+          packet.remaining() == 0 ? ResultPackets.NO_BYTES : packet.readLengthEncodedBytes();
+      if (message.length > 0) {
+        writer.writeLengthEncodedBytes(message);
+      }
     }
     writer.endPacket();
   }

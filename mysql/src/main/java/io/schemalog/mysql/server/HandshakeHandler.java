@@ -67,6 +67,7 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
           | Capability.LONG_FLAG
           | Capability.CONNECT_WITH_DB
           | Capability.TRANSACTIONS
+          | Capability.MULTI_STATEMENTS
           | Capability.MULTI_RESULTS
           | Capability.PS_MULTI_RESULTS
           | Capability.CONNECT_ATTRS
@@ -111,13 +112,28 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
       flushAndClose(context);
       return;
     }
-    timeout =
-        context
-            .executor()
-            .schedule(
-                () -> context.close(), limits.handshakeTimeout().toNanos(), TimeUnit.NANOSECONDS);
+    startTimeout(context);
     writeGreeting();
     context.writeAndFlush(writer.drain(context.alloc()));
+  }
+
+  /** Answers {@code COM_CHANGE_USER} with a new challenge, on a channel that is established. */
+  void authenticateAgain(ChannelHandlerContext context, HandshakeResponse requested, int sequence) {
+    encrypted = server.getTlsHandlers() != null;
+    writer.setSequence(sequence);
+    if (!server.getHandshakePermits().tryAcquire()) {
+      refuse(context, new SqlException(SqlError.TOO_MANY_CONNECTIONS, TOO_MANY_HANDSHAKES));
+      return;
+    }
+    startTimeout(context);
+    generateNonce();
+    switchPlugin(context, requested);
+  }
+
+  private void startTimeout(ChannelHandlerContext context) {
+    long timeoutNanos = server.getLimits().handshakeTimeout().toNanos();
+    timeout =
+        context.executor().schedule(() -> context.close(), timeoutNanos, TimeUnit.NANOSECONDS);
   }
 
   @Override
@@ -174,11 +190,15 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
     reservedBytes = requiredBytes;
   }
 
-  private void writeGreeting() {
+  private void generateNonce() {
     for (int index = 0; index < NONCE_LENGTH; index++) {
       // Clients read the nonce as NUL-terminated ASCII.
       nonce[index] = (byte) RANDOM.nextInt('%', 127);
     }
+  }
+
+  private void writeGreeting() {
+    generateNonce();
     int capabilities = CAPABILITIES | (server.getTlsHandlers() == null ? 0 : Capability.SSL);
     writer.beginPacket().writeInt1(PROTOCOL_VERSION).writeNulTerminatedString(MysqlServer.VERSION);
     writer.writeInt4(connectionId).writeBytes(nonce, 0, 8).writeInt1(0);
@@ -212,6 +232,10 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
       authenticate(context, response, response.scramble());
       return;
     }
+    switchPlugin(context, response);
+  }
+
+  private void switchPlugin(ChannelHandlerContext context, HandshakeResponse response) {
     responseBeforeSwitch = response;
     writer.beginPacket().writeInt1(Marker.AUTH_SWITCH).writeNulTerminatedString(PLUGIN_NAME);
     writer.writeBytes(nonce).writeInt1(0).endPacket();

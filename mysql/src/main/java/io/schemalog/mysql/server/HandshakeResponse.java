@@ -60,6 +60,23 @@ record HandshakeResponse(
         attributes);
   }
 
+  /** Returns this response with the account, database and collation of {@code COM_CHANGE_USER}. */
+  HandshakeResponse decodeChangeOfUser(PacketReader packet) {
+    String newUser = packet.readNulTerminatedString();
+    byte[] newScramble = packet.readRaw(packet.readInt1());
+    String newDatabase = packet.readNulTerminatedString();
+    return new HandshakeResponse(
+        capabilities,
+        packet.remaining() > 0 ? packet.readInt2() : collationId,
+        newUser,
+        newScramble,
+        newDatabase,
+        pluginName,
+        driver,
+        cachesColumnNames,
+        attributes);
+  }
+
   boolean hasCapability(int capability) {
     return (capabilities & capability) == capability;
   }

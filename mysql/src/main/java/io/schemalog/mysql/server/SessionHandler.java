@@ -64,6 +64,9 @@ public interface SessionHandler {
   /** Called before any error that rolls nothing back is sent. */
   default void onStatementFailed() {}
 
+  /** Called for every error that the client gets. */
+  default void onErrorSent(int number, String message) {}
+
   /** Returns the session to its state after connecting, but keeps its database. */
   void reset();
 

@@ -40,6 +40,10 @@ public final class PacketWriter {
     return this;
   }
 
+  public int getSequence() {
+    return sequence;
+  }
+
   public PacketWriter beginPacket() {
     packetOffset = reserve(HEADER_LENGTH);
     return this;

@@ -7,6 +7,7 @@ import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A statement that one MySQL server executes. Owned by one event loop after it is parsed. */
@@ -16,8 +17,10 @@ public final class ForwardedSql implements ClientStatement {
   private final boolean readsMetadata;
   private final @Nullable String describedTable;
   private final int parameterCount;
-  private final boolean readsTransactionMode;
   private final PlanKind kind;
+
+  /** The session's own tables among the statement's, which are not guarded. */
+  final Map<String, TemporaryTable> temporaryTables;
 
   /** The latest result of {@link PlacementRouter}. */
   PlacementRouter.@Nullable Plans plans;
@@ -27,34 +30,53 @@ public final class ForwardedSql implements ClientStatement {
       boolean readsMetadata,
       @Nullable String describedTable,
       int parameterCount,
-      boolean readsTransactionMode) {
+      PlanKind kind,
+      Map<String, TemporaryTable> temporaryTables) {
     this.statement = statement;
     this.tables =
         statement == null || readsMetadata
             ? List.of()
-            : statement.tables().stream().map(TableName::name).distinct().toList();
+            : statement.tables().stream()
+                .map(TableName::name)
+                .filter(table -> !temporaryTables.containsKey(table))
+                .distinct()
+                .toList();
     this.readsMetadata = readsMetadata;
     this.describedTable = describedTable;
     this.parameterCount = parameterCount;
-    this.readsTransactionMode = readsTransactionMode;
-    this.kind = statement == null ? PlanKind.SELECT : getKind(statement);
+    this.kind = kind;
+    this.temporaryTables = temporaryTables;
   }
 
-  static ForwardedSql ofStatement(
-      DmlStatement statement, boolean readsMetadata, boolean readsTransactionMode) {
+  static ForwardedSql ofStatement(DmlStatement statement, boolean readsMetadata) {
     return new ForwardedSql(
-        statement, readsMetadata, null, statement.parameterCount(), readsTransactionMode);
+        statement, readsMetadata, null, statement.parameterCount(), getKind(statement), Map.of());
   }
 
   /** Returns a SHOW or DESCRIBE, which is about {@code table} unless that is null. */
-  static ForwardedSql ofShow(
-      @Nullable String table, int parameterCount, boolean readsTransactionMode) {
-    return new ForwardedSql(null, true, table, parameterCount, readsTransactionMode);
+  static ForwardedSql ofShow(@Nullable String table, int parameterCount) {
+    return new ForwardedSql(null, true, table, parameterCount, PlanKind.SELECT, Map.of());
   }
 
   /** Returns a statement of the router's own, which names no table. */
   public static ForwardedSql ofInternalRead() {
-    return new ForwardedSql(null, false, null, 0, false);
+    return ofOpaque(PlanKind.SELECT, 0);
+  }
+
+  /** Returns a statement whose tables play no part in choosing its shard. */
+  public static ForwardedSql ofOpaque(PlanKind kind, int parameterCount) {
+    return new ForwardedSql(
+        null, false, null, parameterCount, kind.isWrite() ? PlanKind.UPDATE : kind, Map.of());
+  }
+
+  /** {@code effect} is what a routine or CREATE makes of the statement, and is not INSERT. */
+  public ForwardedSql withKind(PlanKind effect) {
+    return new ForwardedSql(
+        statement, readsMetadata, describedTable, parameterCount, effect, temporaryTables);
+  }
+
+  public ForwardedSql withTemporaryTables(Map<String, TemporaryTable> hiding) {
+    return new ForwardedSql(statement, readsMetadata, describedTable, parameterCount, kind, hiding);
   }
 
   private static PlanKind getKind(DmlStatement statement) {
@@ -79,13 +101,9 @@ public final class ForwardedSql implements ClientStatement {
     return tables;
   }
 
+  @Override
   public int getParameterCount() {
     return parameterCount;
-  }
-
-  /** Returns whether it may read autocommit or transaction_read_only, which are not replayed. */
-  public boolean readsTransactionMode() {
-    return readsTransactionMode;
   }
 
   /** Returns the syntax if the statement inserts rows. */
@@ -101,7 +119,7 @@ public final class ForwardedSql implements ClientStatement {
     return readsMetadata;
   }
 
-  @Nullable String findDescribedTable() {
+  public @Nullable String findDescribedTable() {
     return describedTable;
   }
 }

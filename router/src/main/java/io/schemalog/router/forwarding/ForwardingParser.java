@@ -1,12 +1,14 @@
 package io.schemalog.router.forwarding;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.value.WildcardSyntax;
 import io.schemalog.mysql.server.CharacterSet;
-import io.schemalog.router.forwarding.ClientStatement.SessionValue;
 import io.schemalog.sql.dml.DmlParser;
 import io.schemalog.sql.dml.DmlStatement;
+import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.TableName;
@@ -15,43 +17,48 @@ import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the statements of a MySQL account. It forwards only those whose tables it can list, and
- * which leave no state on a pooled connection. Immutable.
+ * Sorts the statements of a MySQL account. It forwards only those for which it can list the tables
+ * and the session's state that they use. Immutable.
  *
  * @param foldsTableNames whether MySQL has a nonzero {@code lower_case_table_names}
  */
 public record ForwardingParser(
     String database, SqlDialect dialect, CharacterSet characterSet, boolean foldsTableNames) {
-  private static final Map<String, SessionValue> SESSION_FUNCTIONS =
-      Map.of(
-          "CONNECTION_ID", SessionValue.CONNECTION_ID,
-          "LAST_INSERT_ID", SessionValue.LAST_INSERT_ID,
-          "ROW_COUNT", SessionValue.ROW_COUNT);
-
-  private static final Map<String, SessionValue> SESSION_VARIABLES =
-      Map.of(
-          "autocommit", SessionValue.AUTOCOMMIT,
-          "identity", SessionValue.LAST_INSERT_ID,
-          "last_insert_id", SessionValue.LAST_INSERT_ID,
-          "pseudo_thread_id", SessionValue.CONNECTION_ID,
-          "transaction_read_only", SessionValue.READ_ONLY,
-          "warning_count", SessionValue.WARNING_COUNT);
-
-  private static final int MAX_NAME_LENGTH = 64;
-  private static final Set<String> MODE_VARIABLES =
-      Set.of(ReplayedSettings.AUTOCOMMIT, ReplayedSettings.READ_ONLY);
+  /** The databases that every MySQL server has, and which any session may read. */
+  private static final Set<String> SYSTEM_DATABASES =
+      Set.of("information_schema", "mysql", "performance_schema", "sys");
 
   /** The first words after {@code SHOW [EXTENDED] [FULL]} that are followed by FROM and a table. */
   private static final String[] TABLE_SHOWS = {"COLUMNS", "FIELDS", "INDEX", "INDEXES", "KEYS"};
 
+  /** Of the others, the router answers some, and the rest describe a pooled connection. */
   private static final String[] OTHER_SHOWS = {
-    "CHARACTER", "CHARSET", "COLLATION", "ENGINES", "GRANTS", "TABLE", "TABLES", "TRIGGERS"
+    "BINARY",
+    "CHARACTER",
+    "CHARSET",
+    "COLLATION",
+    "CREATE",
+    "ENGINE",
+    "ENGINES",
+    "EVENTS",
+    "FUNCTION",
+    "GRANTS",
+    "OPEN",
+    "PLUGINS",
+    "PRIVILEGES",
+    "PROCEDURE",
+    "PROCESSLIST",
+    "REPLICA",
+    "REPLICAS",
+    "STORAGE",
+    "TABLE",
+    "TABLES",
+    "TRIGGERS"
   };
 
   /** Throws error 1064 for a syntax error, and 1235 for what routers cannot forward. */
@@ -59,23 +66,62 @@ public record ForwardingParser(
     String text = characterSet.decodeLeniently(sql, 0, sql.length);
     DmlStatement statement = DmlParser.parse(text, dialect, foldsTableNames);
     if (statement != null) {
-      return checkDml(text, statement);
+      return classifyDml(sql, text, statement);
     }
     if (!text.isBlank() && dialect.createLexer(text).readToken().kind() == Token.Kind.END) {
       return new ClientStatement.Empty();
     }
-    TokenCursor cursor = new TokenCursor(text, dialect);
-    if (cursor.accept("SET")) {
-      return new SetParser(text, cursor).parseStatement();
+    ClientStatement stateful = new StatefulParser(this, sql).parseStatement();
+    if (stateful != null) {
+      return stateful;
     }
+    TokenCursor cursor = new TokenCursor(text, dialect);
     if (cursor.isAtAny("CREATE", "ALTER", "DROP", "RENAME", "TRUNCATE")) {
       return TableDdl.parse(text, cursor);
     }
     ClientStatement other =
         cursor.isAtAny("SAVEPOINT", "RELEASE", "ROLLBACK")
             ? parseSavepoint(cursor)
-            : parseShow(cursor);
+            : parseShow(sql, cursor);
     return other != null ? other : new ClientStatement.Control(text);
+  }
+
+  /** Returns null unless {@code sql} is DDL on one of a session's {@code temporaryTables}. */
+  public @Nullable StatefulSql parseTemporaryChange(byte[] sql, Set<String> temporaryTables) {
+    Token first = dialect.createLexer(new String(sql, ISO_8859_1)).readToken();
+    return Stream.of("ALTER", "CREATE", "DROP", "TRUNCATE").anyMatch(first::matches)
+        ? new StatefulParser(this, sql).parseChange(temporaryTables)
+        : null;
+  }
+
+  /** Returns the tables and conditions of {@code sql}, which must be a query or a write. */
+  public ForwardedSql analyze(byte[] sql) {
+    return createSql(parseDml(sql));
+  }
+
+  /**
+   * Returns the statement {@code text}, which uses the tables and routines of {@code query}. Both
+   * have one character for each byte.
+   */
+  StatefulSql analyzeAs(StatefulSql.Kind kind, String text, String query) {
+    DmlStatement statement = parseDml(query.getBytes(ISO_8859_1));
+    return new StatefulSql(
+        kind,
+        createSql(statement),
+        text.getBytes(ISO_8859_1),
+        StateUse.scan(text, dialect, /* isRowInsert= */ false)
+            .withQueryTemplate(
+                statement.tables().isEmpty()
+                    ? null
+                    : StateUse.scan(query, dialect, /* isRowInsert= */ false).template()),
+        findRoutine(statement),
+        List.of());
+  }
+
+  private DmlStatement parseDml(byte[] sql) {
+    return requireNonNull(
+        DmlParser.parse(
+            characterSet.decodeLeniently(sql, 0, sql.length), dialect, foldsTableNames));
   }
 
   private static @Nullable ClientStatement parseSavepoint(TokenCursor cursor) {
@@ -97,9 +143,7 @@ public record ForwardingParser(
     return new ClientStatement.Savepoint(action, name);
   }
 
-  /**
-   * Returns the refusal of {@code subject}, which would need one MySQL connection for a session.
-   */
+  /** Returns error 1235 for {@code subject}. */
   public static SqlException createRefusal(String subject) {
     return new SqlException(
         SqlError.NOT_SUPPORTED, subject + " is not supported through a router on MySQL");
@@ -127,79 +171,56 @@ public record ForwardingParser(
     return shape.isEmpty() || shape.indexOf("*") >= 0 ? shape.toString() : null;
   }
 
-  private ClientStatement checkDml(String text, DmlStatement statement) {
-    List<String> connectionFunctions = statement.listConnectionFunctions();
-    boolean readsTransactionMode = false;
-    if (!connectionFunctions.isEmpty()
-        || statement.hasFeature(DmlStatement.Feature.SYSTEM_VARIABLE)) {
-      ClientStatement local = parseLocalSelect(text);
-      if (local != null) {
-        return local;
-      }
-      if (!connectionFunctions.isEmpty()) {
-        String name = connectionFunctions.getFirst();
-        throw createRefusal(
-            "The function "
-                + name
-                + (SESSION_FUNCTIONS.containsKey(name)
-                    ? ", other than alone in a SELECT and without an argument,"
-                    : ""));
-      }
-      readsTransactionMode = checkVariables(text);
+  private ClientStatement classifyDml(byte[] sql, String text, DmlStatement statement) {
+    ForwardedSql forwarded = createSql(statement);
+    String routine = findRoutine(statement);
+    if (routine == null
+        && statement.listConnectionFunctions().isEmpty()
+        && !statement.hasFeature(DmlStatement.Feature.SYSTEM_VARIABLE)
+        && !statement.hasFeature(DmlStatement.Feature.USER_VARIABLE)
+        && !statement.hasFeature(DmlStatement.Feature.CALC_FOUND_ROWS)) {
+      return forwarded;
     }
-    if (!statement.listStoredFunctions().isEmpty()) {
-      throw createRefusal("The stored function " + statement.listStoredFunctions().getFirst());
+    ClientStatement local = parseLocalSelect(text);
+    if (local != null) {
+      return local;
     }
-    refuseFeature(statement, DmlStatement.Feature.INTO, "SELECT ... INTO");
-    refuseFeature(statement, DmlStatement.Feature.USER_VARIABLE, "A user variable");
+    boolean isRowInsert =
+        statement.syntax() instanceof Statement.Insert insert
+            && insert.query() == null
+            && statement.tables().size() == 1;
+    StateUse use = StateUse.scan(new String(sql, ISO_8859_1), dialect, isRowInsert);
+    return routine == null && use.equals(StateUse.NONE)
+        ? forwarded
+        : new StatefulSql(StatefulSql.Kind.PLAIN, forwarded, sql, use, routine, List.of());
+  }
+
+  private static @Nullable String findRoutine(DmlStatement statement) {
+    List<String> routines = statement.listStoredFunctions();
+    return routines.isEmpty() ? null : routines.getFirst();
+  }
+
+  private ForwardedSql createSql(DmlStatement statement) {
     List<TableName> tables = statement.tables();
     boolean readsMetadata =
         !tables.isEmpty()
             && !statement.isWrite()
             && tables.stream()
-                .allMatch(table -> "information_schema".equalsIgnoreCase(table.database()));
-    for (TableName table : readsMetadata ? List.<TableName>of() : tables) {
-      if (table.database() != null && !table.database().equals(foldName(database))) {
-        throw createRefusal(
-            "Table '%s.%s', which is outside the database '%s',"
-                .formatted(table.database(), table.name(), database));
-      }
+                .allMatch(table ->
+                    table.database() != null
+                        && SYSTEM_DATABASES.contains(table.database().toLowerCase(Locale.ROOT)));
+    if (!readsMetadata) {
+      tables.forEach(this::checkDatabase);
     }
-    return ForwardedSql.ofStatement(statement, readsMetadata, readsTransactionMode);
+    return ForwardedSql.ofStatement(statement, readsMetadata);
   }
 
-  private static void refuseFeature(
-      DmlStatement statement, DmlStatement.Feature feature, String subject) {
-    if (statement.hasFeature(feature)) {
-      throw createRefusal(subject);
+  void checkDatabase(TableName table) {
+    if (table.database() != null && !table.database().equals(foldName(database))) {
+      throw createRefusal(
+          "Table '%s.%s', which is outside the database '%s',"
+              .formatted(table.database(), table.name(), database));
     }
-  }
-
-  /** Refuses the variables that only the router knows, and returns whether it reads a mode. */
-  private boolean checkVariables(String text) {
-    TokenCursor cursor = new TokenCursor(text, dialect);
-    boolean readsTransactionMode = false;
-    while (!cursor.isAtEnd()) {
-      String name = readSessionVariable(cursor);
-      if (name == null) {
-        cursor.readToken();
-      } else if (MODE_VARIABLES.contains(name)) {
-        readsTransactionMode = true;
-      } else if (SESSION_VARIABLES.containsKey(name) || name.equals("error_count")) {
-        throw createRefusal("@@" + name + ", other than alone in a SELECT,");
-      }
-    }
-    return readsTransactionMode;
-  }
-
-  private static @Nullable String readSessionVariable(TokenCursor cursor) {
-    if (cursor.isAt("@", "@", "GLOBAL", ".") || !cursor.accept("@", "@")) {
-      return null;
-    }
-    if (!cursor.accept("SESSION", ".")) {
-      cursor.accept("LOCAL", ".");
-    }
-    return cursor.readToken().value().toLowerCase(Locale.ROOT);
   }
 
   private @Nullable ClientStatement parseLocalSelect(String text) {
@@ -208,14 +229,14 @@ public record ForwardingParser(
     List<SessionValue> values = new ArrayList<>();
     for (String separator = "SELECT"; cursor.accept(separator); separator = ",") {
       Token first = cursor.peekToken(0);
-      String variable = readSessionVariable(cursor);
-      SessionValue value = variable == null ? null : SESSION_VARIABLES.get(variable);
+      String variable = StateUse.readSessionVariable(cursor);
+      SessionValue value = variable == null ? null : SessionValue.BY_VARIABLE.get(variable);
       if (variable == null
           && first.kind() == Token.Kind.WORD
           && cursor.accept(first.value(), "(", ")")) {
-        value = SESSION_FUNCTIONS.get(first.value().toUpperCase(Locale.ROOT));
+        value = SessionValue.BY_FUNCTION.get(first.value().toUpperCase(Locale.ROOT));
       }
-      if (value == null) {
+      if (value == null || value == SessionValue.WAIT_TIMEOUT) {
         return null;
       }
       values.add(value);
@@ -229,9 +250,9 @@ public record ForwardingParser(
         : null;
   }
 
-  private @Nullable ForwardedSql parseShow(TokenCursor cursor) {
+  private @Nullable ClientStatement parseShow(byte[] sql, TokenCursor cursor) {
     String table = null;
-    boolean readsTransactionMode = false;
+    boolean showsSessionVariables = false;
     if (cursor.acceptAny("DESCRIBE", "DESC", "EXPLAIN")
         || cursor.accept("SHOW", "CREATE", "TABLE")) {
       table = cursor.readTableName().name();
@@ -243,7 +264,12 @@ public record ForwardingParser(
         cursor.expectAny("FROM", "IN");
         table = cursor.readTableName().name();
       } else if (cursor.accept("VARIABLES")) {
-        readsTransactionMode = !isGlobal && mayListMode(cursor);
+        showsSessionVariables = !isGlobal;
+      } else if (cursor.accept("STATUS")) {
+        if (!isGlobal) {
+          throw createRefusal(
+              "SHOW STATUS without GLOBAL, which would describe a shared connection,");
+        }
       } else if (!cursor.acceptAny(OTHER_SHOWS)) {
         return null;
       }
@@ -259,35 +285,17 @@ public record ForwardingParser(
       }
       parameterCount += token.matches("?") ? 1 : 0;
     }
-    return ForwardedSql.ofShow(
-        table == null ? null : foldName(table), parameterCount, readsTransactionMode);
-  }
-
-  /** Returns false only if the filter of a SHOW VARIABLES excludes both {@link #MODE_VARIABLES}. */
-  private static boolean mayListMode(TokenCursor cursor) {
-    boolean hasPattern = false;
-    for (int distance = 0; cursor.peekToken(distance).kind() != Token.Kind.END; distance++) {
-      Token token = cursor.peekToken(distance);
-      if (token.kind() == Token.Kind.STRING && token.value().length() <= MAX_NAME_LENGTH) {
-        hasPattern = true;
-        if (MODE_VARIABLES.stream()
-            .anyMatch(
-                name -> WildcardSyntax.LIKE_IGNORING_CASE.matches(token.value().strip(), name))) {
-          return true;
-        }
-      } else if (Stream.of("LIKE", "WHERE", "Variable_name", "=", "IN", "OR", "(", ",", ")")
-          .noneMatch(token::matches)) {
-        return true;
-      }
-    }
-    return !hasPattern;
+    ForwardedSql show = ForwardedSql.ofShow(table == null ? null : foldName(table), parameterCount);
+    return showsSessionVariables
+        ? StatefulSql.of(StatefulSql.Kind.SHOW_VARIABLES, show, sql)
+        : show;
   }
 
   private static boolean isOperator(Token token) {
     return Stream.of("IN", "AND", "OR", "NOT", "WHERE").anyMatch(token::matches);
   }
 
-  private String foldName(String name) {
+  String foldName(String name) {
     return foldsTableNames ? TableName.foldCase(name) : name;
   }
 }

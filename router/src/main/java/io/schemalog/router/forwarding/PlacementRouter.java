@@ -174,8 +174,11 @@ public final class PlacementRouter {
     return RoutingPlan.create(
         sql.getStatement(),
         database,
-        placement,
-        table -> versions.get(sql.getTables().indexOf(table)));
+        TemporaryTable.addRules(sql.temporaryTables, placement),
+        table ->
+            sql.temporaryTables.containsKey(table)
+                ? sql.temporaryTables.get(table).getDefinition(table)
+                : versions.get(sql.getTables().indexOf(table)));
   }
 
   private static List<List<TableDefinition>> listCombinations(

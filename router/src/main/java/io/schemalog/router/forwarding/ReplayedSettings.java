@@ -11,6 +11,7 @@ import io.schemalog.sql.parser.SqlDialect;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -26,6 +27,8 @@ public final class ReplayedSettings {
   public static final String AUTOCOMMIT = "autocommit";
   public static final String READ_ONLY = "transaction_read_only";
   public static final String ISOLATION = "transaction_isolation";
+  public static final String WAIT_TIMEOUT = "wait_timeout";
+  public static final Set<String> INSERT_ID_VARIABLES = Set.of("identity", "last_insert_id");
   public static final String SERVER_CHARACTER_SET = "character_set_server";
 
   static final String CLIENT_CHARACTER_SET = "character_set_client";
@@ -34,53 +37,47 @@ public final class ReplayedSettings {
   static final String COLLATION = "collation_connection";
 
   private static final String SQL_MODE = "sql_mode";
-  private static final String AUTO_IS_NULL = "sql_auto_is_null";
+  private static final String OPTIMIZER_SWITCH = "optimizer_switch";
 
   private static final Set<String> CHARACTER_SET_VARIABLES =
       Set.of(CLIENT_CHARACTER_SET, CONNECTION_CHARACTER_SET, RESULT_CHARACTER_SET, COLLATION);
 
-  private static final Set<String> OTHER_REPLAYED_VARIABLES =
-      Set.of(
-          SQL_MODE,
-          ISOLATION,
-          "block_encryption_mode",
-          "cte_max_recursion_depth",
-          "default_week_format",
-          "div_precision_increment",
-          "foreign_key_checks",
-          "group_concat_max_len",
-          "information_schema_stats_expiry",
-          "innodb_lock_wait_timeout",
-          "join_buffer_size",
-          "lc_messages",
-          "lc_time_names",
-          "lock_wait_timeout",
-          "max_execution_time",
-          "max_sort_length",
-          "optimizer_switch",
-          "sort_buffer_size",
-          "sql_notes",
-          "sql_safe_updates",
-          "sql_select_limit",
-          "time_zone",
-          "unique_checks");
-
   /**
-   * The session keeps the first two. The others concern the client's own connection, which the
-   * router never closes as idle, or statements that it refuses.
+   * The variables that a statement consumes or that collect state, so that no replay is equivalent,
+   * and those on which the guard, the confirmations or the binary log's readers rely.
    */
-  private static final Set<String> UNREPLAYED_VARIABLES =
-      Set.of(
-          AUTOCOMMIT,
-          READ_ONLY,
-          AUTO_IS_NULL,
+  private static final Pattern REFUSED_VARIABLE =
+      Pattern.compile(
+          """
+          binlog_.*|character_set_database|collation_database|debug.*|gtid_next.*\
+          |immediate_server_version|insert_id|optimizer_trace.*|original_.*|profiling.*|pseudo_.*\
+          |rand_seed.|resultset_metadata|session_track_.*|show_.*|.*\\W.*\
+          """);
+
+  /** The variables that can only keep the value that every connection has. */
+  private static final Map<String, Set<String>> FIXED_VALUES =
+      Map.of(
+          "completion_type", Set.of("0", "NO_CHAIN"),
+          "sql_auto_is_null", Set.of("0", "OFF", "FALSE"),
+          "sql_log_bin", Set.of("1", "ON", "TRUE"),
+          "sql_quote_show_create", Set.of("1", "ON", "TRUE"));
+
+  /** The variables that the session keeps, besides {@link #INSERT_ID_VARIABLES}. */
+  private static final Set<String> LOCAL_VARIABLES = Set.of(AUTOCOMMIT, READ_ONLY, WAIT_TIMEOUT);
+
+  /** For a variable, the one whose assigned value its own assignment replaces. */
+  private static final Map<String, String> OVERRIDDEN_VARIABLES =
+      Map.of(
+          COLLATION,
+          CONNECTION_CHARACTER_SET,
+          CONNECTION_CHARACTER_SET,
+          COLLATION,
           SERVER_CHARACTER_SET,
           "collation_server",
-          "default_storage_engine",
-          "interactive_timeout",
-          "net_read_timeout",
-          "net_write_timeout",
-          "wait_timeout");
+          "collation_server",
+          SERVER_CHARACTER_SET,
+          "max_join_size",
+          "sql_big_selects");
 
   private static final Set<String> ISOLATION_LEVELS =
       Set.of("READ-UNCOMMITTED", "READ-COMMITTED", "REPEATABLE-READ", "SERIALIZABLE");
@@ -146,7 +143,7 @@ public final class ReplayedSettings {
 
   /** Throws error 1235 unless a session may set the variable {@code name}. */
   static void checkVariable(String name) {
-    if (!isReplayed(name) && !UNREPLAYED_VARIABLES.contains(name)) {
+    if (REFUSED_VARIABLE.matcher(name).matches()) {
       throw ForwardingParser.createRefusal("Setting the variable '" + name + "'");
     }
   }
@@ -163,11 +160,9 @@ public final class ReplayedSettings {
 
   /** Returns the literal of a value in a text result. */
   static String formatValue(@Nullable String value) {
-    return value == null ? "NULL" : value.matches("\\d{1,20}") ? value : quote(value);
-  }
-
-  private static boolean isReplayed(String name) {
-    return CHARACTER_SET_VARIABLES.contains(name) || OTHER_REPLAYED_VARIABLES.contains(name);
+    return value == null
+        ? "NULL"
+        : value.matches("-?\\d{1,20}(\\.\\d{1,30})?") ? value : quote(value);
   }
 
   /** Returns the {@code plan} of a request. */
@@ -197,8 +192,14 @@ public final class ReplayedSettings {
     for (SetStatement.Assignment assignment : assignments) {
       String name = assignment.name();
       boolean isDefault = assignment.value().equals("DEFAULT");
-      if (name.equals(AUTO_IS_NULL) && assignment.getFlag(false)) {
-        throw ForwardingParser.createRefusal("sql_auto_is_null = 1");
+      literals.remove(OVERRIDDEN_VARIABLES.getOrDefault(name, ""));
+      if (LOCAL_VARIABLES.contains(name) || INSERT_ID_VARIABLES.contains(name)) {
+        continue;
+      }
+      if (FIXED_VALUES.containsKey(name)) {
+        if (!isDefault && !FIXED_VALUES.get(name).contains(assignment.getWord())) {
+          throw ForwardingParser.createRefusal(name + " = " + assignment.value());
+        }
       } else if (name.equals(SQL_MODE)) {
         if (!isDefault && !assignment.value().startsWith("'") && !assignment.value().equals("0")) {
           throw ForwardingParser.createRefusal("A numeric sql_mode");
@@ -208,18 +209,17 @@ public final class ReplayedSettings {
         if (Character.isDigit(assignment.value().charAt(0))) {
           throw ForwardingParser.createRefusal("A numeric " + name);
         }
-        if (name.equals(COLLATION) || name.equals(CONNECTION_CHARACTER_SET)) {
-          literals.keySet().removeAll(Set.of(COLLATION, CONNECTION_CHARACTER_SET));
-        }
         literals.put(name, assignment.value());
-      } else if (isDefault) {
+      } else if (isDefault || (name.equals("timestamp") && assignment.value().equals("0"))) {
         literals.remove(name);
       } else if (name.equals(ISOLATION)) {
         if (!ISOLATION_LEVELS.contains(assignment.getWord())) {
           throw assignment.createValueError();
         }
         literals.put(name, quote(assignment.getWord()));
-      } else if (isReplayed(name)) {
+      } else if (name.equals(OPTIMIZER_SWITCH) && literals.containsKey(name)) {
+        literals.put(name, mergeFlags(literals.get(name), assignment.value()));
+      } else {
         literals.put(name, assignment.value());
       }
     }
@@ -228,6 +228,25 @@ public final class ReplayedSettings {
       throw ForwardingParser.createRefusal("The sql_mode HIGH_NOT_PRECEDENCE");
     }
     return applied;
+  }
+
+  /** Returns these settings with {@code transaction_read_only}, for MySQL to enforce it. */
+  public ReplayedSettings withReadOnly() {
+    SortedMap<String, String> literals = new TreeMap<>(literalsByName);
+    literals.put(READ_ONLY, "1");
+    return new ReplayedSettings(login, defaults, literals);
+  }
+
+  /** An assignment of {@code optimizer_switch} keeps the flags that it does not name. */
+  private static String mergeFlags(String former, String assigned) {
+    SortedMap<String, String> flags = new TreeMap<>();
+    for (String flag : (former + "," + assigned).replaceAll("[' ]", "").split(",", -1)) {
+      if (flag.equalsIgnoreCase("default")) {
+        return assigned;
+      }
+      flags.put(flag.split("=", -1)[0].toLowerCase(Locale.ROOT), flag);
+    }
+    return quote(String.join(",", flags.values()));
   }
 
   /**

@@ -9,12 +9,19 @@ import java.util.stream.Stream;
 
 /** Parses what follows the keyword SET, and leaves its expressions to MySQL. */
 final class SetParser {
+  private final ForwardingParser parser;
+
+  /** One character for each byte. */
   private final String text;
+
   private final TokenCursor cursor;
   private final List<SetStatement.Assignment> assignments = new ArrayList<>();
+  private final List<String> evaluatedAssignments = new ArrayList<>();
+  private final List<String> expressions = new ArrayList<>();
   private int nextTransactionCount;
 
-  SetParser(String text, TokenCursor cursor) {
+  SetParser(ForwardingParser parser, String text, TokenCursor cursor) {
+    this.parser = parser;
     this.text = text;
     this.cursor = cursor;
   }
@@ -37,7 +44,15 @@ final class SetParser {
       throw ForwardingParser.createRefusal(
           "Setting the next transaction's characteristics together with other variables");
     }
-    return new SetStatement(List.copyOf(assignments), nextTransactionCount > 0);
+    return new SetStatement(
+        List.copyOf(assignments),
+        nextTransactionCount > 0,
+        expressions.isEmpty()
+            ? null
+            : parser.analyzeAs(
+                StatefulSql.Kind.EXPRESSIONS,
+                "SET " + String.join(", ", evaluatedAssignments),
+                "SELECT " + String.join(", ", expressions)));
   }
 
   private void readCharacteristic() {
@@ -58,8 +73,12 @@ final class SetParser {
       readCharacterSets(setsNames);
       return;
     }
-    if (cursor.isAt("@") && !cursor.isAt("@", "@")) {
-      throw ForwardingParser.createRefusal("A user variable");
+    if (!cursor.isAt("@", "@") && cursor.accept("@")) {
+      String name = StateUse.readVariableName(text, cursor);
+      cursor.accept(":");
+      cursor.expect("=");
+      addEvaluation(name, readExpression(cursor.readToken()));
+      return;
     }
     boolean isQualified = cursor.accept("@", "@");
     if (cursor.isAtAny(
@@ -89,8 +108,7 @@ final class SetParser {
     addLiteral(ReplayedSettings.CLIENT_CHARACTER_SET, name);
     addLiteral(ReplayedSettings.RESULT_CHARACTER_SET, name);
     if (!setsNames) {
-      assignments.add(
-          new SetStatement.Assignment(ReplayedSettings.COLLATION, "@@collation_database", true));
+      addExpression(ReplayedSettings.COLLATION, "@@collation_database");
     } else if (cursor.accept("COLLATE") && !cursor.accept("DEFAULT")) {
       addLiteral(ReplayedSettings.COLLATION, ReplayedSettings.quote(cursor.readToken().value()));
     } else {
@@ -98,17 +116,21 @@ final class SetParser {
     }
   }
 
-  private void readValue(String name) {
-    Token first = cursor.readToken();
+  /** Returns the text from {@code first} to the end of the assignment. */
+  private String readExpression(Token first) {
     Token last = first;
     for (int depth = first.matches("(") ? 1 : 0;
         depth > 0 || !(cursor.isAtEnd() || cursor.isAt(",")); ) {
       last = cursor.readToken();
       depth += last.matches("(") ? 1 : last.matches(")") ? -1 : 0;
     }
-    if (!last.equals(first)) {
-      String expression = "(" + text.substring(first.start(), last.end()) + ")";
-      assignments.add(new SetStatement.Assignment(name, expression, true));
+    return text.substring(first.start(), last.end());
+  }
+
+  private void readValue(String name) {
+    Token first = cursor.readToken();
+    if (first.matches("?") || !(cursor.isAtEnd() || cursor.isAt(","))) {
+      addExpression(name, readExpression(first));
     } else if (first.kind() == Token.Kind.NUMBER
         || Stream.of("DEFAULT", "NULL", "TRUE", "FALSE").anyMatch(first::matches)) {
       addLiteral(name, first.value().toUpperCase(Locale.ROOT));
@@ -120,6 +142,17 @@ final class SetParser {
       throw ForwardingParser.createRefusal(
           "The value " + text.substring(first.start(), first.end()) + " in SET");
     }
+  }
+
+  private void addExpression(String name, String expression) {
+    String variable = "schemalog_value_" + assignments.size();
+    assignments.add(new SetStatement.Assignment(name, variable, true));
+    addEvaluation(variable, expression);
+  }
+
+  private void addEvaluation(String variable, String expression) {
+    evaluatedAssignments.add("@`" + variable.replace("`", "``") + "` = " + expression);
+    expressions.add(expression);
   }
 
   private void addLiteral(String name, String literal) {

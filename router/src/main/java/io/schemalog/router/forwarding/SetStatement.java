@@ -5,20 +5,25 @@ import io.schemalog.catalog.SqlException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A SET of session variables.
+ * A SET of system and user variables.
  *
  * @param isForNextTransaction whether it sets characteristics of the next transaction only
+ * @param evaluation assigns the user variables, and the expressions of {@code assignments} to other
+ *     ones; null if there are neither
  */
-public record SetStatement(List<Assignment> assignments, boolean isForNextTransaction)
+public record SetStatement(
+    List<Assignment> assignments, boolean isForNextTransaction, @Nullable StatefulSql evaluation)
     implements ClientStatement {
   /**
-   * One assignment.
+   * One assignment to a system variable.
    *
    * @param name in lower case
-   * @param value SQL, which is a string, a number or a word unless {@code isExpression}
+   * @param value a string, a number or a word, or with {@code isExpression} the user variable that
+   *     the evaluation gives the value
    */
   public record Assignment(String name, String value, boolean isExpression) {
     /** Returns the value in upper case and without quotes. */
@@ -36,32 +41,31 @@ public record SetStatement(List<Assignment> assignments, boolean isForNextTransa
       };
     }
 
-    SqlException createValueError() {
+    public SqlException createValueError() {
       return new SqlException(
           SqlError.WRONG_VALUE_FOR_VARIABLE,
           "Variable '%s' can't be set to the value of %s".formatted(name, value));
     }
   }
 
-  /** Returns a SELECT of the expressions' values, or null if there are only literals. */
-  public @Nullable String createEvaluation() {
-    List<String> expressions =
-        assignments.stream().filter(Assignment::isExpression).map(Assignment::value).toList();
-    return expressions.isEmpty() ? null : "SELECT " + String.join(", ", expressions) + " LIMIT 1";
+  @Override
+  public int getParameterCount() {
+    return evaluation == null ? 0 : evaluation.getParameterCount();
   }
 
-  /** Replaces the expressions with the {@code values} that {@link #createEvaluation} has given. */
-  public SetStatement withValues(List<@Nullable String> values) {
+  /** Replaces the expressions with the text of their variables' {@code values}. */
+  public SetStatement withValues(Function<String, @Nullable String> values) {
     List<Assignment> literals = new ArrayList<>();
-    int index = 0;
     for (Assignment assignment : assignments) {
       literals.add(
           assignment.isExpression()
               ? new Assignment(
-                  assignment.name(), ReplayedSettings.formatValue(values.get(index++)), false)
+                  assignment.name(),
+                  ReplayedSettings.formatValue(values.apply(assignment.value())),
+                  false)
               : assignment);
     }
-    return new SetStatement(literals, isForNextTransaction);
+    return new SetStatement(literals, isForNextTransaction, null);
   }
 
   /** Returns the last assignment to {@code name}. */

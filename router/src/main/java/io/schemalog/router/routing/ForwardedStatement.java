@@ -96,6 +96,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       return;
     }
     PlacementRouter.Route route = placement.findRoute(sql, query.arguments(), definitions);
+    if (options.session() != null && route.destination() instanceof Destination.ManyShards many) {
+      options.session().checkSeveralShards(many.reason());
+    }
     switch (route.destination()) {
       case Destination.OneShard(int shard) -> runOnShard(shard, route);
       case Destination.AnyShard _ -> runOnShard(chooseAnyShard(), route);
@@ -109,6 +112,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
 
   /** Locks exclude each other only on one shard, so a locking statement takes no arbitrary one. */
   private int chooseAnyShard() {
+    if (options.session() != null && options.session().needsReservation()) {
+      return Math.max(0, options.session().getShard());
+    }
     Transaction transaction = options.transaction();
     int lockedShard = transaction == null ? -1 : transaction.findLockedShard();
     if (lockedShard >= 0 || query.sql().getKind() == PlanKind.SELECT_FOR_UPDATE) {

@@ -91,6 +91,20 @@ public final class SessionLink {
     return shard;
   }
 
+  /** Throws error 9006 if the statement's use of the session keeps it from several shards. */
+  void checkSeveralShards(String reason) {
+    if (use.confinement() != null) {
+      throw new SqlException(
+          SqlError.CROSS_SHARD_WRITE,
+          "The statement spans shards, since %s, but %s confines it to one"
+              .formatted(reason, use.confinement()));
+    }
+  }
+
+  boolean needsReservation() {
+    return use.need() != Need.NONE;
+  }
+
   public Set<Integer> getReservedShards() {
     return reservations.keySet();
   }

@@ -84,7 +84,7 @@ public final class Transaction {
   }
 
   /** Returns a shard on which it has written or locked rows, or -1. */
-  int findLockedShard() {
+  public int findLockedShard() {
     for (Branch branch : branches.values()) {
       if (branch.needsCommit) {
         return branch.shard.getNumber();

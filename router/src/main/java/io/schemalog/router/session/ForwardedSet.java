@@ -1,21 +1,26 @@
 package io.schemalog.router.session;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
-import io.schemalog.router.forwarding.ForwardedSql;
-import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.SetStatement;
+import java.math.BigInteger;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Executes one SET of a MySQL account. MySQL evaluates and checks its values, or none changes. */
 final class ForwardedSet {
+  private static final long MAX_WAIT_TIMEOUT_SECONDS = 31_536_000;
+
   private final ForwardingSession session;
   private final ForwardingState state;
   private final ClientConnection connection;
+  private final Map<String, UserValue> userValues = new HashMap<>();
 
   ForwardedSet(ForwardingSession session, ForwardingState state, ClientConnection connection) {
     this.session = session;
@@ -23,27 +28,25 @@ final class ForwardedSet {
     this.connection = connection;
   }
 
-  void execute(SetStatement set) {
+  /** {@code execution} is for the evaluation of its expressions. */
+  void execute(SetStatement set, ForwardedExecution execution) {
     if (set.isForNextTransaction() && state.isInTransaction()) {
       throw new SqlException(
           SqlError.TRANSACTION_IN_PROGRESS,
           "Transaction characteristics can't be changed while a transaction is in progress");
     }
-    String evaluation = set.createEvaluation();
-    if (evaluation == null) {
+    if (set.evaluation() == null) {
       confirmValues(set);
-      return;
+    } else if (set.assignments().isEmpty()) {
+      session.forward(execution, set.evaluation());
+    } else {
+      execution.collectReply(_ -> confirmValues(set.withValues(this::takeValue)));
+      session.runStateful(execution, set.evaluation(), userValues::putAll);
     }
-    ReplayedSettings settings = state.getSettings();
-    if (!evaluation.chars().allMatch(character -> character < 0x80)
-        || !(settings.getParser().parseStatement(evaluation.getBytes(UTF_8))
-            instanceof ForwardedSql sql)
-        || !sql.getTables().isEmpty()
-        || sql.getParameterCount() > 0
-        || sql.readsTransactionMode()) {
-      throw ForwardingParser.createRefusal("This expression in SET");
-    }
-    session.queryRow(evaluation, settings, values -> confirmValues(set.withValues(values)));
+  }
+
+  private @Nullable String takeValue(String variable) {
+    return requireNonNull(userValues.remove(variable)).findText();
   }
 
   private void confirmValues(SetStatement set) {
@@ -64,6 +67,13 @@ final class ForwardedSet {
     SetStatement.Assignment readOnly = set.findAssignment(ReplayedSettings.READ_ONLY);
     boolean isAutocommit = autocommit == null ? state.isAutocommit() : autocommit.getFlag(true);
     var _ = readOnly != null && readOnly.getFlag(false);
+    SetStatement.Assignment waitTimeout = set.findAssignment(ReplayedSettings.WAIT_TIMEOUT);
+    Long seconds = waitTimeout == null ? state.findWaitTimeout() : readTimeout(waitTimeout);
+    long insertId =
+        set.assignments().stream()
+            .filter(assignment -> ReplayedSettings.INSERT_ID_VARIABLES.contains(assignment.name()))
+            .map(ForwardedSet::readInteger)
+            .reduce(state.values.getLastInsertId(), (_, later) -> later);
     boolean commits = isAutocommit && !state.isAutocommit() && state.isInTransaction();
     Runnable finish =
         () -> {
@@ -73,6 +83,9 @@ final class ForwardedSet {
           if (!set.isForNextTransaction()) {
             state.setSettings(confirmed);
           }
+          state.values.variables.putAll(userValues);
+          state.values.setLastInsertId(insertId);
+          state.setWaitTimeout(seconds);
           state.setAutocommit(isAutocommit);
           state.setCharacteristics(set);
           if (set.findAssignment(ReplayedSettings.SERVER_CHARACTER_SET) != null) {
@@ -81,10 +94,22 @@ final class ForwardedSet {
           connection.sendOk(0, 0);
         };
     if (commits) {
-      state.commit(finish);
+      session.commit(finish);
     } else {
-
       finish.run();
     }
+  }
+
+  private static @Nullable Long readTimeout(SetStatement.Assignment assignment) {
+    return assignment.value().equals("DEFAULT")
+        ? null
+        : (Long) Math.clamp(readInteger(assignment), 1L, MAX_WAIT_TIMEOUT_SECONDS);
+  }
+
+  private static long readInteger(SetStatement.Assignment assignment) {
+    if (!assignment.value().matches("\\d{1,20}")) {
+      throw assignment.createValueError();
+    }
+    return new BigInteger(assignment.value()).longValue();
   }
 }

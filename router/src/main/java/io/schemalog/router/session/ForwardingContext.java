@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.rollout.SchemaChangeService;
+import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.ServerDefaults;
@@ -14,6 +16,7 @@ import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.Target;
 import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the sessions of MySQL accounts on one event loop share. Owned by that loop. */
@@ -22,6 +25,9 @@ final class ForwardingContext {
   private static final long MAX_DEFAULTS_AGE_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record PreparedKey(ForwardingParser parser, Target target, String bytes) {}
+
+  /** A name that is no longer a view then only lacks a guard that its statement does not need. */
+  private static final Duration MAX_VIEW_AGE = Duration.ofMinutes(1);
 
   private final QueryRouter router;
   private final SessionRegistry sessions;
@@ -33,6 +39,10 @@ final class ForwardingContext {
   /** Pooled connections prepare the same statements, and share one copy of each. */
   private final Cache<PreparedKey, ForwardingSession.Prepared> preparedStatements =
       Caffeine.newBuilder().executor(Runnable::run).weakValues().build();
+
+  /** The names of views, each after the number of its target's shard and a colon. */
+  private final Cache<String, Boolean> views =
+      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(MAX_VIEW_AGE).build();
 
   ForwardingContext(
       QueryRouter router,
@@ -64,6 +74,30 @@ final class ForwardingContext {
   /** See {@link QueryRouter#forward}. */
   Runnable forward(ForwardedQuery query, QueryOptions options, ForwardedQuery.Receiver receiver) {
     return router.forward(placement, query, options, receiver);
+  }
+
+  /** Returns whether the history of any shard has {@code table}. */
+  boolean hasTable(String table) {
+    return !router.listDefinitions(table, Target.DEFAULT).isEmpty();
+  }
+
+  boolean isView(int shard, String name) {
+    return views.getIfPresent(shard + ":" + name) != null;
+  }
+
+  void addView(int shard, String name) {
+    views.put(shard + ":" + name, true);
+  }
+
+  /** See {@link PlacementRouter#checkStoredRows}. */
+  void checkStoredRows(ForwardedSql sql, @Nullable Object[] arguments, int shard) {
+    List<List<TableDefinition>> definitions =
+        sql.getTables().stream()
+            .map(table -> router.listDefinitions(table, Target.DEFAULT))
+            .toList();
+    if (definitions.stream().noneMatch(List::isEmpty)) {
+      placement.checkStoredRows(sql, arguments, shard, definitions);
+    }
   }
 
   @Nullable ServerDefaults findRecentDefaults() {

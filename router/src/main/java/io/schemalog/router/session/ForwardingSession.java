@@ -1,14 +1,12 @@
 package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
-import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ClientConnection;
-import io.schemalog.mysql.server.ForwardedReply;
 import io.schemalog.mysql.server.PreparedDescription;
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.ResultPackets;
@@ -18,21 +16,23 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.router.forwarding.ClientStatement;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
-import io.schemalog.router.forwarding.KeyOrigin;
 import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.ServerDefaults;
+import io.schemalog.router.forwarding.SessionValue;
 import io.schemalog.router.forwarding.SetStatement;
+import io.schemalog.router.forwarding.StateUse;
+import io.schemalog.router.forwarding.StatefulSql;
+import io.schemalog.router.forwarding.StatementSplitter;
 import io.schemalog.router.forwarding.TableDdl;
 import io.schemalog.router.routing.ForwardedQuery;
-import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.Savepoints;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * state that pooled connections cannot. Owned by the connection's event loop.
  */
 final class ForwardingSession implements SessionHandler {
-  private static final @Nullable Object[] NO_ARGUMENTS = {};
+  private static final byte[] NO_OPERATION = "DO 0".getBytes(ISO_8859_1);
 
   /** The syntax trees of shorter statements are bounded by the connection limit. */
   private static final int MAX_UNCHARGED_LENGTH = 256;
@@ -73,7 +73,7 @@ final class ForwardingSession implements SessionHandler {
 
     @Override
     public int getParameterCount() {
-      return parsed instanceof ForwardedSql forwarded ? forwarded.getParameterCount() : 0;
+      return parsed.getParameterCount();
     }
 
     @Override
@@ -83,22 +83,25 @@ final class ForwardingSession implements SessionHandler {
 
     @Override
     public @Nullable ResultLayout predictColumns() {
-      return parsed instanceof ClientStatement.LocalSelect select
-          ? new LocalResult(select.labels()).createLayout()
-          : null;
+      return switch (parsed) {
+        case ClientStatement.LocalSelect select -> new LocalResult(select.labels()).createLayout();
+        case ClientStatement.ShowConditions show ->
+            new LocalResult(show.listLabels()).createLayout();
+        default -> null;
+      };
     }
   }
 
-  private final ForwardingContext context;
+  final ForwardingContext context;
+  final ClientConnection connection;
+  final QueryTracker queries;
+  final RollbackGuard rollbackGuard;
+  final SentColumnNames sentNames = new SentColumnNames();
   private final RoutingContext routing;
-  private final ClientConnection connection;
-  private final QueryTracker queries;
-  private final RollbackGuard rollbackGuard;
   private final BackgroundParser backgroundParser;
-  private final SentColumnNames sentNames = new SentColumnNames();
   private ForwardingState state;
   private Target target = Target.DEFAULT;
-  private @Nullable Execution execution;
+  private @Nullable ForwardedExecution execution;
   private volatile boolean closed;
 
   ForwardingSession(ForwardingContext context, ClientConnection connection) {
@@ -121,6 +124,14 @@ final class ForwardingSession implements SessionHandler {
     return created;
   }
 
+  ForwardingState getState() {
+    return state;
+  }
+
+  void setExecution(@Nullable ForwardedExecution running) {
+    execution = running;
+  }
+
   @Override
   public boolean forwardsStatements() {
     return true;
@@ -129,25 +140,62 @@ final class ForwardingSession implements SessionHandler {
   @Override
   public void execute(byte[] text, int offset, int length) {
     byte[] sql = Arrays.copyOfRange(text, offset, offset + length);
+    StatementSplitter splitter =
+        connection.allowsMultiStatements() ? StatementSplitter.findSplitter(sql) : null;
+    if (splitter == null) {
+      executeText(sql);
+    } else {
+      readDefaultsIfNeeded(sql, () -> executeNext(splitter));
+    }
+  }
+
+  private void executeNext(StatementSplitter splitter) {
+    byte[] sql = splitter.readStatement(state.getSettings().getParser().dialect());
+    connection.setNextStatement(splitter.hasNext() ? () -> executeNext(splitter) : null);
+    executeText(sql);
+  }
+
+  private void executeText(byte[] sql) {
+    if (tryChangeTemporaryTable(sql, target)) {
+      return;
+    }
     parseStatement(
         sql,
         parsed -> {
-          if (parsed instanceof ForwardedSql forwarded && forwarded.getParameterCount() > 0) {
+          if (parsed.getParameterCount() > 0) {
             throw new SqlException(
                 SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
           }
-          executeParsed(parsed, sql, NO_ARGUMENTS, target);
+          executeParsed(parsed, sql, ForwardedExecution.NO_ARGUMENTS, target);
         });
   }
 
   @Override
   public void execute(SessionHandler.Statement statement, @Nullable Object[] arguments) {
     Prepared prepared = (Prepared) statement;
-    if (!prepared.parser.equals(state.getSettings().getParser())) {
+    checkSameSyntax(prepared.parser, state.getSettings().getParser());
+    if (prepared.parsed instanceof ForwardedSql
+        || !tryChangeTemporaryTable(prepared.sql, prepared.target)) {
+      executeParsed(prepared.parsed, prepared.sql, arguments, prepared.target);
+    }
+  }
+
+  /** Runs {@code sql} if it is DDL on a temporary table, which its text alone does not show. */
+  private boolean tryChangeTemporaryTable(byte[] sql, Target selected) {
+    Set<String> tables = state.reserved.temporaryTables.keySet();
+    StatefulSql change =
+        tables.isEmpty() ? null : state.getSettings().getParser().parseTemporaryChange(sql, tables);
+    if (change != null) {
+      executeParsed(change, sql, ForwardedExecution.NO_ARGUMENTS, selected);
+    }
+    return change != null;
+  }
+
+  static void checkSameSyntax(ForwardingParser atPrepare, ForwardingParser current) {
+    if (!atPrepare.equals(current)) {
       throw ForwardingParser.createRefusal(
           "Executing a statement that was prepared under another sql_mode or character set");
     }
-    executeParsed(prepared.parsed, prepared.sql, arguments, prepared.target);
   }
 
   @Override
@@ -160,37 +208,61 @@ final class ForwardingSession implements SessionHandler {
           Prepared prepared =
               context.shareStatement(
                   new Prepared(state.getSettings().getParser(), target, sql, parsed));
-          if (parsed instanceof ForwardedSql forwarded) {
-            describe(forwarded, prepared, listener);
-            return;
-          }
-          if (parsed instanceof ClientStatement.Control(String control)) {
-            var _ = parseControl(control);
-          }
-          listener.accept(prepared);
+          describe(
+              parsed,
+              sql,
+              description -> {
+                if (description != null) {
+                  connection.setDescription(description);
+                }
+                listener.accept(prepared);
+              });
         });
   }
 
+  /** Checks a statement as a prepare does, and continues with MySQL's description if it has one. */
   private void describe(
-      ForwardedSql sql, Prepared prepared, Consumer<SessionHandler.Statement> listener) {
-    StatementPayload payload =
-        new StatementPayload(StatementPayload.Kind.DESCRIBE, prepared.sql, null);
-    collectReply(
-        new ForwardedQuery(sql, NO_ARGUMENTS, state.getSettings().getEncoding(), payload),
-        reply -> {
-          PreparedDescription description = PreparedDescription.decode(reply);
-          if (description.parameterCount() != sql.getParameterCount()) {
-            throw ForwardingParser.createRefusal(
-                "A statement whose placeholders MySQL counts differently");
+      ClientStatement parsed, byte[] sql, Consumer<@Nullable PreparedDescription> continuation) {
+    StatefulSql statement =
+        switch (parsed) {
+          case ForwardedSql forwarded -> StatefulSql.of(StatefulSql.Kind.PLAIN, forwarded, sql);
+          case StatefulSql stateful -> stateful;
+          case SetStatement set -> set.evaluation();
+          case ClientStatement.Control(String control) -> {
+            var _ = parseControl(control);
+            yield null;
           }
-          connection.setDescription(description);
-          listener.accept(prepared);
-        });
+          case ClientStatement.Prepare _, ClientStatement.Execute _, ClientStatement.Deallocate _ ->
+              throw new SqlException(
+                  SqlError.UNSUPPORTED_PREPARED_STATEMENT,
+                  "This command is not supported in the prepared statement protocol yet");
+          default -> null;
+        };
+    if (statement == null) {
+      continuation.accept(null);
+      return;
+    }
+    ForwardedExecution step =
+        ForwardedExecution.createStep(
+            this,
+            target,
+            reply -> {
+              PreparedDescription description = PreparedDescription.decode(reply);
+              if (description.parameterCount() != parsed.getParameterCount()) {
+                throw ForwardingParser.createRefusal(
+                    "A statement whose placeholders MySQL counts differently");
+              }
+              continuation.accept(description);
+            });
+    step.markAsDescription();
+    runStateful(step, statement, _ -> {});
   }
 
-  /** Parses {@code sql} under MySQL's own {@code sql_mode}, which the first statement waits for. */
-  private void parseStatement(byte[] sql, Consumer<ClientStatement> continuation) {
-    if (!state.hasSettings()) {
+  /** Continues once MySQL's own {@code sql_mode} is known, which the first statement waits for. */
+  private void readDefaultsIfNeeded(byte[] sql, Runnable continuation) {
+    if (state.hasSettings()) {
+      continuation.run();
+    } else {
       queryRow(
           ServerDefaults.QUERY,
           state.createSettings(ServerDefaults.UNKNOWN),
@@ -205,8 +277,14 @@ final class ForwardingSession implements SessionHandler {
                   SqlError.SCHEMA_MISMATCH,
                   "MySQL has the sql_mode NO_BACKSLASH_ESCAPES; connect again");
             }
-            parseStatement(sql, continuation);
+            continuation.run();
           });
+    }
+  }
+
+  private void parseStatement(byte[] sql, Consumer<ClientStatement> continuation) {
+    if (!state.hasSettings()) {
+      readDefaultsIfNeeded(sql, () -> parseStatement(sql, continuation));
       return;
     }
     ForwardingParser parser = state.getSettings().getParser();
@@ -216,7 +294,6 @@ final class ForwardingSession implements SessionHandler {
     if (sql.length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
       continuation.accept(parser.parseStatement(sql));
     } else {
-
       backgroundParser.parseText(_ -> parser.parseStatement(sql), continuation);
     }
   }
@@ -224,47 +301,62 @@ final class ForwardingSession implements SessionHandler {
   /** Runs the router's own {@code select} without tables, and continues with its first row. */
   void queryRow(
       String select, ReplayedSettings settings, Consumer<List<@Nullable String>> continuation) {
-
-    collectReply(
-        ForwardedQuery.ofInternalRead(select, settings.getEncoding()),
-        reply -> continuation.accept(ResultPackets.readFirstRow(reply)));
-  }
-
-  private void collectReply(ForwardedQuery query, Consumer<byte[]> continuation) {
     var _ =
         context.forward(
-            query,
+            ForwardedQuery.ofInternalRead(select, settings.getEncoding()),
             new QueryOptions(target, null, false, 0),
             new CollectedReply(
                 connection,
                 reply -> {
-                  if (closed) {
-                    // The statement must not begin a transaction that nothing would end.
-                    throw new SqlException(SqlError.CONFLICT, "The connection has closed");
-                  }
-                  continuation.accept(reply);
+                  checkOpen();
+                  continuation.accept(ResultPackets.readFirstRow(reply));
                 }));
+  }
+
+  /** A later step of a statement must not begin a transaction that nothing would end. */
+  void checkOpen() {
+    if (closed) {
+      throw new SqlException(SqlError.CONFLICT, "The connection has closed");
+    }
   }
 
   private void executeParsed(
       ClientStatement parsed, byte[] sql, @Nullable Object[] arguments, Target selected) {
+    if (state.reserved.link.hasLostReservation()) {
+      closeForLoss("its Schemalog server was lost");
+      return;
+    }
+    if (!(parsed instanceof ClientStatement.ShowConditions
+        || parsed instanceof ClientStatement.Execute)) {
+      state.values.diagnostics.beginStatement();
+    }
     switch (parsed) {
-      case ForwardedSql forwarded -> forward(forwarded, sql, arguments, selected);
+      case ForwardedSql forwarded -> forward(forwarded, sql, createExecution(selected, arguments));
+      case StatefulSql stateful -> executeStateful(stateful, createExecution(selected, arguments));
       case ClientStatement.Savepoint savepoint -> executeSavepoint(savepoint);
       case TableDdl ddl -> {
         if (!rollbackGuard.tryCloseForLateWrite()) {
           rollbackGuard.checkQuery(/* isWrite= */ true);
-          requireWritable(selected);
+          createExecution(selected, arguments).requireWritable();
+          if (state.reserved.getTableLockShard() >= 0) {
+            // It runs on another connection, which would wait for the session's own lock.
+            throw ForwardingParser.createRefusal("A schema change under LOCK TABLES");
+          }
           new ForwardedDdl(this, context, state, connection, selected, () -> closed).execute(ddl);
         }
       }
       case ClientStatement.Empty _ -> connection.sendOk(0, 0);
       case ClientStatement.Control(String text) -> executeControl(parseControl(text));
+      case ClientStatement.BeginSnapshot begin -> beginSnapshot(begin);
+      case ClientStatement.ShowConditions show ->
+          state.values.diagnostics.listConditions(show).sendTo(connection);
       case ClientStatement.LocalSelect select -> {
         rollbackGuard.onBatchEnded();
-        new LocalResult(select.labels())
-            .addRow(select.values().stream().map(this::getValue).toArray())
-            .sendTo(connection);
+        LocalResult result =
+            new LocalResult(select.labels())
+                .addRow(select.values().stream().map(this::getValue).toArray());
+        state.values.setFoundRows(1);
+        result.sendTo(connection);
       }
       case SetStatement set -> {
         List<SessionStatement.Assignment> names =
@@ -272,10 +364,66 @@ final class ForwardingSession implements SessionHandler {
                 .map(assignment -> new SessionStatement.Assignment(assignment.name(), null))
                 .toList();
         if (!rollbackGuard.tryRefuseStatement(new SessionStatement.SetVariables(names))) {
-          new ForwardedSet(this, state, connection).execute(set);
+          new ForwardedSet(this, state, connection)
+              .execute(set, createExecution(selected, arguments));
         }
       }
+      case ClientStatement.Prepare prepare ->
+          readRoutineVariables(
+              prepare.variable() == null ? List.of() : List.of(prepare.variable()),
+              () -> executePrepare(prepare));
+      case ClientStatement.Execute execute ->
+          readRoutineVariables(
+              execute.variables(),
+              () ->
+                  executeText(
+                      state.namedStatements.bindArguments(
+                          execute, state.getSettings().getParser())));
+      case ClientStatement.Deallocate(String name) -> {
+        state.namedStatements.remove(name);
+        connection.sendOk(0, 0);
+      }
     }
+  }
+
+  private ForwardedExecution createExecution(Target selected, @Nullable Object[] arguments) {
+    return new ForwardedExecution(this, selected, arguments, connection.getEncodedArguments());
+  }
+
+  /** Continues once the session has the variables {@code names}, which a routine may have set. */
+  private void readRoutineVariables(List<String> names, Runnable continuation) {
+    if (state.reserved.getRoutineShard() < 0
+        || state.values.variables.getNames().containsAll(names)) {
+      continuation.run();
+      return;
+    }
+    StateUse use = new StateUse(Set.of(), Set.copyOf(names), Set.of(), List.of(), null, null);
+    runStateful(
+        ForwardedExecution.createStep(this, target, _ -> continuation.run()),
+        new StatefulSql(
+            StatefulSql.Kind.EXPRESSIONS,
+            ForwardedSql.ofInternalRead(),
+            NO_OPERATION,
+            use,
+            null,
+            List.of()),
+        state.values.variables::putAll);
+  }
+
+  private void executePrepare(ClientStatement.Prepare prepare) {
+    ForwardingParser parser = state.getSettings().getParser();
+    byte[] sql = state.namedStatements.beginPrepare(prepare, parser);
+    parseStatement(
+        sql,
+        parsed ->
+            describe(
+                parsed,
+                sql,
+                _ -> {
+                  state.namedStatements.add(
+                      prepare.name(), parser, sql, parsed.getParameterCount());
+                  connection.sendOk(0, 0);
+                }));
   }
 
   private void executeSavepoint(ClientStatement.Savepoint statement) {
@@ -290,10 +438,8 @@ final class ForwardingSession implements SessionHandler {
     if (undo == null) {
       connection.sendOk(0, 0);
     } else {
-      start(
-          ForwardedQuery.ofInternalRead(undo.sql(), state.getTransactionSettings().getEncoding()),
-          new Target(undo.shard(), false),
-          transaction);
+      new ForwardedExecution(this, target, ForwardedExecution.NO_ARGUMENTS, null)
+          .startControl(undo.sql(), undo.shard(), transaction);
     }
   }
 
@@ -311,15 +457,11 @@ final class ForwardingSession implements SessionHandler {
         connection.sendOk(0, 0);
       }
       case SessionStatement.Begin begin ->
-          state.commit(() -> {
-            state.beginTransaction(begin.readOnly());
-            connection.sendOk(0, 0);
-          });
-      case SessionStatement.Commit _ -> state.commit(this::endTransaction);
+          beginTransaction(begin.readOnly(), () -> connection.sendOk(0, 0));
+      case SessionStatement.Commit _ -> commit(this::endTransaction);
       case SessionStatement.Rollback _ -> endTransaction();
       case SessionStatement.KillQuery kill ->
           context.getSessions().killQuery(kill.connectionId(), connection, routing.loop());
-      case SessionStatement.ShowWarnings show -> listWarnings(show).sendTo(connection);
       case SessionStatement.ShowDatabases show ->
           Introspection.listDatabases(routing.settings().database(), show).sendTo(connection);
       case SessionStatement.ShowShardVersions show ->
@@ -333,95 +475,195 @@ final class ForwardingSession implements SessionHandler {
     connection.sendOk(0, 0);
   }
 
-  /** Drivers ask for warnings by themselves, so an error would fail a successful statement. */
-  private LocalResult listWarnings(SessionStatement.ShowWarnings show) {
-    LocalResult result = new LocalResult(show.labels());
-    return state.getWarningCount() == 0
-        ? result
-        : result.addRow(
-            "Warning",
-            (long) SqlError.NOT_SUPPORTED.number(),
-            "The statement had %d warnings or errors, whose text a router does not keep"
-                .formatted(state.getWarningCount()));
+  /** As in MySQL, it commits the open transaction and releases the table locks first. */
+  private void beginTransaction(@Nullable Boolean isReadOnly, Runnable continuation) {
+    Runnable begin =
+        () -> {
+          state.beginTransaction(isReadOnly);
+          continuation.run();
+        };
+    commit(() -> {
+      if (state.reserved.getTableLockShard() < 0) {
+        begin.run();
+      } else {
+        runStateful(
+            ForwardedExecution.createStep(this, target, _ -> begin.run()),
+            StatefulSql.of(
+                StatefulSql.Kind.UNLOCK_TABLES,
+                ForwardedSql.ofInternalRead(),
+                "UNLOCK TABLES".getBytes(ISO_8859_1)),
+            _ -> {});
+      }
+    });
   }
 
-  private Object getValue(ClientStatement.SessionValue value) {
-    return switch (value) {
-      case AUTOCOMMIT -> state.isAutocommit() ? 1L : 0L;
-      case CONNECTION_ID -> (long) connection.getId();
-      case LAST_INSERT_ID -> Values.fromUnsignedBits(state.getLastInsertId());
-      case READ_ONLY -> state.isSessionReadOnly() ? 1L : 0L;
-      case ROW_COUNT -> connection.getLastAffectedRows();
-      case WARNING_COUNT -> (long) state.getWarningCount();
-    };
+  private void beginSnapshot(ClientStatement.BeginSnapshot begin) {
+    int shard = routing.settings().shardCount() == 1 ? 0 : target.shard();
+    if (shard < 0 || target.replica()) {
+      throw ForwardingParser.createRefusal(
+          "WITH CONSISTENT SNAPSHOT, unless the session names one shard's primary as in '%s:0',"
+              .formatted(routing.settings().database()));
+    }
+    if (!rollbackGuard.tryRefuseStatement(new SessionStatement.Begin(begin.isReadOnly()))) {
+      beginTransaction(
+          begin.isReadOnly(),
+          () ->
+              new ForwardedExecution(this, target, ForwardedExecution.NO_ARGUMENTS, null)
+                  .startControl(
+                      "START TRANSACTION WITH CONSISTENT SNAPSHOT",
+                      shard,
+                      state.findTransaction()));
+    }
   }
 
-  private void forward(
-      ForwardedSql sql, byte[] text, @Nullable Object[] arguments, Target selected) {
-    PlanKind kind = sql.getKind();
-    if (kind.isWrite() && rollbackGuard.tryCloseForLateWrite()) {
+  /** Commits the open transaction, if any, and then continues; an error is the reply instead. */
+  void commit(Runnable continuation) {
+    Runnable guarded =
+        () -> {
+          try {
+            checkOpen();
+            continuation.run();
+          } catch (SqlException e) {
+            connection.sendError(e);
+          }
+        };
+    if (state.isInTransaction()) {
+      confirmNamedLocks(() -> state.commit(guarded));
+    } else {
+      state.commit(guarded);
+    }
+  }
+
+  /**
+   * Continues if the session still has its named locks. Their connection can end unnoticed while
+   * the session writes on another.
+   */
+  private void confirmNamedLocks(Runnable continuation) {
+    if (!state.reserved.mayHoldNamedLocks()) {
+      continuation.run();
       return;
     }
-    rollbackGuard.checkQuery(kind.isWrite());
-    if (kind != PlanKind.SELECT) {
-      requireWritable(selected);
-    }
-    if (sql.readsTransactionMode() && (!state.isAutocommit() || state.isSessionReadOnly())) {
-      throw ForwardingParser.createRefusal(
-          "Reading a changed autocommit or transaction_read_only, other than alone in a SELECT,");
-    }
-    boolean usesTables = !sql.getTables().isEmpty();
-    Transaction transaction = usesTables ? state.joinTransaction() : null;
-    StatementPayload payload =
-        new StatementPayload(
-            getPayloadKind(kind, selected), text, connection.getEncodedArguments());
-    ReplayedSettings settings = usesTables ? state.getTransactionSettings() : state.getSettings();
-    start(
-        new ForwardedQuery(sql, arguments, settings.getEncoding(), payload),
-        selected,
-        selected.replica() ? null : transaction);
+    ForwardedExecution step = ForwardedExecution.createStep(this, target, _ -> continuation.run());
+    step.startControl("DO 0", ReservedState.NAMED_LOCK_SHARD, state.findTransaction());
   }
 
-  private void start(ForwardedQuery query, Target selected, @Nullable Transaction transaction) {
-    Execution started = new Execution(query.sql(), query.arguments(), selected);
-    execution = started;
-    byte[] text = query.payload().sql();
-    if (connection.cachesTextColumnNames() && !query.sql().getTables().isEmpty()) {
-      ForwardingParser parser = state.getSettings().getParser();
-      started.reply.setColumnCheck(columns ->
-          sentNames.checkColumns(parser.findWildcardShape(text), query.sql().getTables(), columns));
-    }
-    queries.onQueryStarting();
-    QueryOptions options =
-        new QueryOptions(
-            selected, transaction, connection.countsFoundRows(), connection.getShortCommandBytes());
-    started.interruption = context.forward(query, options, started);
-    queries.setInterruption(started.interruption);
+  private Object getValue(SessionValue value) {
+    long bits = requireNonNull(state.values.findValue(value));
+    return value.isUnsigned() ? Values.fromUnsignedBits(bits) : bits;
   }
 
-  private StatementPayload.Kind getPayloadKind(PlanKind kind, Target selected) {
-    if (!kind.isWrite()) {
-      return kind == PlanKind.SELECT
-          ? StatementPayload.Kind.READ
-          : StatementPayload.Kind.LOCKING_READ;
+  private void forward(ForwardedSql sql, byte[] text, ForwardedExecution started) {
+    boolean isWrite = sql.getKind().isWrite();
+    if (!state.reserved.isEmpty()
+        || (isWrite && !state.values.variables.isEmpty())
+        || hasUnknownTable(sql)) {
+      forward(started, StatefulSql.of(StatefulSql.Kind.PLAIN, sql, text));
+    } else if (admitStatement(isWrite)) {
+      if (sql.getKind() != PlanKind.SELECT) {
+        started.requireWritable();
+      }
+      boolean usesTables = !sql.getTables().isEmpty();
+      Transaction transaction = usesTables ? state.joinTransaction() : null;
+      started.start(
+          sql, text, started.target, started.target.replica() ? null : transaction, usesTables);
     }
-    return routing.settings().shardCount() > 1 && !selected.isOneShard()
-        ? StatementPayload.Kind.PLACED_WRITE
-        : StatementPayload.Kind.WRITE;
   }
 
-  private void requireWritable(Target selected) {
-    if (selected.replica()) {
-      throw new SqlException(
-          SqlError.READ_ONLY,
-          "Target '"
-              + selected.formatName(routing.settings().database())
-              + "' is read-only; use it without @replica");
+  private boolean hasUnknownTable(ForwardedSql sql) {
+    List<String> tables = sql.getTables();
+    for (int index = 0; index < tables.size(); index++) {
+      if (!context.hasTable(tables.get(index))) {
+        return true;
+      }
     }
-    if (state.isReadOnly()) {
-      throw new SqlException(
-          SqlError.READ_ONLY_TRANSACTION, "Cannot execute statement in a READ ONLY transaction.");
+    return false;
+  }
+
+  /** Returns false if the connection has been closed instead. */
+  private boolean admitStatement(boolean isWrite) {
+    if (isWrite && rollbackGuard.tryCloseForLateWrite()) {
+      return false;
     }
+    rollbackGuard.checkQuery(isWrite);
+    return true;
+  }
+
+  private void executeStateful(StatefulSql statement, ForwardedExecution started) {
+    switch (statement.kind()) {
+      case UNLOCK_TABLES -> {
+        if (state.reserved.getTableLockShard() < 0) {
+          connection.sendOk(0, 0);
+        } else {
+          commitAndForward(statement, started);
+        }
+      }
+      case LOCK_TABLES, TEMPORARY_TABLE_CHANGE -> commitAndForward(statement, started);
+      default -> forward(started, statement);
+    }
+  }
+
+  private void commitAndForward(StatefulSql statement, ForwardedExecution started) {
+    if (statement.kind() == StatefulSql.Kind.LOCK_TABLES) {
+      // A refusal must commit nothing.
+      var _ = started.requireOneShard("LOCK TABLES");
+    }
+    if (!rollbackGuard.tryRefuseStatement(new SessionStatement.Commit())) {
+      commit(() -> {
+        state.discardTransaction();
+        forward(started, statement);
+      });
+    }
+  }
+
+  /** Runs {@code statement} for the client. */
+  void forward(ForwardedExecution started, StatefulSql statement) {
+    boolean isWrite = statement.sql().getKind().isWrite();
+    if (!admitStatement(isWrite)) {
+      return;
+    }
+    Runnable run = () -> runStateful(started, statement, state.values.variables::putAll);
+    if ((isWrite || statement.routine() != null) && !state.isInTransaction()) {
+      confirmNamedLocks(run);
+    } else {
+      run.run();
+    }
+  }
+
+  /** {@code variableConsumer} gets the user variables that {@code statement} may have assigned. */
+  void runStateful(
+      ForwardedExecution started,
+      StatefulSql statement,
+      Consumer<Map<String, UserValue>> variableConsumer) {
+    new TableLookup(
+            this,
+            statement.sql(),
+            started.target,
+            view -> new StatefulRun(started, statement, variableConsumer).start(view))
+        .start();
+  }
+
+  /** Answers the current command with {@link #createLoss}, and closes the connection. */
+  void closeForLoss(String reason) {
+    connection.closeWithError(createLoss(reason));
+  }
+
+  static SqlException createLoss(String reason) {
+    return new SqlException(
+        SqlError.CONNECTION_ABORTED,
+        "The session has lost its MySQL connection, with its temporary tables and locks: %s; connect again"
+            .formatted(reason));
+  }
+
+  /** A statement that outlasts its session may have reserved a connection. */
+  void releaseIfClosed() {
+    if (closed) {
+      state.reserved.link.releaseAll();
+    }
+  }
+
+  @Override
+  public void onErrorSent(int number, String message) {
+    state.values.diagnostics.setError(number, message);
   }
 
   @Override
@@ -446,6 +688,7 @@ final class ForwardingSession implements SessionHandler {
   public void reset() {
     rollbackGuard.reset();
     state.endTransaction();
+    state.reserved.link.releaseAll();
     state = createState();
   }
 
@@ -461,88 +704,9 @@ final class ForwardingSession implements SessionHandler {
     context.getSessions().removeSession(connection.getId());
     backgroundParser.close();
     state.endTransaction();
-    if (execution != null && !execution.sql.getKind().isWrite()) {
-      execution.interruption.run();
+    if (execution != null) {
+      execution.abandon();
     }
-  }
-
-  /** Passes one reply to the client, and applies it to the session. */
-  private final class Execution implements ForwardedQuery.Receiver {
-    final ForwardedSql sql;
-    private final @Nullable Object[] arguments;
-    private final Target selected;
-    private final ForwardedReply reply = connection.beginForwarding();
-    Runnable interruption = () -> {};
-
-    Execution(ForwardedSql sql, @Nullable Object[] arguments, Target selected) {
-      this.sql = sql;
-      this.arguments = arguments;
-      this.selected = selected;
-    }
-
-    @Override
-    public void onChunk(byte[] content, Runnable onConsumed) {
-      boolean wasRefused = reply.isRefused();
-      connection.runGuarded(() -> reply.sendChunk(content, onConsumed));
-      if (reply.isRefused() && !wasRefused) {
-        interruption.run();
-      }
-    }
-
-    @Override
-    public void onLastChunk(byte[] content) {
-      execution = null;
-      rollbackGuard.onQueryFinished();
-      connection.runGuarded(() -> reply.sendLastChunk(content));
-      int errorNumber = reply.getErrorNumber();
-      if (errorNumber == SqlError.CONFLICT.number()) {
-        state.abortTransaction();
-      } else if (!sql.getTables().isEmpty() || errorNumber != 0) {
-        state.onQueryFinished(/* hasFailed= */ errorNumber != 0);
-      }
-      if (reply.getLastInsertId() != 0) {
-        recordInsertId();
-      }
-      state.setWarningCount(errorNumber == 0 ? reply.getWarningCount() : 1);
-      queries.onQueryFinished(
-          errorNumber == 0 ? sql.getKind().isWrite() : errorNumber == SqlError.CONFLICT.number());
-    }
-
-    @Override
-    public void onFailure(SqlException error) {
-      execution = null;
-      queries.onQueryFinished(new Outcome.Failed(error));
-      rollbackGuard.onQueryFinished();
-      if (state.isInTransaction()) {
-        rollbackGuard.onQueryFailed(sql.getKind().isWrite(), error.error(), state.isAutocommit());
-        state.onQueryFinished(/* hasFailed= */ true);
-      }
-      state.setWarningCount(1);
-      connection.runGuarded(() -> reply.sendError(error));
-    }
-
-    /** The reply also has an id that the statement has given, or that of an updated row. */
-    private void recordInsertId() {
-      var insert = sql.findInsert();
-      Set<KeyOrigin> origins = new HashSet<>();
-      if (insert != null) {
-        for (TableDefinition definition :
-            context.getRouter().listDefinitions(insert.table().name().name(), selected)) {
-          origins.add(KeyOrigin.of(insert, definition, arguments));
-        }
-      }
-      if (insert != null && origins.equals(Set.of(KeyOrigin.GENERATED))) {
-        // Under FOUND_ROWS, an upsert that changes nothing counts 1 too.
-        boolean isOneRow = insert.rows().size() == 1;
-        if (insert.updates().isEmpty()
-            || (isOneRow && reply.getAffectedRows() == 1 && !connection.countsFoundRows())) {
-          state.setLastInsertId(reply.getLastInsertId());
-        } else if (!isOneRow || reply.getAffectedRows() == 1) {
-          state.setLastInsertId(null);
-        }
-      } else if (!origins.equals(Set.of(KeyOrigin.GIVEN))) {
-        state.setLastInsertId(null);
-      }
-    }
+    releaseIfClosed();
   }
 }

@@ -2,20 +2,24 @@ package io.schemalog.router.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.mysql.query.SessionExchange;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.wire.StatusFlag;
-import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.ServerDefaults;
 import io.schemalog.router.forwarding.SetStatement;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryRouter;
+import io.schemalog.router.routing.SessionLink;
 import io.schemalog.router.routing.Transaction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the session of a MySQL account remembers between statements. Owned by its event loop. */
 final class ForwardingState {
+  final SessionValues values;
+  final ReservedState reserved;
+  final NamedStatements namedStatements;
   private final QueryRouter router;
   private final ClientConnection connection;
   private @Nullable ReplayedSettings settings;
@@ -28,14 +32,17 @@ final class ForwardingState {
   private SetStatement.@Nullable Assignment nextIsolation;
   private @Nullable ReplayedSettings transactionSettings;
 
-  /** Null if the last insert may or may not have generated its id. */
-  private @Nullable Long lastInsertId = 0L;
+  private @Nullable ReplayedSettings readOnlySettings;
 
-  private int warningCount;
+  /** It has no effect, since a router closes no idle connection. */
+  private @Nullable Long waitTimeout;
 
   ForwardingState(QueryRouter router, ClientConnection connection) {
     this.router = router;
     this.connection = connection;
+    this.values = new SessionValues(this, connection);
+    this.reserved = new ReservedState(new SessionLink(router));
+    this.namedStatements = new NamedStatements(values.variables);
   }
 
   ReplayedSettings createSettings(ServerDefaults defaults) {
@@ -64,15 +71,22 @@ final class ForwardingState {
     connection.setResultCharacterSet(updated.getResultCharacterSet());
   }
 
-  /** Returns the settings of a statement on tables, with the transaction's isolation level. */
-  ReplayedSettings getTransactionSettings() {
+  /** Returns the settings of a statement on tables, with the transaction's characteristics. */
+  ReplayedSettings getTransactionSettings(boolean forcesReadOnly) {
     if (transactionSettings == null) {
       transactionSettings =
           nextIsolation == null || nextIsolation.equals(getSettings().getIsolation())
               ? getSettings()
               : getSettings().apply(List.of(nextIsolation));
+      readOnlySettings = null;
     }
-    return transactionSettings;
+    if (!forcesReadOnly && !isReadOnly()) {
+      return transactionSettings;
+    }
+    if (readOnlySettings == null) {
+      readOnlySettings = transactionSettings.withReadOnly();
+    }
+    return readOnlySettings;
   }
 
   boolean isAutocommit() {
@@ -81,6 +95,15 @@ final class ForwardingState {
 
   void setAutocommit(boolean enabled) {
     isAutocommit = enabled;
+  }
+
+  SessionExchange.Mode getMode(boolean isDirect, boolean joinsTransaction) {
+    if (!isDirect) {
+      return SessionExchange.Mode.WRAPPED;
+    }
+    return isAutocommit || !joinsTransaction
+        ? SessionExchange.Mode.DIRECT
+        : SessionExchange.Mode.DIRECT_WITHOUT_AUTOCOMMIT;
   }
 
   boolean isSessionReadOnly() {
@@ -109,6 +132,17 @@ final class ForwardingState {
 
   boolean isInTransaction() {
     return transaction != null;
+  }
+
+  @Nullable Transaction findTransaction() {
+    return transaction;
+  }
+
+  /** Forgets a transaction that MySQL has ended by itself. */
+  void discardEndedTransaction() {
+    if (transaction != null && transaction.isEnded()) {
+      endTransaction();
+    }
   }
 
   /** {@code readOnly} is null to keep the access mode that is set. */
@@ -189,24 +223,12 @@ final class ForwardingState {
     transactionSettings = null;
   }
 
-  long getLastInsertId() {
-    if (lastInsertId == null) {
-      throw ForwardingParser.createRefusal(
-          "LAST_INSERT_ID() after an insert that may or may not have generated an id");
-    }
-    return lastInsertId;
+  @Nullable Long findWaitTimeout() {
+    return waitTimeout;
   }
 
-  void setLastInsertId(@Nullable Long generatedId) {
-    lastInsertId = generatedId;
-  }
-
-  int getWarningCount() {
-    return warningCount;
-  }
-
-  void setWarningCount(int count) {
-    warningCount = count;
+  void setWaitTimeout(@Nullable Long seconds) {
+    waitTimeout = seconds;
   }
 
   int getStatusFlags() {

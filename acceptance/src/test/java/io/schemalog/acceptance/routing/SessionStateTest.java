@@ -1,0 +1,469 @@
+package io.schemalog.acceptance.routing;
+
+import static io.schemalog.acceptance.TestCluster.queryRows;
+import static io.schemalog.acceptance.routing.SessionPair.executeText;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.mysql.cj.NativeSession;
+import com.mysql.cj.jdbc.JdbcConnection;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session through a router behaves as one on its own MySQL connection. */
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+class SessionStateTest {
+  @TempDir private static Path directory;
+  private static RoutedFleet fleet;
+
+  @BeforeAll
+  static void startFleet() throws Exception {
+    fleet = new RoutedFleet(directory);
+    SessionPair.startFleet(
+        fleet,
+        "CREATE TABLE item (seller_id INT, id INT, name VARCHAR(8), PRIMARY KEY (seller_id, id))",
+        "CREATE TABLE currency (code CHAR(3) PRIMARY KEY)",
+        "INSERT INTO currency VALUES ('EUR'), ('JPY'), ('USD')",
+        "CREATE TABLE local_cart (id INT AUTO_INCREMENT PRIMARY KEY, sku VARCHAR(4) UNIQUE, n INT)",
+        "CREATE TABLE local_stock (id INT PRIMARY KEY, n INT)",
+        "CREATE TABLE local_sum (n INT)",
+        "CREATE TRIGGER add_up BEFORE INSERT ON local_sum FOR EACH ROW SET @total = @total + NEW.n",
+        "CREATE VIEW codes AS SELECT LOWER(code) AS code FROM currency",
+        "CREATE VIEW stock_view AS SELECT * FROM local_stock",
+        "CREATE FUNCTION count_codes() RETURNS INT READS SQL DATA RETURN (SELECT COUNT(*) FROM currency)",
+        """
+        CREATE FUNCTION add_stock(new_id INT) RETURNS INT DETERMINISTIC
+        BEGIN INSERT INTO local_stock VALUES (new_id, 0); RETURN new_id; END\
+        """,
+        """
+        CREATE PROCEDURE list_codes(IN row_count INT, OUT total INT)
+        BEGIN
+          SELECT * FROM currency ORDER BY 1 LIMIT row_count;
+          SELECT REPEAT(a.code, 9000) AS large FROM currency a, currency b ORDER BY 1;
+          SELECT COUNT(*), 'hidden' INTO total, @hidden FROM currency;
+        END\
+        """,
+        """
+        CREATE PROCEDURE create_pick()
+        BEGIN CREATE TEMPORARY TABLE pick (id INT); INSERT INTO pick VALUES (4); END\
+        """,
+        """
+        CREATE PROCEDURE commit_and_fail(new_id INT)
+        BEGIN
+          START TRANSACTION; INSERT INTO local_stock VALUES (new_id, 1); COMMIT;
+          SELECT 'committed'; SIGNAL SQLSTATE '45000';
+        END\
+        """);
+  }
+
+  @AfterAll
+  static void stopFleet() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "-9223372036854775808", "18446744073709551615", "CAST(5 AS UNSIGNED)", "1.50", "-0.1e-7",
+            "1e0 / 3",
+        "CAST(7 AS DECIMAL)", "'naïve 😀'", "_latin1 X'E9' COLLATE latin1_bin", "X'00FF27'", "''",
+            "NULL",
+        "CAST(NULL AS SIGNED)", "DATE '2026-01-02'", "JSON_ARRAY(1, 'a')",
+            "CONVERT('ab' USING utf16)", "TRUE"
+      })
+  void userVariableKeepsItsValueAndType(String expression) throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript("SET @`A b` = " + expression);
+      pair.compare(
+          "SELECT @'a B', HEX(@`a b`), COLLATION(@`a b`), COERCIBILITY(@`a b`), @`a b` / 3");
+      pair.compare("SELECT @`a b` - 6");
+      pair.comparePrepared("SELECT @`a b`, ?", 1);
+    }
+  }
+
+  @Test
+  void userVariablesFollowTheirSessionAcrossShards() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders");
+        SessionPair other = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          SET @seller = 10, @name := 'pear', @a.b = 1, @rank = 0
+          INSERT INTO item VALUES (@seller, 1, @name), (10, 2, 'fig')
+          SELECT name INTO @found FROM item WHERE seller_id = @seller AND id = 1
+          INSERT INTO item VALUES (11, 1, CONCAT(@found, '2'))
+          SELECT @rank := IFNULL(@rank, 0) + 1, name FROM item WHERE seller_id = 11
+          SET @seller = @seller + 1, @former = @seller, @n = (SELECT COUNT(*) FROM item WHERE seller_id = 10)
+          DO @done := 1, 2
+          SELECT @seller, @former, @n, @rank, @done, @a.b, @unset, IFNULL(@unset, 0) + 1, COALESCE(@unset, 'a')
+          !SET @n = 5, time_zone = 'nowhere'
+          SET @zone = @@time_zone, time_zone = '+05:30'
+          SELECT FROM_UNIXTIME(0), @n
+          SET time_zone = @zone
+          SELECT FROM_UNIXTIME(0), @@time_zone
+          BEGIN
+          SET @n = 7
+          ROLLBACK
+          SELECT @n
+          """);
+      pair.comparePrepared("SET @n = ?, max_execution_time = ?", "text", 9000);
+      pair.compareScript("SELECT @n, @@max_execution_time");
+      other.compareScript("SELECT @seller, @name, @n, @rank, @@max_execution_time");
+    }
+  }
+
+  @Test
+  void triggerUsesTheVariablesOfItsSession() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript(
+          """
+          SET @total = 1
+          INSERT INTO local_sum VALUES (2), (3)
+          SELECT @total
+          """);
+    }
+  }
+
+  @Test
+  void insertIdAndCountsAreThoseOfTheSession() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders");
+        SessionPair other = new SessionPair(fleet, "orders")) {
+      pair.compareScript("INSERT INTO local_cart (sku) VALUES ('a'), ('b')");
+      other.compareScript("INSERT INTO local_cart (sku) VALUES ('c')");
+      pair.comparePrepared("SELECT LAST_INSERT_ID()");
+      pair.compareScript(
+          """
+          SELECT LAST_INSERT_ID() AS id FROM DUAL;
+          INSERT INTO local_cart VALUES (50, 'd', 0)
+          SELECT LAST_INSERT_ID() + 1, ROW_COUNT() * 2, @@identity, (SELECT ROW_COUNT()) AS nested
+          INSERT INTO local_cart (sku) VALUES ('a') ON DUPLICATE KEY UPDATE n = 1
+          SELECT LAST_INSERT_ID(), ROW_COUNT()
+          INSERT INTO local_cart (sku) VALUES ('b') ON DUPLICATE KEY UPDATE id = LAST_INSERT_ID(id)
+          INSERT INTO item VALUES (21, LAST_INSERT_ID(), ROW_COUNT())
+          SELECT id, name, ROW_COUNT() counted FROM item WHERE seller_id = 21
+          INSERT INTO local_cart VALUES (0, 'e', 0), (60, 'f', 0)
+          SELECT * FROM local_cart WHERE id = LAST_INSERT_ID()
+          !INSERT INTO local_cart (sku) VALUES ('g'), ('a')
+          SELECT LAST_INSERT_ID(), ROW_COUNT()
+          UPDATE local_cart SET n = LAST_INSERT_ID(n + 5) WHERE id = 50
+          SELECT LAST_INSERT_ID()
+          SELECT LAST_INSERT_ID(0), LAST_INSERT_ID()
+          SET last_insert_id = 77
+          SHOW VARIABLES LIKE '%last_insert_id'
+          SELECT SQL_CALC_FOUND_ROWS * FROM currency ORDER BY 1 LIMIT 1
+          """);
+      other.compareScript(
+          """
+          INSERT INTO local_cart VALUES (90, 'h', 0)
+          SELECT LAST_INSERT_ID()
+          SELECT * FROM currency ORDER BY 1 LIMIT 2
+          SELECT FOUND_ROWS() + 0
+          """);
+      pair.compareScript("SELECT FOUND_ROWS()\nSELECT FOUND_ROWS()");
+      long id = ((JdbcConnection) pair.routed).getId();
+      assertThat(
+              queryRows(pair.routed, "SELECT CONCAT('id ', CONNECTION_ID()) FROM currency LIMIT 1"))
+          .containsExactly("id " + id);
+    }
+  }
+
+  @Test
+  void warningsHaveTheirText() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          SELECT code + 1 FROM currency ORDER BY code
+          SHOW WARNINGS
+          SHOW WARNINGS LIMIT 1, 1
+          SHOW COUNT(*) WARNINGS
+          SELECT @@warning_count + 1
+          SHOW WARNINGS
+          INSERT IGNORE INTO item VALUES (31, 1, 'much too long')
+          SHOW WARNINGS
+          SHOW ERRORS
+          !INSERT INTO item VALUES (31, 1, 'again')
+          SHOW ERRORS
+          !SELECT missing FROM currency
+          SHOW WARNINGS
+          SELECT @@error_count
+          BEGIN
+          SELECT 1 / 0, 'é' + @unset + 'ü' FROM item WHERE seller_id = 31
+          SHOW WARNINGS
+          COMMIT
+          SHOW WARNINGS
+          """);
+    }
+  }
+
+  @Test
+  void systemVariablesAreThoseOfTheSession() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders");
+        SessionPair other = new SessionPair(fleet, "orders")) {
+      String query =
+          """
+          SHOW VARIABLES WHERE Variable_name IN ('autocommit', 'wait_timeout', 'transaction_read_only', 'long_query_time', 'optimizer_switch', 'tmp_table_size')
+          SELECT @@autocommit, @@session.wait_timeout, @@transaction_read_only, @@global.autocommit, @@collation_server
+          """;
+      pair.compareScript(
+          """
+          SET autocommit = 0, wait_timeout = 77, long_query_time = 1.5, tmp_table_size = 1024 * 1024
+          SET optimizer_switch = 'index_merge=off', collation_server = latin1_bin
+          SET optimizer_switch = 'mrr=off', character_set_server = ascii, timestamp = 86400
+          SELECT UTC_DATE()
+          SET SESSION TRANSACTION READ ONLY
+          !SET no_such_variable = 1
+          """
+              + query);
+      other.compareScript(query);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"orders", "orders:0"})
+  void temporaryTableBelongsToItsSession(String target) throws Exception {
+    int seller = target.equals("orders") ? 40 : 42;
+    try (SessionPair pair = new SessionPair(fleet, target);
+        SessionPair other = new SessionPair(fleet, target)) {
+      pair.comparePrepared("CREATE TEMPORARY TABLE pick (id INT PRIMARY KEY, seller_id INT)");
+      pair.comparePrepared("INSERT INTO pick VALUES (?, 1)", 1);
+      other.compareScript("!SELECT * FROM pick");
+      pair.compareScript(
+          """
+          BEGIN
+          INSERT INTO item VALUES (%1$d, 1, 'a'), (%1$d, 2, 'b')
+          INSERT INTO pick VALUES (2, 2)
+          SELECT name FROM item JOIN pick USING (id) WHERE item.seller_id = %1$d ORDER BY 1
+          ROLLBACK
+          ALTER TABLE pick ADD note TEXT, RENAME TO picked
+          CREATE INDEX by_seller ON picked (seller_id)
+          DESCRIBE picked
+          SELECT * FROM picked, currency ORDER BY code
+          CREATE TEMPORARY TABLE currency AS SELECT 'XXX' AS code
+          SELECT * FROM currency
+          """
+              .formatted(seller));
+      other.compareScript("SELECT * FROM currency ORDER BY 1");
+      pair.compareScript(
+          """
+          DROP TABLE currency
+          SELECT * FROM currency ORDER BY 1
+          TRUNCATE picked
+          DROP TEMPORARY TABLE IF EXISTS picked, missing
+          !SELECT * FROM picked
+          """);
+    }
+  }
+
+  @Test
+  void temporaryTableStaysOnTheShardOfItsRows() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          BEGIN
+          INSERT INTO item VALUES (51, 1, 'a')
+          CREATE TEMPORARY TABLE copied SELECT * FROM item WHERE seller_id = 51
+          COMMIT
+          UPDATE item JOIN copied USING (id) SET item.name = 'b' WHERE item.seller_id = 51
+          """);
+      assertThat(executeText(pair.routed, "SELECT * FROM item, copied WHERE item.seller_id = 50"))
+          .startsWith("error 9006");
+      assertThat(executeText(pair.routed, "SELECT * FROM item JOIN copied USING (seller_id)"))
+          .startsWith("error 9006");
+      executeText(pair.routed, "USE `orders@replica`");
+      pair.compareScript("SELECT * FROM copied");
+    }
+  }
+
+  @Test
+  void namedLockExcludesOtherSessionsAndOutlastsTransactions() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders");
+        SessionPair other = new SessionPair(fleet, "orders:1")) {
+      pair.compareScript(
+          """
+          BEGIN
+          INSERT INTO item VALUES (60, 1, 'a')
+          SELECT GET_LOCK('job', 0)
+          COMMIT
+          INSERT INTO item VALUES (61, 1, 'a')
+          SELECT IS_USED_LOCK('job') = CONNECTION_ID(), IS_USED_LOCK('free')
+          """);
+      pair.comparePrepared("SELECT GET_LOCK(?, 0)", "job");
+      other.compareScript("SELECT GET_LOCK('job', 0), RELEASE_LOCK('job'), IS_FREE_LOCK('job')");
+      pair.compareScript("DO RELEASE_LOCK('job')");
+      other.compareScript("SELECT GET_LOCK('job', 0)");
+      pair.compareScript("SELECT RELEASE_ALL_LOCKS()");
+      other.compareScript("SELECT GET_LOCK(CONCAT('jo', 'b'), 0)\nSELECT RELEASE_LOCK('job')");
+    }
+  }
+
+  @Test
+  void tableLockOutlastsCommitsAndExcludesOtherSessions() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0");
+        SessionPair other = new SessionPair(fleet, "orders")) {
+      other.compareScript("SET lock_wait_timeout = 1");
+      pair.compareScript(
+          """
+          LOCK TABLE local_stock WRITE, currency AS c READ
+          INSERT INTO local_stock SELECT 1, COUNT(*) FROM currency AS c
+          !SELECT * FROM item
+          SET autocommit = 0
+          UPDATE local_stock SET n = 9 WHERE id = 1
+          SAVEPOINT before_delete
+          DELETE FROM local_stock WHERE id = 1
+          ROLLBACK TO before_delete
+          COMMIT
+          SHOW COLUMNS FROM local_stock
+          """);
+      other.compareScript("!SELECT * FROM local_stock WHERE id = 1");
+      pair.compareScript("UPDATE local_stock SET n = 10 WHERE id = 1\nUNLOCK TABLES\nROLLBACK");
+      other.compareScript("SELECT * FROM local_stock WHERE id = 1");
+      pair.compareScript("LOCK TABLES local_stock WRITE\nBEGIN\nSELECT COUNT(*) FROM currency");
+      other.compareScript("SELECT * FROM local_stock WHERE id = 1");
+    }
+  }
+
+  @Test
+  void routinesAndViewsRunOnANamedShard() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0");
+        SessionPair other = new SessionPair(fleet, "orders:0")) {
+      pair.comparePrepared("SELECT * FROM codes WHERE code > ? ORDER BY 1", "f");
+      pair.compareScript(
+          """
+          INSERT INTO stock_view VALUES (70, 1)
+          CALL list_codes(2, @total)
+          SELECT @total, @hidden, count_codes()
+          CALL create_pick()
+          SELECT * FROM pick
+          SELECT add_stock(71)
+          BEGIN
+          SELECT add_stock(72)
+          ROLLBACK
+          START TRANSACTION READ ONLY
+          SELECT count_codes() FROM currency
+          !SELECT add_stock(73)
+          COMMIT
+          SET autocommit = 0
+          INSERT INTO local_stock VALUES (74, 1)
+          !CALL commit_and_fail(75)
+          INSERT INTO local_stock VALUES (76, 1)
+          ROLLBACK
+          """);
+      pair.comparePrepared("CALL list_codes(?, @total)", 1);
+      other.compareScript(
+          """
+          SELECT id FROM local_stock WHERE id >= 70 ORDER BY 1
+          SELECT @total, @hidden
+          !SELECT * FROM pick
+          """);
+    }
+  }
+
+  @Test
+  void namedStatementsAreRoutedByTheirArguments() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders");
+        SessionPair other = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          PREPARE put FROM 'INSERT INTO item VALUES (?, 1, ?)'
+          SET @seller = 81, @name = 'a''\\\\é', @one = 1, @text = CONCAT('SELECT name, ? FROM item', ' WHERE seller_id = ? LIMIT ?')
+          EXECUTE put USING @seller, @name
+          PREPARE Find FROM @text
+          EXECUTE find USING @name, @seller, @one
+          !EXECUTE find USING @seller
+          !PREPARE put FROM 'SELECT missing FROM item'
+          !EXECUTE put USING @seller, @name
+          """);
+      other.compareScript("!EXECUTE find USING @a, @a, @a");
+      pair.compareScript("DEALLOCATE PREPARE find\n!DROP PREPARE find");
+    }
+  }
+
+  @Test
+  void statementsOfOnePacketRunUntilTheFirstError() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          INSERT INTO item VALUES (90, 1, ';'); INSERT INTO item VALUES (91, 1, '\\';'); SELECT ROW_COUNT();;
+          SET sql_mode = 'NO_BACKSLASH_ESCAPES'; SELECT '\\'; SET sql_mode = DEFAULT; /* ; */ SELECT 2
+          !INSERT INTO item VALUES (90, 2, 'a'); SELECT missing; INSERT INTO item VALUES (90, 3, 'a')
+          BEGIN; DELETE FROM item WHERE seller_id = 90; ROLLBACK; SELECT * FROM item WHERE seller_id = 90
+          """);
+      assertThat(executeText(pair.routed, "USE `orders:1`; SELECT id FROM item WHERE name = ''';'"))
+          .isEqualTo("count 0; [id][1]");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resetAndChangeOfUserDiscardAllState(boolean changesUser) throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          SET @a = 1, time_zone = '+01:00', last_insert_id = 4
+          CREATE TEMPORARY TABLE scratch (id INT)
+          PREPARE one FROM 'SELECT 1'
+          DO GET_LOCK('reset', 600)
+          BEGIN
+          INSERT INTO item VALUES (100, 1, 'a')
+          """);
+      for (Connection connection : new Connection[] {pair.routed, pair.direct}) {
+        if (changesUser) {
+          ((JdbcConnection) connection).changeUser("shop", RoutedFleet.PASSWORD);
+        } else {
+          ((NativeSession) ((JdbcConnection) connection).getSession()).resetSessionState();
+        }
+      }
+      pair.compareScript(
+          """
+          SELECT GET_LOCK('reset', 600), RELEASE_ALL_LOCKS()
+          SELECT @a, @@time_zone, LAST_INSERT_ID(), COUNT(*) FROM item WHERE seller_id = 100
+          !SELECT * FROM scratch
+          !EXECUTE one
+          """);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT * FROM codes                              | The view 'codes'
+          SELECT count_codes()                             | COUNT_CODES
+          CALL create_pick()                               | create_pick
+          LOCK TABLES item WRITE                           | LOCK TABLES
+          START TRANSACTION WITH CONSISTENT SNAPSHOT       | CONSISTENT SNAPSHOT
+          SET sql_log_bin = 0                              | sql_log_bin
+          SET insert_id = 5                                | insert_id
+          SHOW STATUS                                      | GLOBAL
+          SELECT 1 FROM currency LIMIT 1, 1; DO FOUND_ROWS() | FOUND_ROWS
+          """)
+  void refusesByName(String sql, String expectedText) throws SQLException {
+    try (Connection connection = fleet.connect("orders", "allowMultiQueries=true")) {
+      assertThat(executeText(connection, sql)).contains("error 1235", expectedText);
+    }
+  }
+
+  @Test
+  void lostLockClosesTheSessionBeforeItWrites() throws Exception {
+    try (Connection connection = fleet.connect("orders")) {
+      executeText(connection, "DO GET_LOCK('lost', 0)");
+      String owner = fleet.queryDirectly(0, "SELECT IS_USED_LOCK('lost')").getFirst();
+      fleet.executeOnShard(0, "KILL " + owner, "DO GET_LOCK('lost', 600)");
+
+      assertThat(executeText(connection, "INSERT INTO item VALUES (111, 1, 'a')"))
+          .startsWith("error 1152")
+          .contains("temporary tables and locks");
+      assertThat(connection.isValid(0)).isFalse();
+      assertThat(fleet.queryDirectly(1, "SELECT id FROM item WHERE seller_id = 111")).isEmpty();
+    }
+  }
+}

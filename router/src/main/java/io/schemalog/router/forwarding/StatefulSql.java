@@ -1,0 +1,47 @@
+package io.schemalog.router.forwarding;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A statement that uses or changes the state of its session.
+ *
+ * @param sql its tables and conditions, which choose the shard
+ * @param text what MySQL runs, unless the use has a template
+ * @param routine a stored routine that it calls, if any
+ * @param temporaryTables those that it creates, changes, drops or copies
+ */
+public record StatefulSql(
+    Kind kind,
+    ForwardedSql sql,
+    byte[] text,
+    StateUse use,
+    @Nullable String routine,
+    List<String> temporaryTables)
+    implements ClientStatement {
+  /** The kinds that a session treats differently. */
+  public enum Kind {
+    /** A statement that {@link #sql} describes whole. */
+    PLAIN,
+    /** SET or DO, whose {@link #sql} is a SELECT of its expressions. */
+    EXPRESSIONS,
+    CALL,
+    LOCK_TABLES,
+    UNLOCK_TABLES,
+    SHOW_VARIABLES,
+    /** CREATE or DROP with the keyword TEMPORARY. */
+    TEMPORARY_TABLE,
+    /** Other DDL on a temporary table, which commits first. */
+    TEMPORARY_TABLE_CHANGE
+  }
+
+  @Override
+  public int getParameterCount() {
+    return sql.getParameterCount();
+  }
+
+  /** Returns a statement whose text shows no use of state. */
+  public static StatefulSql of(Kind kind, ForwardedSql sql, byte[] text) {
+    return new StatefulSql(kind, sql, text, StateUse.NONE, null, List.of());
+  }
+}
