@@ -83,7 +83,7 @@ final class ShardMember {
     this.replica =
         new ReplicaHost(
             loop, directory.config(), name, disk, executors.getSyncExecutor(), background);
-    replica.setAgreementListener(marker::recordShardCount);
+    replica.setAgreementListener(() -> background.execute(marker::recordShardCount));
     this.context =
         AgentContext.create(
             name.shard(),

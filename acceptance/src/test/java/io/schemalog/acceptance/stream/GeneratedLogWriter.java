@@ -68,7 +68,7 @@ public final class GeneratedLogWriter {
     ReplicationSettings settings =
         ReplicationSettings.withTimeouts(Duration.ofSeconds(1), Duration.ZERO);
     LocalDisk disk = new LocalDisk(cluster.getDataDirectory(server));
-    SegmentLog segments = new SegmentLog(disk, settings, Runnable::run, _ -> {});
+    SegmentLog segments = new SegmentLog(disk, settings, _ -> {});
     for (long index = 1; index <= log.entryCount; index++) {
       byte[] payload =
           log.isNoOp(index) ? new byte[0] : LogRecord.CODEC.toBytes(createRecord(index));

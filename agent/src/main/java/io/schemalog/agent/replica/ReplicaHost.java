@@ -207,6 +207,11 @@ public final class ReplicaHost {
     }
 
     @Override
+    public Executor fileExecutor() {
+      return syncExecutor;
+    }
+
+    @Override
     public Executor backgroundExecutor() {
       return backgroundExecutor;
     }

@@ -13,6 +13,7 @@ import io.schemalog.replication.raft.Leader;
 import io.schemalog.replication.raft.RaftHost;
 import io.schemalog.replication.raft.RaftNode;
 import io.schemalog.replication.storage.CheckpointStore;
+import io.schemalog.replication.storage.FileOperations;
 import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
 import io.schemalog.replication.storage.StopRecord;
@@ -26,6 +27,7 @@ final class Consensus implements RaftHost, Peers {
 
   private final MemberConfig config;
   private final MemberEnvironment environment;
+  private final FileOperations fileOperations;
   private final MemberFile memberFile;
   private final SegmentLog log;
   private final Checkpointer checkpointer;
@@ -41,12 +43,14 @@ final class Consensus implements RaftHost, Peers {
   Consensus(
       MemberConfig config,
       MemberEnvironment environment,
+      FileOperations fileOperations,
       MemberFile memberFile,
       SegmentLog log,
       Checkpointer checkpointer,
       @Nullable StopRecord lastStop) {
     this.config = config;
     this.environment = environment;
+    this.fileOperations = fileOperations;
     this.memberFile = memberFile;
     this.log = log;
     this.checkpointer = checkpointer;
@@ -96,7 +100,7 @@ final class Consensus implements RaftHost, Peers {
           raft.leaderCommitIndex() - config.settings().maxReplayEntryCount());
     }
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
-      memberFile.deleteCreationFlag();
+      fileOperations.submit(memberFile::deleteCreationFlag);
     }
   }
 
@@ -135,13 +139,14 @@ final class Consensus implements RaftHost, Peers {
   }
 
   /**
-   * Learns the sender's generations durably, and returns whether the sender is not fenced. A
-   * replacement cannot finish probing before both peers have done so.
+   * Learns the sender's generations durably, and then runs {@code handler} unless the sender is
+   * fenced. A replacement cannot finish probing before both peers have done so.
    */
-  boolean admit(Envelope envelope) {
+  void admit(Envelope envelope, Runnable handler) {
     Generations known = memberFile.generations();
     if (envelope.generations().equals(known)) {
-      return true;
+      handler.run();
+      return;
     }
     Generations merged = known.merge(envelope.generations());
     int self = config.member();
@@ -152,19 +157,19 @@ final class Consensus implements RaftHost, Peers {
               + " of this member has been replaced by generation "
               + merged.get(self));
     }
-    if (!merged.equals(known)) {
-      memberFile.saveGenerations(merged);
-    }
     for (int peer = 0; peer < MEMBER_COUNT; peer++) {
       if (merged.get(peer) > known.get(peer)) {
         raft.onPeerFenced(peer);
       }
     }
-    if (envelope.senderGeneration() < merged.get(envelope.sender())) {
+    if (!merged.equals(known)) {
+      fileOperations.submit(
+          () -> memberFile.saveGenerations(merged), () -> admit(envelope, handler));
+    } else if (envelope.senderGeneration() < known.get(envelope.sender())) {
       send(envelope.sender(), new Hello());
-      return false;
+    } else {
+      handler.run();
     }
-    return true;
   }
 
   Envelope createEnvelope(PeerMessage message) {
@@ -194,8 +199,8 @@ final class Consensus implements RaftHost, Peers {
   }
 
   @Override
-  public void saveTerm(long term) {
-    memberFile.saveTerm(term);
+  public void saveTerm(long term, Runnable continuation) {
+    fileOperations.submit(() -> memberFile.saveTerm(term), continuation);
   }
 
   /**

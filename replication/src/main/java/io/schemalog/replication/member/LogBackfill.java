@@ -99,13 +99,17 @@ final class LogBackfill {
 
   void onReply(int sender, BackfillReply reply) {
     if (log.baseIndex() > pruneIndex
-        && writer.storeEntries(reply.previousTerm(), reply.entries())) {
+        && writer.storeEntries(
+            reply.previousTerm(), reply.entries(), () -> logCompletion(sender))) {
       source = sender;
       unansweredCount = 0;
       deadlineMillis = runtime.nowMillis();
-      if (log.baseIndex() <= pruneIndex) {
-        LOG.info("Copied the missing entries after {} from member {}", pruneIndex, sender);
-      }
+    }
+  }
+
+  private void logCompletion(int sender) {
+    if (log.baseIndex() <= pruneIndex) {
+      LOG.info("Copied the missing entries after {} from member {}", pruneIndex, sender);
     }
   }
 

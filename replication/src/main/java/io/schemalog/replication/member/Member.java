@@ -78,13 +78,14 @@ public final class Member implements ReplicatedLog {
     runtime = new MemberRuntime(environment, this::runStep, this::onFailure);
     MemberFile memberFile =
         new MemberFile(disk, config.logId(), config.member(), config.generations());
-    log = new SegmentLog(disk, settings, environment.syncExecutor(), this::onDamageFound);
+    log = new SegmentLog(disk, settings, environment.syncExecutor(), runtime, this::onDamageFound);
     applier = new Applier(runtime, log, settings.batchBytes());
     checkpointer =
         new Checkpointer(
             runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, config);
     consensus =
-        new Consensus(config, environment, memberFile, log, checkpointer, StopRecord.read(disk));
+        new Consensus(
+            config, environment, runtime, memberFile, log, checkpointer, StopRecord.read(disk));
     transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
     backfill = new LogBackfill(runtime, consensus, log, settings);
@@ -139,9 +140,14 @@ public final class Member implements ReplicatedLog {
 
   /** Handles a message from a peer of the same log. */
   public void receive(Envelope envelope) {
+    if (runtime.isInputQueueFull()) {
+      return;
+    }
     runtime.handleInput(() -> {
-      if (consensus.admit(envelope)) {
-        dispatch(envelope);
+      consensus.admit(envelope, () -> dispatch(envelope));
+      // Other handlers of this event loop iteration must not see a role that has just ended.
+      if (stateMachine != null && role == Role.PRIMARY && findPrimary() == null) {
+        updateRole(stateMachine);
       }
     });
   }
@@ -381,10 +387,6 @@ public final class Member implements ReplicatedLog {
       case BackfillReply reply -> backfill.onReply(sender, reply);
       case Hello _, ClockMessage _ -> {}
     }
-    // Other handlers of this event loop iteration must not see a role that has just ended.
-    if (stateMachine != null && role == Role.PRIMARY && findPrimary() == null) {
-      updateRole(stateMachine);
-    }
   }
 
   private long runStep() {
@@ -398,8 +400,10 @@ public final class Member implements ReplicatedLog {
     long deadlineMillis = MemberRuntime.NO_DEADLINE;
     if (!checkpointer.isRestorePending()) {
       boolean delayed = role == Role.REPLICA && raft.asLeader() == null;
+      // Readers must find every applied entry in a file, also while a segment is being started.
       deadlineMillis =
-          applier.applySlice(stateMachine, raft.commitIndex(), delayed ? applyDelayMillis : 0);
+          applier.applySlice(
+              stateMachine, log.reader().readableIndex(), delayed ? applyDelayMillis : 0);
       raft.onApplied(applier.appliedIndex());
     }
     updateRole(stateMachine);

@@ -30,6 +30,9 @@ public interface MemberEnvironment {
   /** Returns the single thread that syncs the log. */
   Executor syncExecutor();
 
+  /** Returns the single thread that saves terms, and starts and truncates segments. */
+  Executor fileExecutor();
+
   /** Returns the single thread for checkpoints, scrubbing and deleting files. */
   Executor backgroundExecutor();
 

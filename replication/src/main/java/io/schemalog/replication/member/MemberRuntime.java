@@ -1,5 +1,7 @@
 package io.schemalog.replication.member;
 
+import io.schemalog.replication.storage.FileOperations;
+import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -11,15 +13,18 @@ import org.jspecify.annotations.Nullable;
  * one step then writes, sends and applies for all of them. After a failed write or sync nothing is
  * known about the file, so the first exception stops the member. Owned by the event loop.
  */
-final class MemberRuntime {
+final class MemberRuntime implements FileOperations {
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private static final int NEAR_TIMER_MILLIS = 100;
+  private static final int MAX_DEFERRED_INPUT_COUNT = 4096;
 
   final MemberEnvironment environment;
 
   private final LongSupplier step;
   private final Consumer<Exception> failureListener;
+  private final ArrayDeque<Runnable> deferredInputs = new ArrayDeque<>();
+  private int pendingOperationCount;
   private boolean stepRequested;
   private long timerDeadlineMillis = NO_DEADLINE;
   private volatile boolean stopped;
@@ -51,9 +56,42 @@ final class MemberRuntime {
     }
   }
 
-  /** Runs {@code input} unless the member has stopped, and then requests a step. */
+  /**
+   * Runs {@code input} after the pending file operations, unless the member has stopped, and then
+   * requests a step.
+   */
   void handleInput(Runnable input) {
-    runGuarded(input);
+    if (pendingOperationCount > 0) {
+      deferredInputs.add(input);
+    } else {
+      runGuarded(input);
+      requestStep();
+    }
+  }
+
+  /** Returns whether a hung disk has deferred so many inputs that messages should be dropped. */
+  boolean isInputQueueFull() {
+    return deferredInputs.size() >= MAX_DEFERRED_INPUT_COUNT;
+  }
+
+  @Override
+  public void submit(Runnable operation, Runnable continuation) {
+    pendingOperationCount++;
+    submit(
+        environment.fileExecutor(),
+        () -> {
+          operation.run();
+          post(() -> finishOperation(continuation));
+          return null;
+        });
+  }
+
+  private void finishOperation(Runnable continuation) {
+    pendingOperationCount--;
+    continuation.run();
+    while (pendingOperationCount == 0 && !deferredInputs.isEmpty()) {
+      runGuarded(deferredInputs.removeFirst());
+    }
     requestStep();
   }
 
@@ -105,6 +143,9 @@ final class MemberRuntime {
   /** A distant timer is kept when its deadline moves later, so a follower rarely sets one. */
   private void runStep() {
     stepRequested = false;
+    if (pendingOperationCount > 0) {
+      return;
+    }
     long deadlineMillis = step.getAsLong();
     if (deadlineMillis < timerDeadlineMillis
         || (deadlineMillis > timerDeadlineMillis

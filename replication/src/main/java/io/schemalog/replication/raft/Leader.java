@@ -258,7 +258,11 @@ public final class Leader {
     if (heartbeatDue || (follower.pipelining && flushDue && commitUnsent)) {
       sendHeartbeat(peer);
     }
-    if (follower.pipelining && follower.sentCommitIndex < context.commitIndex) {
+    // A read round may have carried the commit index without the deferred entries.
+    boolean defersCommittedEntry =
+        !follower.backlogged && follower.nextIndex <= context.commitIndex;
+    if (follower.pipelining
+        && (follower.sentCommitIndex < context.commitIndex || defersCommittedEntry)) {
       follower.flushDeadlineMillis =
           Math.min(follower.flushDeadlineMillis, nowMillis + delayMillis);
     } else {

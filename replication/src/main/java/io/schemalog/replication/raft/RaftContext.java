@@ -84,14 +84,18 @@ final class RaftContext {
     return getTermStartTimeoutMillis() - 3 * Math.max(0, termSaveMillis - limitMillis);
   }
 
-  /** Makes {@code newTerm} the current term, durably. */
-  void enterTerm(long newTerm) {
+  /** Makes {@code newTerm} the current term, and runs {@code continuation} once that is durable. */
+  void enterTerm(long newTerm, Runnable continuation) {
     failedTermCount = hasCommittedInTerm() ? 0 : failedTermCount + 1;
     long startMillis = nowMillis();
-    host.saveTerm(newTerm);
-    previousTermSaveMillis = termSaveMillis;
-    termSaveMillis = Math.min(nowMillis() - startMillis, MAX_TERM_SAVE_MILLIS);
     term = newTerm;
+    host.saveTerm(
+        newTerm,
+        () -> {
+          previousTermSaveMillis = termSaveMillis;
+          termSaveMillis = Math.min(nowMillis() - startMillis, MAX_TERM_SAVE_MILLIS);
+          continuation.run();
+        });
   }
 
   long nowMillis() {

@@ -13,8 +13,8 @@ public interface RaftHost {
 
   void send(int member, PeerMessage message);
 
-  /** Returns once {@code term} is durable. */
-  void saveTerm(long term);
+  /** Runs {@code continuation} once {@code term} is durable. The node gets no input until then. */
+  void saveTerm(long term, Runnable continuation);
 
   /** Returns whether the creation flag permits this member to help start an empty log. */
   boolean mayCreateLog();

@@ -27,10 +27,16 @@ public interface RaftLog {
 
   void append(LogEntry entry);
 
-  /** Durably deletes the entries after {@code index}, unless it returns false because of damage. */
+  /**
+   * Deletes the entries after {@code index}, unless it returns false because of damage. The
+   * deletion is durable before the node's next input or step.
+   */
   boolean truncateAfter(long index);
 
-  /** Durably deletes all entries and continues after {@code baseIndex}. */
+  /**
+   * Deletes all entries, as durably as {@link #truncateAfter}, and continues after {@code
+   * baseIndex}.
+   */
   void reset(long baseIndex, long baseTerm, long baseTimestampMillis);
 
   /** Returns whether the entry at {@code index} is stored, and is of {@code term}. */

@@ -196,9 +196,26 @@ public final class RaftNode {
         stop != null
             ? !(message instanceof StopRequest || message instanceof StopReply)
             : probing && !(message instanceof Probe || message instanceof ProbeReply);
-    if (isIgnored) {
-      return;
+    if (!isIgnored) {
+      adoptTerm(findTermToAdopt(message), () -> dispatch(sender, incarnation, message));
     }
+  }
+
+  /** Returns the term that this node must have reached before it handles {@code message}. */
+  private long findTermToAdopt(RaftMessage message) {
+    return switch (message) {
+      case Append append -> append.term();
+      case AppendAccepted reply -> reply.term();
+      case AppendRejected reply -> reply.term();
+      case VoteRequest request when !request.preVote() -> request.term();
+      case VoteReply reply -> reply.term();
+      case TimeoutNow request -> request.term();
+      case ProbeReply reply when isAwaited(reply) -> Math.max(reply.term(), context.log.lastTerm());
+      default -> NO_TERM;
+    };
+  }
+
+  private void dispatch(int sender, long incarnation, RaftMessage message) {
     switch (message) {
       case StopRequest _ -> {
         long token = stop == null ? issuedTokens.issueToken(sender, incarnation) : NO_TOKEN;
@@ -230,24 +247,21 @@ public final class RaftNode {
       case ContactProbe request -> contacts.onProbe(sender, request, witnessTerm(), leader != null);
       case ContactReply reply -> contacts.onReply(sender, reply, leaderMember());
       case VoteRequest request -> onVoteRequest(sender, incarnation, request);
-      case VoteReply reply -> {
-        adoptTerm(reply.term());
-        onElectionOutcome(election.countVote(sender, reply));
-      }
+      case VoteReply reply -> onElectionOutcome(election.countVote(sender, reply));
       case Append append -> onAppend(sender, append);
       case AppendAccepted reply -> {
-        if (adoptTerm(reply.term()) && leader != null) {
+        if (reply.term() == context.term && leader != null) {
           leader.onAccepted(sender, reply);
           contacts.onMessage(sender);
         }
       }
       case AppendRejected reply -> {
-        if (adoptTerm(reply.term()) && leader != null) {
+        if (reply.term() == context.term && leader != null) {
           leader.onRejected(sender, reply);
         }
       }
       case TimeoutNow request -> {
-        if (adoptTerm(request.term()) && follower != null) {
+        if (request.term() == context.term && follower != null) {
           transferTerm = request.keepsRole() ? context.term + 1 : NO_TERM;
           onElectionOutcome(Election.Outcome.PRE_VOTE_WON);
         }
@@ -381,16 +395,16 @@ public final class RaftNode {
    * shows that it has forgotten nothing but its last vote.
    */
   private void onProbeReply(int sender, ProbeReply reply) {
-    if (!probing || reply.recipientIncarnation() != context.incarnation) {
-      return;
-    }
-    adoptTerm(Math.max(reply.term(), context.log.lastTerm()));
-    if (probe.recordReply(sender) || reply.acceptsToken()) {
+    if (isAwaited(reply) && (probe.recordReply(sender) || reply.acceptsToken())) {
       context.recovering = !reply.acceptsToken();
       probing = false;
       election.abstainInCurrentTerm();
       election.suspectLeader();
     }
+  }
+
+  private boolean isAwaited(ProbeReply reply) {
+    return probing && reply.recipientIncarnation() == context.incarnation;
   }
 
   private void onRebuildNotice(int sender, RebuildNotice notice) {
@@ -405,12 +419,11 @@ public final class RaftNode {
   }
 
   private void onVoteRequest(int sender, long incarnation, VoteRequest request) {
-    if (!request.preVote()) {
-      adoptTerm(request.term());
-    } else if (leader != null) {
+    if (request.preVote() && leader != null) {
       leader.sendHeartbeat(sender);
       return;
-    } else if (request.term() > context.term) {
+    }
+    if (request.term() > context.term) {
       suspectIfLeader(sender);
       // The candidate may be the only one that a waiting client can reach.
       checkLeader();
@@ -421,16 +434,12 @@ public final class RaftNode {
   private void onElectionOutcome(Election.Outcome outcome) {
     switch (outcome) {
       case UNDECIDED -> {}
-      case PRE_VOTE_WON -> {
-        adoptTerm(context.term + 1);
-        election.startVote();
-      }
+      case PRE_VOTE_WON -> adoptTerm(context.term + 1, election::startVote);
       case PRE_VOTE_WON_UNANIMOUSLY -> {
         // The first election on new, restored or rolled back disks is unanimous. A lost
         // continuation of the log may have used the next terms, and its positions must stay unique.
         // The incarnation is random.
-        adoptTerm(context.term + 1 + context.incarnation % TERM_STEP_RANGE);
-        election.startVote();
+        adoptTerm(context.term + 1 + context.incarnation % TERM_STEP_RANGE, election::startVote);
       }
       case VOTE_WON -> {
         // A recovering candidate wins only unanimously, so no member has a more complete log.
@@ -442,7 +451,7 @@ public final class RaftNode {
   }
 
   private void onAppend(int sender, Append append) {
-    if (!adoptTerm(append.term())) {
+    if (append.term() < context.term) {
       context.host.send(sender, new AppendRejected(context.term, append.previousIndex(), 0, 0));
       return;
     }
@@ -466,15 +475,21 @@ public final class RaftNode {
     }
   }
 
-  /** Moves to {@code term} if it is higher, and returns whether it is now the current term. */
-  private boolean adoptTerm(long term) {
-    if (term > context.term) {
-      context.enterTerm(term);
-      election.onNewTerm(leaderMember() != NO_MEMBER);
-      detector.onNewTerm();
-      dropRole();
+  /** Moves durably to {@code term} if it is higher, and then runs {@code continuation}. */
+  private void adoptTerm(long term, Runnable continuation) {
+    if (term <= context.term) {
+      continuation.run();
+      return;
     }
-    return term == context.term;
+    boolean hadLeader = leaderMember() != NO_MEMBER;
+    dropRole();
+    context.enterTerm(
+        term,
+        () -> {
+          election.onNewTerm(hadLeader);
+          detector.onNewTerm();
+          continuation.run();
+        });
   }
 
   private void dropRole() {

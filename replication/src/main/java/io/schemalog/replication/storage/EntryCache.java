@@ -48,9 +48,17 @@ final class EntryCache {
     sizeBytes += entry.footprintBytes();
   }
 
-  /** Evicts the oldest entries through {@code index}, and until at most {@code maxBytes} remain. */
+  /** Removes the entries after {@code index}, which must not precede the evicted ones. */
+  void truncateAfter(long index) {
+    while (lastIndex() > index) {
+      sizeBytes -= get(--nextIndex).footprintBytes();
+      ring[getSlot(nextIndex, ring.length)] = null;
+    }
+  }
+
+  /** Evicts the oldest entries, at most through {@code index}, until {@code maxBytes} remain. */
   void evict(long index, long maxBytes) {
-    while (firstIndex <= index || sizeBytes > maxBytes) {
+    while (firstIndex <= index && sizeBytes > maxBytes) {
       sizeBytes -= get(firstIndex).footprintBytes();
       ring[getSlot(firstIndex++, ring.length)] = null;
     }

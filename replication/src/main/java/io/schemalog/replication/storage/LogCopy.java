@@ -21,7 +21,7 @@ public final class LogCopy implements AutoCloseable {
 
   public LogCopy(Path directory) {
     disk = new LocalDisk(directory);
-    log = new SegmentLog(disk, SETTINGS, Runnable::run, _ -> {});
+    log = new SegmentLog(disk, SETTINGS, _ -> {});
     checkpoints = new CheckpointStore(disk, SETTINGS.batchBytes());
   }
 

@@ -13,6 +13,7 @@ public final class LogPrefixWriter {
 
   private final Disk disk;
   private final SyncSequence syncs;
+  private final FileOperations fileOperations;
   private final SegmentReader reader;
   private final int indexIntervalBytes;
   private @Nullable SegmentWriter writer;
@@ -20,9 +21,15 @@ public final class LogPrefixWriter {
   /** The base index at which the unfinished segment is to end. */
   private long targetIndex;
 
-  LogPrefixWriter(Disk disk, SyncSequence syncs, SegmentReader reader, int indexIntervalBytes) {
+  LogPrefixWriter(
+      Disk disk,
+      SyncSequence syncs,
+      FileOperations fileOperations,
+      SegmentReader reader,
+      int indexIntervalBytes) {
     this.disk = disk;
     this.syncs = syncs;
+    this.fileOperations = fileOperations;
     this.reader = reader;
     this.indexIntervalBytes = indexIntervalBytes;
   }
@@ -37,8 +44,10 @@ public final class LogPrefixWriter {
    * continue nor can begin the segment that ends there.
    *
    * @param previousTerm the term of the entry before the first
+   * @param extensionListener runs once a finished segment is part of the log
    */
-  public boolean storeEntries(long previousTerm, List<LogEntry> entries) {
+  public boolean storeEntries(
+      long previousTerm, List<LogEntry> entries, Runnable extensionListener) {
     LogEntry first = entries.getFirst();
     long baseIndex = reader.baseIndex();
     if (first.index() > baseIndex
@@ -52,7 +61,7 @@ public final class LogPrefixWriter {
           new Segment(first.index(), first.term(), previousTerm, first.timestampMillis());
       writer =
           new SegmentWriter(
-              disk.createFile(DOWNLOAD_NAME),
+              () -> disk.createFile(DOWNLOAD_NAME),
               syncs,
               segment,
               first.index() - 1,
@@ -62,11 +71,18 @@ public final class LogPrefixWriter {
     entries.stream().takeWhile(entry -> entry.index() <= baseIndex).forEach(writer::append);
     writer.write();
     if (writer.lastIndex() == baseIndex) {
-      writer.seal(disk);
-      disk.rename(DOWNLOAD_NAME, writer.segment.fileName);
-      disk.syncDirectory();
-      reader.segments = reader.segments.withFirst(writer.segment);
-      close();
+      SegmentWriter finished = writer;
+      fileOperations.submit(
+          () -> {
+            finished.seal(disk);
+            disk.rename(DOWNLOAD_NAME, finished.segment.fileName);
+            disk.syncDirectory();
+          },
+          () -> {
+            reader.segments = reader.segments.withFirst(finished.segment);
+            close();
+            extensionListener.run();
+          });
     }
     return true;
   }
@@ -74,7 +90,7 @@ public final class LogPrefixWriter {
   /** Abandons an unfinished segment. */
   public void close() {
     if (writer != null) {
-      writer.file.close();
+      writer.close();
       writer = null;
     }
   }

@@ -8,8 +8,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The identity of a data directory, the current term and the known generations. Owned by the event
- * loop. Losing the file is no worse than an old disk, because probing restores its content.
+ * The identity of a data directory, the current term and the known generations. Changed by one
+ * thread at a time, and readable by any. Losing the file is no worse than an old disk, because
+ * probing restores its content.
  */
 public final class MemberFile {
   /** An empty file that permits starting an empty log. It exists until the first commit. */
@@ -25,9 +26,9 @@ public final class MemberFile {
   private final Disk disk;
   private final long logId;
   private final int member;
-  private long term;
-  private Generations generations;
-  private boolean creationFlag;
+  private volatile long term;
+  private volatile Generations generations;
+  private volatile boolean creationFlag;
 
   /**
    * Reads or creates the file.

@@ -11,12 +11,15 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The log on disk. Owned by the event loop, except for {@link #reader} and {@link Sync#perform}.
+ * Every other sync is part of a {@link FileOperations file operation}, during which entries may
+ * only be read and appended.
  *
  * <p>An entry is in memory after {@link #append}, in the page cache after {@link #write}, and
  * durable after a {@link Sync}. A segment is synced before its successor is created, so only the
@@ -29,6 +32,7 @@ public final class SegmentLog implements RaftLog {
   private final Disk disk;
   private final ReplicationSettings settings;
   private final Executor syncExecutor;
+  private final FileOperations fileOperations;
   private final LongConsumer damageListener;
   private final SegmentReader reader;
   private final SyncSequence syncs = new SyncSequence();
@@ -37,6 +41,11 @@ public final class SegmentLog implements RaftLog {
   private long durableIndex;
   private @Nullable Sync runningSync;
 
+  /** Opens a log whose caller may wait for the disk. */
+  public SegmentLog(Disk disk, ReplicationSettings settings, LongConsumer damageListener) {
+    this(disk, settings, Runnable::run, FileOperations.INLINE, damageListener);
+  }
+
   /**
    * Opens or creates the log and discards a torn tail.
    *
@@ -44,10 +53,15 @@ public final class SegmentLog implements RaftLog {
    * @param damageListener receives, on any thread, the index of each entry that fails to be read
    */
   public SegmentLog(
-      Disk disk, ReplicationSettings settings, Executor syncExecutor, LongConsumer damageListener) {
+      Disk disk,
+      ReplicationSettings settings,
+      Executor syncExecutor,
+      FileOperations fileOperations,
+      LongConsumer damageListener) {
     this.disk = disk;
     this.settings = settings;
     this.syncExecutor = syncExecutor;
+    this.fileOperations = fileOperations;
     this.damageListener = damageListener;
     SegmentList segments = SegmentList.load(disk);
     reader = new SegmentReader(disk, segments, settings.indexIntervalBytes(), damageListener);
@@ -59,7 +73,9 @@ public final class SegmentLog implements RaftLog {
           writer.segment.fileName);
     }
     writer.rewriteRecords();
-    activateWriter();
+    makeLogEndDurable(writer);
+    durableIndex = writer.lastIndex();
+    cache.reset(durableIndex);
   }
 
   public LogReader reader() {
@@ -68,7 +84,7 @@ public final class SegmentLog implements RaftLog {
 
   /** Returns the writer of segments before the base index. A log has at most one. */
   public LogPrefixWriter createPrefixWriter() {
-    return new LogPrefixWriter(disk, syncs, reader, settings.indexIntervalBytes());
+    return new LogPrefixWriter(disk, syncs, fileOperations, reader, settings.indexIntervalBytes());
   }
 
   /** Lets readers see the written entries through {@code commitIndex}. */
@@ -136,27 +152,36 @@ public final class SegmentLog implements RaftLog {
     cache.add(entry);
   }
 
-  /** Writes the appended entries, usually with one system call. */
+  /**
+   * Writes the appended entries, usually with one system call. Those that need a new segment follow
+   * the file operation that starts it.
+   */
   public void write() {
-    if (writer.lastIndex() == lastIndex()) {
-      return;
+    if (writer.lastIndex() < lastIndex()) {
+      writeThrough(lastIndex());
     }
-    while (writer.lastIndex() < lastIndex()) {
-      LogEntry entry = cache.get(writer.lastIndex() + 1);
-      if (writer.sizeBytes() == 0
-          || writer.sizeBytes() >= settings.segmentBytes()
-          || entry.term() != writer.segment.term) {
-        startSegment(entry);
-      }
-      writer.append(entry);
+  }
+
+  private void writeThrough(long index) {
+    while (writer.lastIndex() < index && fitsActiveSegment(cache.get(writer.lastIndex() + 1))) {
+      writer.append(cache.get(writer.lastIndex() + 1));
     }
     writer.write();
-    cache.evict(0, settings.cacheBytes());
+    cache.evict(writer.lastIndex(), settings.cacheBytes());
+    if (writer.lastIndex() < index) {
+      startSegment(cache.get(writer.lastIndex() + 1), () -> writeThrough(index));
+    }
+  }
+
+  private boolean fitsActiveSegment(LogEntry entry) {
+    return writer.sizeBytes() > 0
+        && writer.sizeBytes() < settings.segmentBytes()
+        && entry.term() == writer.segment.term;
   }
 
   /** Frees the written entries through {@code index}, so that they die in the young generation. */
   public void evictThrough(long index) {
-    cache.evict(Math.min(index, writer.lastIndex()), Long.MAX_VALUE);
+    cache.evict(Math.min(index, writer.lastIndex()), 0);
   }
 
   /** Returns a sync of all written entries, or null if none is needed or one is running. */
@@ -164,7 +189,7 @@ public final class SegmentLog implements RaftLog {
     if (runningSync != null || durableIndex == writer.lastIndex()) {
       return null;
     }
-    runningSync = new Sync(writer.file, writer.lastIndex());
+    runningSync = new Sync(writer.getFile(), writer.lastIndex());
     return runningSync;
   }
 
@@ -189,9 +214,13 @@ public final class SegmentLog implements RaftLog {
 
   @Override
   public boolean truncateAfter(long index) {
+    if (index >= writer.lastIndex()) {
+      cache.truncateAfter(index);
+      return true;
+    }
     SegmentWriter shortened = scanThrough(index);
     if (shortened.lastIndex() < index) {
-      shortened.file.close();
+      shortened.close();
       damageListener.accept(shortened.lastIndex() + 1);
       return false;
     }
@@ -220,9 +249,7 @@ public final class SegmentLog implements RaftLog {
     reader.segments = new SegmentList(List.of(segment));
     reader.readableIndex = baseIndex;
     // Also those whose deletion is still queued: after a crash they would precede a gap.
-    SegmentList.listSegments(disk).reversed().forEach(obsolete -> obsolete.delete(disk));
-    replaceWriter(openWriter(segment, baseIndex));
-    activateWriter();
+    endLogAt(openWriter(segment, baseIndex), () -> SegmentList.listSegments(disk));
   }
 
   /** Returns the base index that {@link #detachThrough} would leave. */
@@ -247,11 +274,14 @@ public final class SegmentLog implements RaftLog {
    * @param entries consecutive; those that are not stored with the same term are ignored
    */
   public void repair(List<LogEntry> entries) {
-    long firstIndex = entries.getFirst().index();
     SegmentList segments = reader.segments;
-    int position = segments.findPosition(firstIndex);
-    Segment segment = segments.get(position);
+    int position = segments.findPosition(entries.getFirst().index());
     long limit = Math.min(writer.lastIndex(), segments.getIndexLimit(position));
+    fileOperations.submit(() -> overwriteRecords(segments.get(position), entries, limit));
+  }
+
+  private void overwriteRecords(Segment segment, List<LogEntry> entries, long limit) {
+    long firstIndex = entries.getFirst().index();
     try (DiskFile file = disk.openForWriting(segment.fileName)) {
       RecordScanner scanner = new RecordScanner(file, segment, settings.indexIntervalBytes());
       scanner.seek(segment.loadIndex(disk), firstIndex, Long.MAX_VALUE);
@@ -272,28 +302,37 @@ public final class SegmentLog implements RaftLog {
 
   /** Closes the active segment once the running sync has ended. */
   public void close() {
-    syncExecutor.execute(writer.file::close);
+    syncExecutor.execute(writer::close);
   }
 
-  private void startSegment(LogEntry entry) {
-    SegmentList segments = reader.segments;
+  /** Starts a segment with {@code entry}. */
+  private void startSegment(LogEntry entry, Runnable continuation) {
+    SegmentWriter previous = writer;
     boolean replacesEmpty = writer.sizeBytes() == 0;
     long previousTerm = replacesEmpty ? writer.segment.previousTerm : writer.segment.term;
     Segment segment =
         new Segment(entry.index(), entry.term(), previousTerm, entry.timestampMillis());
-    if (replacesEmpty) {
-      disk.rename(writer.segment.fileName, segment.fileName);
-    } else {
-      writer.seal(disk);
-    }
-    replaceWriter(openWriter(segment, entry.index() - 1));
-    disk.syncDirectory();
-    reader.segments = segments.withLast(segments.size() - (replacesEmpty ? 1 : 0), segment);
+    fileOperations.submit(
+        () -> {
+          if (replacesEmpty) {
+            disk.rename(previous.segment.fileName, segment.fileName);
+          } else {
+            previous.seal(disk);
+            disk.openForWriting(segment.fileName).close();
+          }
+          disk.syncDirectory();
+        },
+        () -> {
+          replaceWriter(openWriter(segment, entry.index() - 1));
+          SegmentList segments = reader.segments;
+          reader.segments = segments.withLast(segments.size() - (replacesEmpty ? 1 : 0), segment);
+          writer.append(entry);
+          continuation.run();
+        });
   }
 
   /** Opens the segment that holds the entry after {@code index}, without changing it. */
   private SegmentWriter scanThrough(long index) {
-    write();
     return openWriter(reader.segments.get(reader.segments.findPosition(index + 1)), index);
   }
 
@@ -302,30 +341,37 @@ public final class SegmentLog implements RaftLog {
     int keptCount = segments.findPosition(shortened.segment.firstIndex) + 1;
     reader.readableIndex = Math.min(reader.readableIndex, shortened.lastIndex());
     reader.segments = segments.slice(0, keptCount);
-    segments
-        .segments()
-        .subList(keptCount, segments.size())
-        .reversed()
-        .forEach(segment -> segment.delete(disk));
-    replaceWriter(shortened);
-    activateWriter();
+    endLogAt(shortened, () -> segments.segments().subList(keptCount, segments.size()));
   }
 
-  /** Makes the writer's last record the durable end of the log. */
-  private void activateWriter() {
-    disk.delete(writer.segment.indexFileName());
-    disk.syncDirectory();
-    writer.trimAndSync();
-    durableIndex = writer.lastIndex();
-    cache.reset(durableIndex);
+  /** Makes the last record of {@code newWriter} the end of the log: at once, and then durably. */
+  private void endLogAt(SegmentWriter newWriter, Supplier<List<Segment>> obsoleteSegments) {
+    replaceWriter(newWriter);
+    long endIndex = newWriter.lastIndex();
+    cache.reset(endIndex);
+    durableIndex = Math.min(durableIndex, endIndex);
     if (runningSync != null) {
       runningSync.lastIndex = 0;
     }
+    fileOperations.submit(
+        () -> {
+          syncs.requireNoFailure();
+          obsoleteSegments.get().reversed().forEach(segment -> segment.delete(disk));
+          makeLogEndDurable(newWriter);
+        },
+        () -> durableIndex = endIndex);
+  }
+
+  private void makeLogEndDurable(SegmentWriter lastWriter) {
+    var _ = lastWriter.getFile();
+    disk.delete(lastWriter.segment.indexFileName());
+    disk.syncDirectory();
+    lastWriter.trimAndSync();
   }
 
   private SegmentWriter openWriter(Segment segment, long maxIndex) {
     return new SegmentWriter(
-        disk.openForWriting(segment.fileName),
+        () -> disk.openForWriting(segment.fileName),
         syncs,
         segment,
         maxIndex,

@@ -3,20 +3,23 @@ package io.schemalog.replication.storage;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogEntry;
 import java.util.Arrays;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to the active segment. Owned by the event loop. The file is extended with zeros ahead of
- * the records, so that most syncs change no file system metadata.
+ * Appends to the active segment. Owned by the event loop, or by a file operation. The file is
+ * extended with zeros ahead of the records, so that most syncs change no file system metadata.
  */
 final class SegmentWriter {
   private static final byte[] ZEROS = new byte[64 << 10];
   private static final int MAX_PREALLOCATION_INTERVALS = 16;
 
   final Segment segment;
-  final DiskFile file;
 
+  private final Supplier<DiskFile> opener;
   private final SyncSequence syncs;
   private final int indexIntervalBytes;
+  private @Nullable DiskFile openFile;
   private SparseIndex index = SparseIndex.EMPTY;
   private final ByteWriter buffer = new ByteWriter();
   private long writtenBytes;
@@ -24,21 +27,43 @@ final class SegmentWriter {
   private long lastIndex;
   private long lastTimestampMillis;
 
-  /** Scans the valid records of the segment's {@code file}, up to {@code maxIndex}. */
+  /**
+   * Scans the valid records of the segment's file, up to {@code maxIndex}. {@code opener} is first
+   * called when the file is needed, so a new segment's file need not exist yet.
+   */
   SegmentWriter(
-      DiskFile file, SyncSequence syncs, Segment segment, long maxIndex, int indexIntervalBytes) {
+      Supplier<DiskFile> opener,
+      SyncSequence syncs,
+      Segment segment,
+      long maxIndex,
+      int indexIntervalBytes) {
     this.syncs = syncs;
     this.segment = segment;
-    this.file = file;
+    this.opener = opener;
     this.indexIntervalBytes = indexIntervalBytes;
     lastIndex = segment.firstIndex - 1;
     lastTimestampMillis = segment.firstTimestampMillis;
-    RecordScanner scanner = new RecordScanner(file, segment, 4 * indexIntervalBytes);
-    while (lastIndex < maxIndex && scanner.advance()) {
-      recordEntry(scanner.timestampMillis());
-      writtenBytes = scanner.nextOffset();
+    if (lastIndex < maxIndex) {
+      RecordScanner scanner = new RecordScanner(getFile(), segment, 4 * indexIntervalBytes);
+      while (lastIndex < maxIndex && scanner.advance()) {
+        recordEntry(scanner.timestampMillis());
+        writtenBytes = scanner.nextOffset();
+      }
     }
     allocatedBytes = writtenBytes;
+  }
+
+  synchronized DiskFile getFile() {
+    if (openFile == null) {
+      openFile = opener.get();
+    }
+    return openFile;
+  }
+
+  synchronized void close() {
+    if (openFile != null) {
+      openFile.close();
+    }
   }
 
   long lastIndex() {
@@ -56,7 +81,7 @@ final class SegmentWriter {
   /** Returns whether something other than preallocated zeros follows the scanned records. */
   boolean hasInvalidTail() {
     byte[] header = new byte[RecordScanner.HEADER_BYTES];
-    file.readUntilError(writtenBytes, header, 0, header.length);
+    getFile().readUntilError(writtenBytes, header, 0, header.length);
     return !Arrays.equals(header, 0, header.length, ZEROS, 0, header.length);
   }
 
@@ -68,16 +93,16 @@ final class SegmentWriter {
     byte[] chunk = new byte[ZEROS.length];
     for (long position = 0; position < writtenBytes; position += chunk.length) {
       int length = (int) Math.min(chunk.length, writtenBytes - position);
-      file.write(position, chunk, 0, file.read(position, chunk, 0, length));
+      getFile().write(position, chunk, 0, getFile().read(position, chunk, 0, length));
     }
   }
 
   /** Durably removes everything after the records. */
   void trimAndSync() {
     write();
-    file.truncate(writtenBytes);
+    getFile().truncate(writtenBytes);
     allocatedBytes = writtenBytes;
-    syncs.sync(file);
+    syncs.sync(getFile());
   }
 
   void append(LogEntry entry) {
@@ -86,7 +111,7 @@ final class SegmentWriter {
     if (payload.length >= ZEROS.length) {
       RecordScanner.writeHeader(entry, buffer);
       writeBuffer();
-      file.write(writtenBytes, payload, 0, payload.length);
+      getFile().write(writtenBytes, payload, 0, payload.length);
       writtenBytes += payload.length;
     } else {
       RecordScanner.writeRecord(entry, buffer);
@@ -117,7 +142,7 @@ final class SegmentWriter {
   }
 
   private void writeBuffer() {
-    file.write(writtenBytes, buffer.array(), 0, buffer.size());
+    getFile().write(writtenBytes, buffer.array(), 0, buffer.size());
     writtenBytes += buffer.size();
     buffer.clear();
   }
@@ -137,7 +162,7 @@ final class SegmentWriter {
             + Math.clamp(
                 writtenBytes, indexIntervalBytes, MAX_PREALLOCATION_INTERVALS * indexIntervalBytes);
     for (long position = writtenBytes; position < end; position += ZEROS.length) {
-      file.write(position, ZEROS, 0, (int) Math.min(ZEROS.length, end - position));
+      getFile().write(position, ZEROS, 0, (int) Math.min(ZEROS.length, end - position));
     }
     allocatedBytes = end;
   }

@@ -12,10 +12,14 @@ import org.jspecify.annotations.Nullable;
 final class SyncSequence {
   private @Nullable UncheckedIOException failure;
 
-  synchronized void sync(DiskFile file) {
+  synchronized void requireNoFailure() {
     if (failure != null) {
       throw new UncheckedIOException(failure.getMessage(), failure.getCause());
     }
+  }
+
+  synchronized void sync(DiskFile file) {
+    requireNoFailure();
     try {
       file.sync();
     } catch (UncheckedIOException e) {

@@ -32,6 +32,7 @@ final class AvailabilityTest extends ScriptedScenario {
   @Test
   void losingEitherReplicaDelaysReadsOnlyByTheHedge() {
     runScenario(() -> {
+      waitUntilPrimaryIsIdle();
       setIsolated(replicas.get(simulation.random().nextInt(2)), true);
       List<PeerMessage> messages = recordMessages();
       List<Boolean> outcomes = new ArrayList<>();
@@ -161,6 +162,7 @@ final class AvailabilityTest extends ScriptedScenario {
   @Test
   void replicaStopsVouchingForAPrimaryThatItHasFenced() {
     runScenario(() -> {
+      simulation.runUntil("no file operation", replicas.getFirst()::isIdle);
       Member replica = replicas.getFirst().member();
       assertThat(replica.witnessTerm()).isEqualTo(primary.member().term());
       int replaced = primary.memberIndex();
@@ -221,6 +223,20 @@ final class AvailabilityTest extends ScriptedScenario {
             message -> message instanceof PeerMessage.Append append ? append.readRound() : -1)
         .max()
         .orElse(-1);
+  }
+
+  /**
+   * A read also waits for the end of an earlier round, and for the committed entries to be applied.
+   */
+  private void waitUntilPrimaryIsIdle() {
+    List<PeerMessage> messages = recordMessages();
+    long round;
+    do {
+      round = findLastReadRound(messages);
+      runFor(4L * Conditions.RELIABLE.maxDelayMillis());
+    } while (round < 0
+        || round != findLastReadRound(messages)
+        || primary.member().appliedIndex() < primary.member().commitIndex());
   }
 
   private long getReadHedgeMillis() {

@@ -11,8 +11,9 @@ import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
-/** One run of one member, from its start to its crash, with three threads and its own clocks. */
+/** One run of one member, from its start to its crash, with four threads and its own clocks. */
 public final class SimulatedProcess implements MemberEnvironment {
   private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_000_000;
 
@@ -21,6 +22,7 @@ public final class SimulatedProcess implements MemberEnvironment {
   private int extraSyncMillis;
   private final SimulatedThread loop = new SimulatedThread(() -> 0);
   private final SimulatedThread syncThread;
+  private final SimulatedThread fileThread;
   private final SimulatedThread backgroundThread;
   private final long clockSkewMillis;
   private final Member member;
@@ -31,10 +33,10 @@ public final class SimulatedProcess implements MemberEnvironment {
   private long timerCount;
   private Predicate<PeerMessage> isDropped = _ -> false;
   private int extraBackgroundMillis;
-  private boolean onEventLoop;
+  private @Nullable SimulatedThread runningThread;
 
-  /** The time that the event loop has reached by blocking, if it is ahead of the scheduler's. */
-  private long blockedUntilMillis;
+  /** How long the syncs of the running file operation have taken. */
+  private long fileOperationMillis;
 
   SimulatedProcess(Simulation simulation, MemberConfig config, Disk disk) {
     this.simulation = simulation;
@@ -42,6 +44,11 @@ public final class SimulatedProcess implements MemberEnvironment {
     syncThread =
         new SimulatedThread(
             () -> extraSyncMillis + random().nextInt(simulation.conditions().maxSyncMillis() + 1));
+    fileThread =
+        new SimulatedThread(() ->
+            simulation.conditions().equals(Conditions.RELIABLE)
+                ? 0
+                : random().nextInt(simulation.conditions().maxSyncMillis() + 1));
     backgroundThread =
         new SimulatedThread(() ->
             extraBackgroundMillis
@@ -50,7 +57,7 @@ public final class SimulatedProcess implements MemberEnvironment {
     member = new Member(config, disk, this);
   }
 
-  /** Delays the syncs that do not run on the event loop. */
+  /** Delays the syncs of appended entries. */
   void delayBackgroundSyncs(int delayMillis) {
     extraSyncMillis = delayMillis;
   }
@@ -93,13 +100,19 @@ public final class SimulatedProcess implements MemberEnvironment {
     alive = false;
   }
 
-  /** Makes the running task take {@code durationMillis} longer, if it is on the event loop. */
-  void blockEventLoop(long durationMillis) {
-    if (onEventLoop) {
-      blockedUntilMillis =
-          Math.max(blockedUntilMillis, simulation.scheduler().nowMillis()) + durationMillis;
-      pausedUntilMillis = blockedUntilMillis;
+  /** Makes the running task take {@code durationMillis} longer, if it is a file operation. */
+  void prolongFileOperation(long durationMillis) {
+    if (fileThread.equals(runningThread)) {
+      fileOperationMillis += durationMillis;
     }
+  }
+
+  boolean isIdle() {
+    return loop.tasks.isEmpty() && fileThread.tasks.isEmpty();
+  }
+
+  boolean isOnEventLoop() {
+    return loop.equals(runningThread);
   }
 
   /** Freezes all threads, and the monotonic clock too if {@code stopsClock}. */
@@ -112,7 +125,7 @@ public final class SimulatedProcess implements MemberEnvironment {
 
   @Override
   public long monotonicMillis() {
-    return Math.max(blockedUntilMillis, simulation.scheduler().nowMillis()) - stoppedClockMillis;
+    return simulation.scheduler().nowMillis() - stoppedClockMillis;
   }
 
   @Override
@@ -132,7 +145,11 @@ public final class SimulatedProcess implements MemberEnvironment {
 
   @Override
   public void execute(Runnable task) {
-    loop.execute(task);
+    if (fileOperationMillis > 0) {
+      simulation.scheduler().schedule(fileOperationMillis, () -> loop.execute(task));
+    } else {
+      loop.execute(task);
+    }
   }
 
   @Override
@@ -153,6 +170,11 @@ public final class SimulatedProcess implements MemberEnvironment {
   }
 
   @Override
+  public Executor fileExecutor() {
+    return fileThread;
+  }
+
+  @Override
   public Executor backgroundExecutor() {
     return backgroundThread;
   }
@@ -163,12 +185,7 @@ public final class SimulatedProcess implements MemberEnvironment {
       return;
     }
     simulation.invariants().forEach(invariant -> invariant.onSent(this, envelope.message()));
-    long blockedMillis = blockedUntilMillis - simulation.scheduler().nowMillis();
-    if (blockedMillis > 0) {
-      simulation
-          .scheduler()
-          .schedule(blockedMillis, () -> simulation.network().send(peer, envelope));
-    } else if (!replaced || random().nextInt(20) == 0) {
+    if (!replaced || random().nextInt(20) == 0) {
       simulation.network().send(peer, envelope);
     }
   }
@@ -197,9 +214,10 @@ public final class SimulatedProcess implements MemberEnvironment {
       if (pauseMillis > 0) {
         simulation.scheduler().schedule(pauseMillis, this::runNextTask);
       } else if (alive) {
-        onEventLoop = equals(loop);
+        runningThread = this;
         tasks.getFirst().run();
-        onEventLoop = false;
+        runningThread = null;
+        fileOperationMillis = 0;
         tasks.removeFirst();
         if (!tasks.isEmpty()) {
           simulation.scheduler().schedule(latencyMillis.getAsInt(), this::runNextTask);

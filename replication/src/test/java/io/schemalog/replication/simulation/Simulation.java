@@ -216,6 +216,11 @@ public final class Simulation {
             this,
             new MemberConfig(LOG_ID, machine.memberIndex, machine.generations, memberSettings),
             machine.disk);
+    machine.disk.setSyncListener(() -> {
+      if (process.isOnEventLoop()) {
+        throw new AssertionError("member " + machine.memberIndex + " syncs on its event loop");
+      }
+    });
     processes = Stream.concat(processes.stream(), Stream.of(process)).toList();
     process
         .member()

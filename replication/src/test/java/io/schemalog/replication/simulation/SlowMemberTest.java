@@ -206,6 +206,6 @@ final class SlowMemberTest extends ScriptedScenario {
         .faults()
         .getMachine(process.memberIndex())
         .disk
-        .setSyncListener(() -> process.blockEventLoop(syncMillis));
+        .setSyncListener(() -> process.prolongFileOperation(syncMillis));
   }
 }

@@ -70,7 +70,7 @@ final class SegmentLogTest {
     SimulatedDisk disk = new SimulatedDisk();
     ReplicationSettings settings =
         ReplicationSettings.withTimeouts(Duration.ofSeconds(1), Duration.ZERO);
-    SegmentLog log = new SegmentLog(disk, settings, Runnable::run, reportedDamage::add);
+    SegmentLog log = new SegmentLog(disk, settings, reportedDamage::add);
     List<LogEntry> entries =
         LongStream.rangeClosed(1, 5)
             .mapToObj(index -> new LogEntry(1, index, 1, new byte[3000]))
@@ -280,7 +280,7 @@ final class SegmentLogTest {
   }
 
   private SegmentLog openLog(Disk disk) {
-    SegmentLog log = new SegmentLog(disk, SETTINGS, Runnable::run, reportedDamage::add);
+    SegmentLog log = new SegmentLog(disk, SETTINGS, reportedDamage::add);
     log.publishCommitIndex(Long.MAX_VALUE);
     return log;
   }
