@@ -207,9 +207,9 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
 
   /** The confirmation overlaps the statement, since it only has to begin after the arrival. */
   private void startConfirmation(PooledConnection target) {
-    isConfirming = isOnPrimary;
-    isConfirmed = !isOnPrimary;
-    if (isOnPrimary) {
+    isConfirming = isOnPrimary && monitor.needsConfirmations();
+    isConfirmed = !isConfirming;
+    if (isConfirming) {
       monitor.confirmPrimary(
           target.getServerUuid(),
           result -> {

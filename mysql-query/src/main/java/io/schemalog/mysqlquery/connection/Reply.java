@@ -1,7 +1,6 @@
 package io.schemalog.mysqlquery.connection;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
@@ -102,27 +101,53 @@ public final class Reply {
 
   /** Returns the rows of a small text result by column name. A NULL has no entry. */
   public List<Map<String, String>> decodeRows() {
-    ByteBuf input = Unpooled.wrappedBuffer(content, 0, size);
-    List<PacketReader> packets = new ArrayList<>();
-    while (input.isReadable()) {
-      byte[] payload = new byte[input.readIntLE() & MAX_FRAME_PAYLOAD];
-      input.readBytes(payload);
-      packets.add(new PacketReader(payload, payload.length));
-    }
-    int columnCount = (int) packets.getFirst().readLengthEncodedInteger();
+    return decodeRows(decodeColumnNames(), /* keepsEmptyValues= */ true);
+  }
+
+  /**
+   * Returns the rows of a small text result by {@code names}, which has null for an unused column.
+   * A NULL or an empty value has no entry. The result may lack its column definitions.
+   */
+  public List<Map<String, String>> decodeRows(List<? extends @Nullable String> names) {
+    return decodeRows(names, /* keepsEmptyValues= */ false);
+  }
+
+  public List<String> decodeColumnNames() {
+    PacketReader packet = readPacketAt(0);
+    long columnCount = packet.readLengthEncodedInteger();
     List<String> names = new ArrayList<>();
-    for (PacketReader definition : packets.subList(1, 1 + columnCount)) {
+    for (int offset = ResultPackets.skipPacket(content, 0);
+        names.size() < columnCount;
+        offset = ResultPackets.skipPacket(content, offset)) {
+      PacketReader definition = readPacketAt(offset);
       for (int field = 0; field < 4; field++) {
         definition.skip(definition.readLength());
       }
       names.add(definition.readLengthEncodedString());
     }
+    return names;
+  }
+
+  private List<Map<String, String>> decodeRows(
+      List<? extends @Nullable String> names, boolean keepsEmptyValues) {
+    PacketReader header = readPacketAt(0);
+    header.readLengthEncodedInteger();
+    boolean hasDefinitions = header.remaining() == 0 || header.readInt1() != 0;
+    int offset = 0;
+    for (int count = 0; count <= (hasDefinitions ? names.size() : 0); count++) {
+      offset = ResultPackets.skipPacket(content, offset);
+    }
     List<Map<String, String>> rows = new ArrayList<>();
-    for (PacketReader packet : packets.subList(1 + columnCount, packets.size() - 1)) {
+    for (;
+        ResultPackets.skipPacket(content, offset) < size;
+        offset = ResultPackets.skipPacket(content, offset)) {
+      PacketReader packet = readPacketAt(offset);
       Map<String, String> row = new HashMap<>();
       for (String name : names) {
         if (packet.peekInt1() == Marker.NULL) {
           packet.skip(1);
+        } else if (name == null || (packet.peekInt1() == 0 && !keepsEmptyValues)) {
+          packet.skip(packet.readLength());
         } else {
           row.put(name, packet.readLengthEncodedString());
         }
@@ -130,6 +155,12 @@ public final class Reply {
       rows.add(row);
     }
     return rows;
+  }
+
+  private PacketReader readPacketAt(int offset) {
+    PacketReader packet = new PacketReader(content, ResultPackets.skipPacket(content, offset));
+    packet.skip(offset + HEADER_LENGTH);
+    return packet;
   }
 
   /** Returns whether a packet that starts so must be read whole, by {@link #readControlPacket}. */
@@ -151,12 +182,11 @@ public final class Reply {
   /** Consumes one packet with its header, and returns whether it ends the reply. */
   boolean readControlPacket(ByteBuf input, int length) {
     appendBytes(input, HEADER_LENGTH + length);
-    byte[] payload = Arrays.copyOfRange(content, size - length, size);
-    PacketReader packet = new PacketReader(payload, length);
+    PacketReader packet = readPacketAt(size - length - HEADER_LENGTH);
     int marker = packet.readInt1();
     packetCount++;
     if (marker == Marker.ERROR) {
-      failure = MysqlException.decode(payload);
+      failure = MysqlException.decode(Arrays.copyOfRange(content, size - length, size));
       return true;
     }
     if (isForPrepare) {

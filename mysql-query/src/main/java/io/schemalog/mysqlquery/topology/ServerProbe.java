@@ -1,5 +1,8 @@
 package io.schemalog.mysqlquery.topology;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
@@ -8,20 +11,23 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Asks one MySQL server for its state, one poll at a time. Owned by the event loop. */
 final class ServerProbe {
-  /** Settings change rarely, so frequent polls read only the replication status. */
-  private static final Duration MAX_VARIABLES_AGE = Duration.ofMillis(50);
+  /** A server whose poll is older gets no new statement. */
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
+
+  private static final byte[] STATUS_QUERY = "SHOW REPLICA STATUS".getBytes(UTF_8);
 
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(100);
 
   /** Called after each poll, whether it has succeeded or not. */
   interface Listener {
-    void onPolled(ServerProbe probe);
+    void onPolled(ServerProbe probe, boolean hasNewRole);
   }
 
   final Address address;
@@ -37,7 +43,15 @@ final class ServerProbe {
   private boolean isClosed;
   private long reportNumber;
   private long pollStartNanos;
-  private long variablesNanos;
+  private boolean needsVariables;
+
+  /** The columns of the replication status, which MySQL then sends without their definitions. */
+  private List<@Nullable String> statusColumns = List.of();
+
+  /** A second connection, whose polls first wait for a transaction. */
+  private @Nullable ServerProbe waiter;
+
+  private @Nullable String awaitedGtid;
   private Map<String, String> variables = Map.of();
 
   /** {@code pollNumbers} gives each poll a number above those of all earlier events. */
@@ -59,6 +73,48 @@ final class ServerProbe {
     return report;
   }
 
+  /** Returns the latest report, unless the server has since been silent for long. */
+  @Nullable ServerReport findFreshReport() {
+    return isSilentFor(MAX_SILENCE) ? null : report;
+  }
+
+  boolean receivesFrom(String sourceUuid) {
+    return report != null && report.receivesFrom(sourceUuid);
+  }
+
+  /** Returns whether this server has saved the transaction {@code uuid:sequence} of another. */
+  boolean hasSaved(String uuid, long sequence) {
+    return report != null
+        && !report.getUuid().equals(uuid)
+        && (report.hasSaved(uuid, sequence)
+            || (waiter != null
+                && waiter.report != null
+                && waiter.report.getUuid().equals(report.getUuid())
+                && waiter.hasSaved(uuid, sequence)));
+  }
+
+  /** Starts a poll that also reads the server's settings. Called periodically. */
+  void refresh() {
+    needsVariables = true;
+    startPoll();
+    if (waiter != null) {
+      waiter.needsVariables = true;
+      if (waiter.isSilentFor(MAX_SILENCE.multipliedBy(2))) {
+        waiter.disconnect(new IOException("it does not answer"));
+      }
+    }
+  }
+
+  /** Calls the listener once the server has executed {@code gtid}, or after about a second. */
+  void awaitExecution(String gtid) {
+    if (waiter == null) {
+      waiter =
+          new ServerProbe(address, loop, dialer, pollNumbers, (_, _) -> listener.onPolled(this, false));
+    }
+    waiter.awaitedGtid = gtid;
+    waiter.startPoll();
+  }
+
   /** Returns the number that was taken before the latest report was requested. */
   long getReportNumber() {
     return reportNumber;
@@ -75,10 +131,11 @@ final class ServerProbe {
 
   /** Starts a poll, unless one is running or the server has just refused a connection. */
   void startPoll() {
+    if (isPolling || isClosed) {
+      return;
+    }
     long now = loop.nanoTime();
-    if (isPolling
-        || isClosed
-        || (hasBeenPolled && channel == null && now - pollStartNanos < RECONNECT_DELAY.toNanos())) {
+    if (hasBeenPolled && channel == null && now - pollStartNanos < RECONNECT_DELAY.toNanos()) {
       return;
     }
     isPolling = true;
@@ -90,10 +147,11 @@ final class ServerProbe {
     dialer.connect(
         address,
         null,
-        access -> new ClientLogin.Options(access.user(), access.password(), "", 0, Map.of()),
+        access -> new ClientLogin.Options(access.user(), access.password(), "", Capability.OPTIONAL_RESULTSET_METADATA, Map.of()),
         opened -> {
           channel = opened;
-          variables = Map.of();
+          needsVariables = true;
+          statusColumns = List.of();
           if (isClosed) {
             opened.quit();
           }
@@ -111,6 +169,9 @@ final class ServerProbe {
 
   void close() {
     isClosed = true;
+    if (waiter != null) {
+      waiter.close();
+    }
     if (channel != null) {
       channel.quit();
     }
@@ -118,31 +179,40 @@ final class ServerProbe {
 
   private void sendPoll(MysqlChannel target) {
     long number = pollNumbers.getAsLong();
-    if (variables.isEmpty() || pollStartNanos - variablesNanos > MAX_VARIABLES_AGE.toNanos()) {
-      variablesNanos = pollStartNanos;
+    if (awaitedGtid != null) {
+      target.sendRequiredQuery("DO WAIT_FOR_EXECUTED_GTID_SET('" + awaitedGtid + "', 1)");
+    }
+    if (needsVariables) {
+      needsVariables = false;
       target.sendQuery(
           ServerReport.VARIABLES_QUERY,
           reply -> {
             if (reply.findFailure() == null) {
-              variables = reply.decodeRows().getFirst();
+              variables = reply.decodeRows(ServerReport.VARIABLE_NAMES).getFirst();
             } else {
               target.close(reply.findFailure());
             }
           });
     }
-    target.sendQuery("SHOW REPLICA STATUS", reply -> finishPoll(reply, number));
+    target.sendQuery(STATUS_QUERY, reply -> finishPoll(target, reply, number));
     target.flush();
   }
 
-  private void finishPoll(Reply reply, long number) {
+  private void finishPoll(
+      MysqlChannel target, Reply reply, long number) {
     IOException failure = reply.findFailure();
     if (failure != null) {
       failPoll(failure);
       return;
     }
-    report = new ServerReport(variables, reply.decodeRows());
+    if (statusColumns.isEmpty()) {
+      statusColumns = ServerReport.selectColumns(reply.decodeColumnNames());
+      target.sendRequiredQuery("SET resultset_metadata = NONE");
+    }
+    ServerReport former = report;
+    report = new ServerReport(variables, reply.decodeRows(statusColumns));
     reportNumber = number;
-    endPoll();
+    endPoll(former == null || !report.hasSameRole(former));
   }
 
   private void failPoll(IOException failure) {
@@ -150,14 +220,14 @@ final class ServerProbe {
     channel = null;
     report = null;
     problem = String.valueOf(failure.getMessage());
-    endPoll();
+    endPoll(true);
   }
 
-  private void endPoll() {
+  private void endPoll(boolean hasNewRole) {
     isPolling = false;
     hasBeenPolled = true;
     if (!isClosed) {
-      listener.onPolled(this);
+      listener.onPolled(this, hasNewRole);
     }
   }
 }

@@ -1,16 +1,19 @@
 package io.schemalog.mysqlquery.topology;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one MySQL server has answered to one poll.
  *
  * @param variables the row of {@link #VARIABLES_QUERY}
- * @param channels the rows of {@code SHOW REPLICA STATUS}
+ * @param channels the rows of {@code SHOW REPLICA STATUS}, without their empty values
  */
 record ServerReport(Map<String, String> variables, List<Map<String, String>> channels) {
   static final String VARIABLES_QUERY =
@@ -21,8 +24,47 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
         @@sync_relay_log = 1 AND NOT @@relay_log_recovery AS keeps_relay_log\
       """;
 
+  static final List<@Nullable String> VARIABLE_NAMES =
+      List.of("uuid", "read_only", "executed", "applies_safely", "keeps_relay_log");
+
+  private static final String FILTER = "filter";
+  private static final Set<String> STATUS_COLUMNS =
+      Set.of("Replica_IO_Running", "Source_UUID", "Executed_Gtid_Set", "Retrieved_Gtid_Set");
+
   private static final Pattern LAST_NUMBER =
       Pattern.compile("([0-9a-f-]{36}):(?:\\d++[:-](?=\\d))*+(\\d+)");
+
+  /** Returns the keys of {@link #channels} for the status's columns, or null for an unused one. */
+  static List<@Nullable String> selectColumns(List<String> names) {
+    List<@Nullable String> keys = new ArrayList<>();
+    for (String name : names) {
+      keys.add(
+          name.startsWith("Replicate_") ? FILTER : STATUS_COLUMNS.contains(name) ? name : null);
+    }
+    return keys;
+  }
+
+  /** Returns whether the choice of a primary is the same with either report. */
+  boolean hasSameRole(ServerReport other) {
+    if (!getUuid().equals(other.getUuid())
+        || isWritable() != other.isWritable()
+        || channels.size() != other.channels.size()) {
+      return false;
+    }
+    for (int index = 0; index < channels.size(); index++) {
+      Map<String, String> own = channels.get(index);
+      Map<String, String> others = other.channels.get(index);
+      if (!Objects.equals(own.get("Replica_IO_Running"), others.get("Replica_IO_Running"))
+          || !Objects.equals(own.get("Source_UUID"), others.get("Source_UUID"))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  boolean keepsRelayLog() {
+    return "1".equals(variables.get("keeps_relay_log"));
+  }
 
   String getUuid() {
     return variables.getOrDefault("uuid", "");
@@ -38,20 +80,23 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
 
   /** Returns whether a receiver of this server is connected to {@code sourceUuid}. */
   boolean receivesFrom(String sourceUuid) {
-    return !sourceUuid.equals(getUuid())
-        && channels.stream()
-            .anyMatch(channel ->
-                "Yes".equals(channel.get("Replica_IO_Running"))
-                    && sourceUuid.equals(channel.get("Source_UUID")));
+    for (Map<String, String> channel : channels) {
+      if ("Yes".equals(channel.get("Replica_IO_Running"))
+          && sourceUuid.equals(channel.get("Source_UUID"))) {
+        return !sourceUuid.equals(getUuid());
+      }
+    }
+    return false;
   }
 
   /** Returns whether the server has all rows of the transactions that it counts as executed. */
   boolean appliesEverything() {
-    return "1".equals(variables.get("applies_safely"))
-        && channels.stream()
-            .flatMap(channel -> channel.entrySet().stream())
-            .noneMatch(
-                field -> field.getKey().startsWith("Replicate_") && !field.getValue().isEmpty());
+    for (Map<String, String> channel : channels) {
+      if (channel.containsKey(FILTER)) {
+        return false;
+      }
+    }
+    return "1".equals(variables.get("applies_safely"));
   }
 
   /** Returns the number of the last untagged transaction of each origin that it has executed. */
@@ -72,15 +117,17 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
 
   /** Returns whether the transaction {@code uuid:number} survives a crash of this server. */
   boolean hasSaved(String uuid, long number) {
-    boolean keepsRelayLog = "1".equals(variables.get("keeps_relay_log"));
-    return appliesEverything()
-        && (containsGtid(variables.getOrDefault("executed", ""), uuid, number)
-            || channels.stream()
-                .flatMap(channel ->
-                    Stream.of(
-                        channel.getOrDefault("Executed_Gtid_Set", ""),
-                        keepsRelayLog ? channel.getOrDefault("Retrieved_Gtid_Set", "") : ""))
-                .anyMatch(set -> containsGtid(set, uuid, number)));
+    if (!appliesEverything()) {
+      return false;
+    }
+    for (Map<String, String> channel : channels) {
+      if (containsGtid(channel.getOrDefault("Executed_Gtid_Set", ""), uuid, number)
+          || (keepsRelayLog()
+              && containsGtid(channel.getOrDefault("Retrieved_Gtid_Set", ""), uuid, number))) {
+        return true;
+      }
+    }
+    return containsGtid(variables.getOrDefault("executed", ""), uuid, number);
   }
 
   /** Searches the untagged intervals, which MySQL prints right after their UUID. */

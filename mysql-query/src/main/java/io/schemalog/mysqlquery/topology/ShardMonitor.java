@@ -12,7 +12,6 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -21,27 +20,10 @@ import org.jspecify.annotations.Nullable;
  * answer valid is a confirmation by the replicas. Owned by the event loop.
  */
 public final class ShardMonitor {
-  /** A server whose poll is older gets no new statement. */
-  private static final Duration MAX_SILENCE = Duration.ofSeconds(2);
-
   private static final int PROGRESS_SAMPLE_COUNT = 20;
-  private static final long MAX_POLL_DELAY_NANOS = Duration.ofMillis(20).toNanos();
 
   /** A server that may run a statement. */
   public record Server(Address address, String uuid) {}
-
-  /**
-   * A condition that enough replicas must report.
-   *
-   * @param number only a poll with a higher one counts
-   * @param isHopeless whether the reports so far end the wait
-   */
-  private record Confirmation(
-      Predicate<ServerReport> condition,
-      Predicate<Confirmation> isHopeless,
-      long number,
-      long startNanos,
-      Listener listener) {}
 
   /** Receives the outcome of a confirmation, in a later task. */
   public interface Listener {
@@ -56,16 +38,14 @@ public final class ShardMonitor {
   private final Duration timeout;
   private final BiConsumer<Address, IOException> onServerSilent;
   private final Duration maxReplicaLag;
+  private final Confirmations confirmations;
 
   /** Within the last {@code maxReplicaLag}, oldest first. */
   private final Deque<Progress> primaryProgress = new ArrayDeque<>();
 
   private List<Server> replicas = List.of();
   private List<ServerProbe> probes = List.of();
-  private List<Confirmation> confirmations = new ArrayList<>();
   private int confirmationCount;
-  private long eventCount;
-  private boolean isPollScheduled;
   private int replicaRotation;
   private @Nullable Server primary;
 
@@ -81,18 +61,21 @@ public final class ShardMonitor {
     this.timeout = timeout;
     this.maxReplicaLag = maxReplicaLag;
     this.onServerSilent = onServerSilent;
+    this.confirmations = new Confirmations(loop, timeout);
   }
 
   /** Polls {@code servers}, and ends overdue polls and confirmations. Called periodically. */
   public void refresh(List<Address> servers, int newConfirmationCount) {
     confirmationCount = newConfirmationCount;
+    confirmations.setRequiredCount(newConfirmationCount);
     if (!servers.equals(probes.stream().map(probe -> probe.address).toList())) {
       probes.forEach(ServerProbe::close);
       probes =
           servers.stream()
               .map(address ->
-                  new ServerProbe(address, loop, dialer, () -> ++eventCount, this::onPolled))
+                  new ServerProbe(address, loop, dialer, confirmations::createNumber, this::onPolled))
               .toList();
+      confirmations.setProbes(probes);
     }
     for (ServerProbe probe : probes) {
       if (probe.isSilentFor(timeout)) {
@@ -100,12 +83,12 @@ public final class ShardMonitor {
         probe.disconnect(cause);
         onServerSilent.accept(probe.address, cause);
       }
-      probe.startPoll();
+      probe.refresh();
     }
     primary = selectPrimary();
     recordProgress();
     replicas = selectReplicas();
-    settleConfirmations();
+    confirmations.settleChecks(findPrimaryReport());
   }
 
   /** Returns the writable server from which enough replicas received at their latest poll. */
@@ -137,21 +120,27 @@ public final class ShardMonitor {
    * failover stops one of those receivers first, so no successor had been promoted before.
    */
   public void confirmPrimary(String uuid, Listener listener) {
-    addConfirmation(
-        report -> report.receivesFrom(uuid),
-        confirmation ->
-            probes.stream().noneMatch(probe -> mayConfirm(probe, uuid, confirmation.number)),
-        listener);
+    if (confirmationCount == 0) {
+      loop.execute(() -> listener.onConfirmation(true));
+    } else {
+      confirmations.confirmPrimary(uuid, listener);
+    }
+  }
+
+  /** Returns false if {@link #confirmPrimary} always succeeds. */
+  public boolean needsConfirmations() {
+    return confirmationCount > 0;
   }
 
   /** Confirms that replicas have saved {@code gtid}, so that a failover keeps it. */
   public void confirmSaved(String gtid, Listener listener) {
-    String uuid = gtid.substring(0, gtid.indexOf(':'));
-    long number = Long.parseLong(gtid.substring(uuid.length() + 1));
-    addConfirmation(
-        report -> !report.getUuid().equals(uuid) && report.hasSaved(uuid, number),
-        _ -> isLostInFailover(uuid, number),
-        listener);
+    if (confirmationCount == 0) {
+      loop.execute(() -> listener.onConfirmation(true));
+    } else {
+      int colon = gtid.indexOf(':');
+      confirmations.confirmSaved(
+          gtid.substring(0, colon), Long.parseLong(gtid.substring(colon + 1)), listener);
+    }
   }
 
   public void close() {
@@ -159,100 +148,28 @@ public final class ShardMonitor {
     probes = List.of();
   }
 
-  /** Returns whether {@code probe} is a replica whose answer to a later poll is outstanding. */
-  private static boolean mayConfirm(ServerProbe probe, String uuid, long number) {
-    ServerReport report = findFreshReport(probe);
-    return report != null && !report.getUuid().equals(uuid) && probe.getReportNumber() < number;
-  }
-
-  private boolean isLostInFailover(String uuid, long number) {
-    Server successor = primary;
-    return successor != null
-        && !successor.uuid.equals(uuid)
-        && probes.stream()
-            .map(ServerProbe::findReport)
-            .noneMatch(report ->
-                report != null
-                    && report.getUuid().equals(successor.uuid)
-                    && report.hasSaved(uuid, number));
-  }
-
-  private void addConfirmation(
-      Predicate<ServerReport> condition, Predicate<Confirmation> isHopeless, Listener listener) {
-    if (confirmationCount == 0) {
-      loop.execute(() -> listener.onConfirmation(true));
-      return;
+  private void onPolled(ServerProbe probe, boolean hasNewRole) {
+    if (hasNewRole) {
+      primary = selectPrimary();
     }
-    confirmations.add(
-        new Confirmation(condition, isHopeless, ++eventCount, loop.nanoTime(), listener));
-    pollReplicas();
+    confirmations.recordAnswer(probe);
+    confirmations.settleChecks(findPrimaryReport());
   }
 
-  private void pollReplicas() {
+  private @Nullable ServerReport findPrimaryReport() {
     for (ServerProbe probe : probes) {
-      if (primary == null || !probe.address.equals(primary.address)) {
-        probe.startPoll();
+      if (primary != null && probe.address.equals(primary.address)) {
+        return probe.findReport();
       }
     }
-  }
-
-  private void onPolled(ServerProbe probe) {
-    primary = selectPrimary();
-    settleConfirmations();
-    if (confirmations.isEmpty()) {
-      return;
-    }
-    Confirmation newest = confirmations.getLast();
-    if (newest.number > probe.getReportNumber() && probe.findReport() != null) {
-      pollReplicas();
-    } else if (!isPollScheduled) {
-      // The longer the replicas take, the less often they are asked.
-      isPollScheduled = true;
-      long delayNanos = Math.min((loop.nanoTime() - newest.startNanos) / 4, MAX_POLL_DELAY_NANOS);
-      loop.schedule(
-          Duration.ofNanos(delayNanos),
-          () -> {
-            isPollScheduled = false;
-            pollReplicas();
-          });
-    }
-  }
-
-  private void settleConfirmations() {
-    List<Confirmation> waiting = confirmations;
-    confirmations = new ArrayList<>();
-    List<Runnable> outcomes = new ArrayList<>();
-    long now = loop.nanoTime();
-    for (Confirmation confirmation : waiting) {
-      boolean isConfirmed = countConfirming(confirmation) >= confirmationCount;
-      if (isConfirmed
-          || confirmation.isHopeless.test(confirmation)
-          || now - confirmation.startNanos > timeout.toNanos()) {
-        outcomes.add(() -> confirmation.listener.onConfirmation(isConfirmed));
-      } else {
-        confirmations.add(confirmation);
-      }
-    }
-    outcomes.forEach(Runnable::run);
-  }
-
-  private int countConfirming(Confirmation confirmation) {
-    // Two addresses of one server count once.
-    return (int)
-        probes.stream()
-            .filter(probe -> probe.getReportNumber() > confirmation.number)
-            .map(ServerProbe::findReport)
-            .filter(report -> report != null && confirmation.condition.test(report))
-            .map(ServerReport::getUuid)
-            .distinct()
-            .count();
+    return null;
   }
 
   private @Nullable Server selectPrimary() {
     List<Server> followed = new ArrayList<>();
     List<Server> standalone = new ArrayList<>();
     for (ServerProbe probe : probes) {
-      ServerReport report = findFreshReport(probe);
+      ServerReport report = probe.findFreshReport();
       if (report != null && report.isWritable()) {
         long replicaCount = countReplicas(report.getUuid());
         Server server = new Server(probe.address, report.getUuid());
@@ -276,7 +193,7 @@ public final class ShardMonitor {
       return;
     }
     for (ServerProbe probe : probes) {
-      ServerReport report = findFreshReport(probe);
+      ServerReport report = probe.findFreshReport();
       if (report != null && primary != null && probe.address.equals(primary.address)) {
         primaryProgress.add(new Progress(now, report.listLastTransactions()));
       }
@@ -287,7 +204,7 @@ public final class ShardMonitor {
   private List<Server> selectReplicas() {
     List<Server> selected = new ArrayList<>();
     for (ServerProbe probe : probes) {
-      ServerReport report = findFreshReport(probe);
+      ServerReport report = probe.findFreshReport();
       if (report != null
           && !primaryProgress.isEmpty()
           && report.appliesEverything()
@@ -301,17 +218,13 @@ public final class ShardMonitor {
 
   private long countReplicas(String uuid) {
     return probes.stream()
-        .map(ShardMonitor::findFreshReport)
+        .map(ServerProbe::findFreshReport)
         .filter(report -> report != null && report.receivesFrom(uuid))
         .count();
   }
 
-  private static @Nullable ServerReport findFreshReport(ServerProbe probe) {
-    return probe.isSilentFor(MAX_SILENCE) ? null : probe.findReport();
-  }
-
   private static String describeServer(ServerProbe probe) {
-    ServerReport report = findFreshReport(probe);
+    ServerReport report = probe.findFreshReport();
     if (report == null) {
       return probe.findReport() == null ? probe.getProblem() : "it does not answer";
     }

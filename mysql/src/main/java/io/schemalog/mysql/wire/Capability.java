@@ -18,6 +18,7 @@ public final class Capability {
   public static final int PLUGIN_AUTH_LENENC_CLIENT_DATA = 1 << 21;
   public static final int SESSION_TRACK = 1 << 23;
   public static final int DEPRECATE_EOF = 1 << 24;
+  public static final int OPTIONAL_RESULTSET_METADATA = 1 << 25;
 
   private Capability() {}
 }
