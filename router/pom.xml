@@ -59,6 +59,14 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-agent</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-mysql-query</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-client</artifactId>
     </dependency>
     <dependency>

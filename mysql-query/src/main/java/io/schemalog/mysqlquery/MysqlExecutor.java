@@ -1,11 +1,11 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.mysqlquery.connection.MysqlDialer;
-import io.schemalog.protocol.cluster.MysqlSources;
-import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.mysqlquery.topology.ShardMonitor;
+import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,8 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class MysqlExecutor implements StatementExecutor {
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
   private static final Duration LARGE_RESULT_MEMORY = Duration.ofMinutes(1);
+  private static final Duration MISMATCH_MEMORY = Duration.ofMillis(500);
+
+  private record Mismatch(String serverUuid, List<PlannedTable> tables) {}
 
   final EventLoop loop;
+  final MemoryBudget memory;
   final ShardServers servers;
   final VersionResolver versions;
   private final Set<RouterSession> sessions = new HashSet<>();
@@ -33,25 +36,26 @@ public final class MysqlExecutor implements StatementExecutor {
   /** When each table last gave a result that could not be held until its sentinel's reply. */
   private final Map<String, Long> largeResultNanosByTable = new HashMap<>();
 
+  /** What replicas have recently refused, which would cost each further read a new pin. */
+  private final Set<Mismatch> mismatches = new HashSet<>();
+
   private boolean isStarted;
   private boolean isClosed;
 
   /**
-   * Opens no connection before the first statement. {@code sources} must not block.
+   * Opens no connection before the first statement.
    *
    * @param history returns a table's saved definition, which only triggers and cascades need
    */
   public MysqlExecutor(
-      EventLoop loop,
-      MysqlDialer dialer,
-      Supplier<MysqlSources> sources,
+      ExecutorHost host,
       int shard,
-      Settings settings,
       VersionResolver versions,
       Function<String, @Nullable TableDefinition> history) {
     this.versions = versions;
-    this.loop = loop;
-    this.servers = new ShardServers(loop, dialer, sources, shard, settings, history);
+    this.loop = host.loop();
+    this.memory = host.memory();
+    this.servers = new ShardServers(host, shard, history);
   }
 
   @Override
@@ -75,6 +79,14 @@ public final class MysqlExecutor implements StatementExecutor {
     return sessions.stream().mapToInt(RouterSession::getReservationCount).sum();
   }
 
+  /** Leaves half of the primary's pool to other sessions. */
+  int getMaxReservationCount() {
+    ShardMonitor.Server primary = servers.monitor.findPrimary();
+    return primary == null
+        ? Integer.MAX_VALUE
+        : servers.getPool(primary.address()).getMaxConnectionCount() / 2;
+  }
+
   void startIfNeeded() {
     if (!isStarted) {
       isStarted = true;
@@ -89,6 +101,17 @@ public final class MysqlExecutor implements StatementExecutor {
   boolean expectsLargeResult(List<String> tables) {
     return !largeResultNanosByTable.isEmpty()
         && largeResultNanosByTable.keySet().containsAll(tables);
+  }
+
+  void recordMismatch(String serverUuid, List<PlannedTable> tables) {
+    Mismatch mismatch = new Mismatch(serverUuid, tables);
+    if (mismatches.add(mismatch)) {
+      loop.schedule(MISMATCH_MEMORY, () -> mismatches.remove(mismatch));
+    }
+  }
+
+  boolean expectsMismatch(String serverUuid, List<PlannedTable> tables) {
+    return !mismatches.isEmpty() && mismatches.contains(new Mismatch(serverUuid, tables));
   }
 
   private void refresh() {

@@ -7,9 +7,6 @@ import io.schemalog.mysqlquery.pool.PooledConnection;
  * temporary table or a lock. It never returns to its pool. Owned by the event loop.
  */
 final class Reservation {
-  /** One executor's limit, which leaves half of a pool to other sessions. */
-  static final int MAX_COUNT = 64;
-
   final PooledConnection connection;
 
   /** The connection's own {@code autocommit}. */

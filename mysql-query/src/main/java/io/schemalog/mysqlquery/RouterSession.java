@@ -155,6 +155,13 @@ final class RouterSession implements StatementExecutor.Session {
       leaseEndNanos = endNanos;
       return true;
     }
+    if (request
+        instanceof QueryRequest.ResolveVersion(long id, String table, String uuid, String gtids)) {
+      channel.recordRequest();
+      executor.versions.resolveVersion(
+          table, uuid, gtids, version -> channel.respond(new QueryResponse.Version(id, version)));
+      return true;
+    }
     return false;
   }
 

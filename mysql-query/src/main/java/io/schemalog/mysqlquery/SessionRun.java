@@ -101,10 +101,10 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
         prepareConnection(reservation.connection);
       }
     } else if (exchange.createsReservation()
-        && executor.countReservations() >= Reservation.MAX_COUNT) {
+        && executor.countReservations() >= executor.getMaxReservationCount()) {
       String reason =
-          "%d sessions have reserved a connection, which is a server's limit"
-              .formatted(Reservation.MAX_COUNT);
+          "%d sessions have reserved a connection, which is an executor's limit"
+              .formatted(executor.getMaxReservationCount());
       respond(new QueryResponse.Unavailable(getId(), reason), false);
     } else if (open != null) {
       prepareConnection(open.connection);

@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -10,6 +12,7 @@ import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
+import io.schemalog.mysqlquery.pool.PreparedSql;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.TableProvenance;
 import java.io.IOException;
@@ -26,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class StatementAttempt implements TableGuard.Listener {
   /** The most that a read without a transaction may return. */
   private static final int MAX_HELD_BYTES = 256 << 10;
+
+  /** Smaller results are bounded by the number of connections. */
+  private static final int MAX_UNCHARGED_BYTES = 32 << 10;
 
   /** A statement fails with error 9001 if DDL invalidates its new pins this often. */
   private static final int MAX_STALE_PIN_COUNT = 20;
@@ -54,7 +60,14 @@ final class StatementAttempt implements TableGuard.Listener {
   private final TableGuard guard;
   private final Consumer<Reply> onProgress;
   private final Consumer<Outcome> onFinished;
+  private final MemoryBudget memory;
+  private @Nullable Reservation heldBytes;
+  private @Nullable PreparedSql prepared;
   private int stalePinCount;
+
+  /** Whether the prepared statement itself fails unless its tables are the planned ones. */
+  private boolean isSelfGuarded;
+
   private boolean isCancelled;
   private boolean hasOverflowed;
 
@@ -68,7 +81,7 @@ final class StatementAttempt implements TableGuard.Listener {
       PooledConnection connection,
       @Nullable Transaction transaction,
       List<PlannedTable> tables,
-      VersionResolver versions,
+      MysqlExecutor executor,
       StatementPayload statement,
       Consumer<Reply> onProgress,
       Consumer<Outcome> onFinished) {
@@ -78,13 +91,22 @@ final class StatementAttempt implements TableGuard.Listener {
     this.statement = statement;
     this.onProgress = onProgress;
     this.onFinished = onFinished;
+    this.memory = executor.memory;
     Pin.Purpose purpose = Pin.Purpose.of(statement.kind());
     this.guard =
-        new TableGuard(connection, tables, versions, purpose, statement.kind().isWrite(), this);
+        new TableGuard(
+            connection, tables, executor.versions, purpose, statement.kind().isWrite(), this);
   }
 
   void start() {
-    if (transaction != null && holdsLocks(transaction)) {
+    prepared = statement.arguments() == null ? null : connection.findStatement(statement.sql());
+    isSelfGuarded =
+        transaction == null && !isCancelled && prepared != null && prepared.guards(guard.tables());
+    if (isSelfGuarded) {
+      // The pool prefers a connection by this pin, which must therefore stay.
+      connection.findPin(guard.getKey(guard.tables().getFirst()));
+      sendStatement();
+    } else if (transaction != null && holdsLocks(transaction)) {
       prepareIfNeeded();
     } else if (transaction == null) {
       guard.pinTables(this::prepareIfNeeded);
@@ -112,7 +134,7 @@ final class StatementAttempt implements TableGuard.Listener {
   @Override
   public void onMismatch(
       String table, @Nullable TableDefinition definition, @Nullable TableProvenance provenance) {
-    onFinished.accept(new Mismatched(table, definition, provenance));
+    finish(new Mismatched(table, definition, provenance));
   }
 
   @Override
@@ -128,7 +150,7 @@ final class StatementAttempt implements TableGuard.Listener {
 
   @Override
   public void onFailure(Exception failure) {
-    onFinished.accept(hasOverflowed ? new Overflowed() : new Failed(failure));
+    finish(hasOverflowed ? new Overflowed() : new Failed(failure));
   }
 
   private boolean holdsLocks(Transaction open) {
@@ -145,14 +167,18 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   private void prepareIfNeeded() {
-    byte[] arguments = statement.arguments();
-    Integer statementId = arguments == null ? null : connection.findStatementId(statement.sql());
+    boolean isPrepared = statement.arguments() != null;
+    prepared = isPrepared ? connection.findStatement(statement.sql()) : null;
     if (isCancelled) {
       onFailure(new SqlException(SqlError.QUERY_INTERRUPTED, "Query execution was interrupted"));
-    } else if (statement.kind() == Kind.DESCRIBE || (arguments != null && statementId == null)) {
+    } else if (statement.kind() == Kind.DESCRIBE || (isPrepared && prepared == null)) {
       connection.prepareStatement(statement.sql(), guard.tables().size(), this::onPrepared);
+    } else if (prepared != null
+        && !isProven()
+        && prepared.shouldBecomeSentinel(statement.sql(), guard.tables())) {
+      connection.replaceStatement(statement.sql(), prepared, /* isSentinel= */ true, this::start);
     } else {
-      sendStatement(statementId, arguments);
+      sendStatement();
     }
   }
 
@@ -167,17 +193,18 @@ final class StatementAttempt implements TableGuard.Listener {
     }
   }
 
-  private void sendStatement(@Nullable Integer statementId, byte @Nullable [] arguments) {
+  private void sendStatement() {
+    byte[] arguments = statement.arguments();
     Consumer<Reply> onReply = isProven() ? this::finishProvenStatement : _ -> {};
     Reply reply =
-        statementId == null || arguments == null
+        prepared == null || arguments == null
             ? channel.sendQuery(statement.sql(), onReply)
-            : channel.sendExecute(statementId, arguments, onReply);
+            : channel.sendExecute(prepared.statementId, arguments, onReply);
     if (isProven()) {
       reply.setProgressListener(() -> onProgress.accept(reply));
     } else {
       reply.setProgressListener(() -> {
-        if (reply.getBufferedLength() > MAX_HELD_BYTES) {
+        if (!tryHold(reply.getBufferedLength())) {
           hasOverflowed = true;
           channel.close(new IOException("the result is too large to hold"));
         }
@@ -190,8 +217,39 @@ final class StatementAttempt implements TableGuard.Listener {
     channel.flush();
   }
 
+  private boolean tryHold(int byteCount) {
+    if (byteCount <= MAX_UNCHARGED_BYTES) {
+      return true;
+    }
+    heldBytes = heldBytes == null ? memory.createReservation() : heldBytes;
+    return byteCount <= MAX_HELD_BYTES
+        && (heldBytes.getSizeBytes() > 0 || heldBytes.tryReserve(2L * MAX_HELD_BYTES));
+  }
+
+  /** DDL or an argument of another type has made MySQL prepare a sentinel's text again. */
+  private boolean tryRestart(Reply reply) {
+    if (prepared == null || !prepared.isSentinel || !reply.hasError(MysqlException.SYNTAX_ERROR)) {
+      return false;
+    }
+    connection.replaceStatement(statement.sql(), prepared, /* isSentinel= */ false, this::start);
+    return true;
+  }
+
+  private void finish(Outcome outcome) {
+    if (heldBytes != null) {
+      heldBytes.close();
+    }
+    onFinished.accept(outcome);
+  }
+
   /** A read whose warnings were not expected is repeated, to get their text. */
   private void finishHeldRead(Reply reply, @Nullable Reply warnings) {
+    if (tryRestart(reply)) {
+      return;
+    }
+    if (prepared != null && reply.findFailure() == null) {
+      prepared.recordGuardedExecution(guard.tables());
+    }
     if (reply.getWarningCount() > 0) {
       connection.onWarnings();
       if (warnings == null) {
@@ -204,6 +262,9 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   private void finishProvenStatement(Reply reply) {
+    if (tryRestart(reply)) {
+      return;
+    }
     boolean isWrite = statement.kind().isWrite();
     if (isDisconnection(reply) || !FollowUp.isNeeded(reply, isWrite)) {
       finishWith(reply);
@@ -224,7 +285,7 @@ final class StatementAttempt implements TableGuard.Listener {
 
   /** Returns whether the definitions are certain before the statement runs. */
   private boolean isProven() {
-    return transaction != null || guard.tables().isEmpty();
+    return transaction != null || isSelfGuarded || guard.tables().isEmpty();
   }
 
   private void finishWith(Reply reply) {
@@ -232,7 +293,7 @@ final class StatementAttempt implements TableGuard.Listener {
     if (failure != null && isDisconnection(reply)) {
       onFailure(failure);
     } else {
-      onFinished.accept(new Answered(reply));
+      finish(new Answered(reply));
     }
   }
 

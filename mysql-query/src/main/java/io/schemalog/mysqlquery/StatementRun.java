@@ -98,6 +98,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     if (open == null) {
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
         replicas.addAll(monitor.listReplicas());
+        replicas.removeIf(replica -> executor.expectsMismatch(replica.uuid(), request.tables()));
       }
       tryNextServer();
       return;
@@ -230,7 +231,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
             requireNonNull(connection),
             transaction,
             FaultHooks.INSTANCE.skipsQueryGuard() ? List.of() : request.tables(),
-            executor.versions,
+            executor,
             statement,
             this::forwardRows,
             this::onOutcome);
@@ -295,7 +296,10 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
         executor.recordLargeResult(tableNames);
         retry();
       }
-      case Mismatched _ when beganHere && !isOnPrimary -> retry();
+      case Mismatched _ when beganHere && !isOnPrimary -> {
+        executor.recordMismatch(requireNonNull(connection).getServerUuid(), request.tables());
+        retry();
+      }
       case Mismatched mismatch ->
           respond(
               new QueryResponse.DefinitionDiffers(

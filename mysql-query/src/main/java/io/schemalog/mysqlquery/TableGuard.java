@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.GuardFingerprint;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
@@ -79,8 +80,9 @@ record TableGuard(
       replies[index] =
           connection
               .getChannel()
-              .sendQuery(
-                  pin.formatExecution(),
+              .sendExecute(
+                  pin.statementId(),
+                  ResultPackets.NO_BYTES,
                   index == replies.length - 1 ? _ -> checkReplies(replies, onProven) : _ -> {});
     }
   }

@@ -23,6 +23,7 @@ import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.protocol.transport.TlsHandler;
 import io.schemalog.protocol.transport.TrafficCounters;
 import io.schemalog.rollout.RolloutService;
+import io.schemalog.router.executor.LocalExecutors;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
@@ -137,6 +138,10 @@ final class Router {
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
+      LocalExecutors executors = LocalExecutors.createIfEnabled(loop, getQueryThreadCount(config));
+      if (executors != null) {
+        router.useLocalExecutors(executors);
+      }
       routers.add(router);
       traffic.add(loop.getTraffic());
       queryLoops.add(

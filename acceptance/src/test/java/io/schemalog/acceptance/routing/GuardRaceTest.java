@@ -157,7 +157,12 @@ final class GuardRaceTest {
       Plan plan = new Plan(random.nextInt(2), random.nextBoolean());
       PlannedTable[] tables =
           isGuarded ? new PlannedTable[] {plan.getVersion()} : new PlannedTable[0];
-      Request read = new Request("SELECT a FROM live WHERE id = 0", tables).withSettings(settings);
+      // Each new text soon becomes its own sentinel, and rarely again after DDL has defeated it.
+      Request read =
+          new Request(
+                  "SELECT a FROM live WHERE id = 0 LIMIT " + (1 + acceptedCount.get() / 400),
+                  tables)
+              .withSettings(settings);
       long id = fixture.createId();
       Request write = new Request(plan.formatInsert("live", id), tables).withSettings(settings);
       if (random.nextBoolean()) {

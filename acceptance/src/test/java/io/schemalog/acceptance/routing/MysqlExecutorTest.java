@@ -10,6 +10,7 @@ import io.schemalog.acceptance.routing.ExecutorFixture.Request;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.PlannedTable;
@@ -61,6 +62,63 @@ final class MysqlExecutorTest {
     assertThat(queryPrimary("SELECT COUNT(*) FROM orders.`" + table.name() + "`")).isEqualTo("1");
     fixture.executeDirectly("SET sql_log_bin = 0", "ALTER TABLE `" + table.name() + "` DROP n");
     assertSucceeds(new Request(insert.formatted(2), table));
+  }
+
+  @Test
+  void frequentPreparedReadIsItsOwnSentinel() throws SQLException {
+    String columns = "a CHAR(1), b CHAR(1)";
+    PlannedTable table = fixture.createTable("frequent", columns);
+    fixture.executeDirectly("INSERT INTO frequent VALUES ('a', 'b')");
+    Request read = new Request("SELECT a FROM frequent WHERE b IS NOT NULL", table).asPrepared();
+    Request negation =
+        new Request("SELECT a FROM frequent WHERE NOT LENGTH(a) = 2", table).asPrepared();
+    Request text =
+        new Request(
+                "SELECT info FROM frequent, information_schema.processlist WHERE id = CONNECTION_ID()",
+                table)
+            .asPrepared();
+    for (int count = 0; count < 20; count++) {
+      assertThat(fixture.execute(read).getValues()).containsExactly("a");
+      assertThat(fixture.execute(negation).getValues()).containsExactly("a");
+      assertSucceeds(text);
+    }
+    assertThat(fixture.execute(text).toString()).contains("schemalog_guard");
+    fixture.executeDirectly("ALTER TABLE frequent COMMENT 'equal columns'");
+    for (int count = 0; count < 40; count++) {
+      assertThat(fixture.execute(read).getValues()).containsExactly("a");
+    }
+    fixture.executeDirectly("ALTER TABLE frequent RENAME COLUMN a TO b, RENAME COLUMN b TO a");
+    assertThat(fixture.execute(read).response())
+        .isInstanceOf(QueryResponse.DefinitionDiffers.class);
+  }
+
+  @Test
+  void argumentOfAnotherTypeIsNoSyntaxError() throws SQLException {
+    PlannedTable table = fixture.createTable("typed", COLUMNS);
+    fixture.executeDirectly("INSERT INTO typed VALUES (1, '7')");
+    Request read = new Request("SELECT name FROM typed WHERE name = ?", table);
+    byte[] string = {0, 1, (byte) FieldType.VAR_STRING, 0, 1, '7'};
+    byte[] integer = {0, 1, (byte) FieldType.LONG, 0, 7, 0, 0, 0};
+    for (int count = 1; count <= 60; count++) {
+      read.arguments = count % 12 == 0 ? integer : string;
+      assertThat(fixture.execute(read).getValues()).containsExactly("7");
+    }
+  }
+
+  @Test
+  void pinsYieldWhenMysqlHasNoPreparedStatementLeft() throws SQLException {
+    List<Request> reads = new ArrayList<>();
+    for (int index = 0; index < 12; index++) {
+      PlannedTable table = fixture.createTable("scarce" + index, COLUMNS);
+      reads.add(new Request("SELECT name FROM " + table.name(), table).asPrepared());
+    }
+    reads.subList(0, 6).forEach(MysqlExecutorTest::assertSucceeds);
+    fixture.executeDirectly("SET GLOBAL max_prepared_stmt_count = 8");
+    try {
+      reads.forEach(MysqlExecutorTest::assertSucceeds);
+    } finally {
+      fixture.executeDirectly("SET GLOBAL max_prepared_stmt_count = DEFAULT");
+    }
   }
 
   @Test

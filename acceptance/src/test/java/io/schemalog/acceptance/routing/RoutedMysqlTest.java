@@ -40,7 +40,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Real drivers on real MySQL shards, through a router and the guard. */
+/** Real drivers on real MySQL shards, through a router, a server's executor and the guard. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 class RoutedMysqlTest {
   @TempDir private static Path directory;
@@ -48,7 +48,7 @@ class RoutedMysqlTest {
 
   @BeforeAll
   static void startFleet() throws Exception {
-    fleet = new RoutedFleet(directory);
+    fleet = new RoutedFleet(directory).withOptions("--set=query_executors=servers");
     fleet.start(
         "CREATE TABLE item (seller_id INT, id INT, name VARCHAR(40), data LONGBLOB, added DATETIME(6), PRIMARY KEY (seller_id, id))",
         "CREATE TABLE currency (code CHAR(3) PRIMARY KEY)",

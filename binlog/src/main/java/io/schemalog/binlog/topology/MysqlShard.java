@@ -3,14 +3,12 @@ package io.schemalog.binlog.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
-import io.schemalog.protocol.cluster.MysqlSslMode;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -77,16 +75,9 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
 
   /** Reads the credentials of the cluster's own account. */
   public MysqlLogin readLogin() throws SQLException {
-    Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory.path());
-    Path modeFile = ClusterDirectory.getMysqlSslModeFile(directory.path());
     try {
-      return new MysqlLogin(
-          getSources().user(),
-          Files.readString(ClusterDirectory.getMysqlPasswordFile(directory.path())),
-          Files.exists(authorityFile) ? Files.readString(authorityFile) : null,
-          Files.exists(modeFile)
-              ? MysqlSslMode.parse(Files.readString(modeFile))
-              : MysqlSslMode.VERIFY_IDENTITY);
+      MysqlDialer.Access access = MysqlDialer.readAccess(directory, null);
+      return new MysqlLogin(access.user(), access.password(), access.authority(), access.sslMode());
     } catch (IOException | IllegalArgumentException e) {
       throw new SQLException("cannot read the credentials for MySQL: " + e, e);
     }

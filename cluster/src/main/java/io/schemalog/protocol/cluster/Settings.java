@@ -43,6 +43,13 @@ public final class Settings {
     NEVER
   }
 
+  /** Which nodes have the connections on which MySQL runs routers' statements. */
+  public enum QueryExecutors {
+    AUTO,
+    ROUTERS,
+    SERVERS
+  }
+
   /** Settings that an earlier release had. A cluster file may still list them, to no effect. */
   static final Set<String> IGNORED_KEYS = Set.of("primary_read_mode", "batch_window");
 
@@ -111,6 +118,12 @@ public final class Settings {
           Setting.ofCountOrAuto(
               "router_threads",
               "Query threads of each router; auto is 2 from 32 shards and 2 cores, and otherwise 1."));
+  public static final Setting<QueryExecutors> QUERY_EXECUTORS =
+      declare(
+          Setting.ofChoice(
+              "query_executors",
+              QueryExecutors.AUTO,
+              "Which nodes connect to MySQL for queries; auto is routers for up to 4 router threads in all, and otherwise servers."));
   public static final Setting<PollBatchingMode> ROUTER_POLL_BATCHING =
       declare(
           Setting.ofChoice(

@@ -86,9 +86,9 @@ public final class MysqlChannel extends ByteToMessageDecoder {
         });
   }
 
-  public void sendPrepare(byte[] sql, Consumer<Reply> onReply) {
+  public Reply sendPrepare(byte[] sql, Consumer<Reply> onReply) {
     beginCommand(Command.STMT_PREPARE).writeBytes(sql).endPacket();
-    expectReply(true, onReply);
+    return expectReply(true, onReply);
   }
 
   /** {@code arguments} is what follows the iteration count of {@code COM_STMT_EXECUTE}. */

@@ -1,6 +1,7 @@
 package io.schemalog.mysqlquery.connection;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.ChannelFuture;
@@ -9,6 +10,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.transport.AddressResolver;
 import io.schemalog.protocol.transport.IoThread;
@@ -16,6 +18,8 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -43,22 +47,42 @@ public final class MysqlDialer {
     }
   }
 
-  /** Reads the current files. It may block. */
-  public interface AccessReader {
-    /** {@code account} is one that routers accept, or null for the cluster's own. */
-    Access readAccess(@Nullable String account) throws IOException;
-  }
-
   private record Preparation(Access access, @Nullable SslContext tls, InetSocketAddress address) {}
 
   private final IoThread thread;
   private final Executor worker;
-  private final AccessReader accessReader;
+  private final ClusterDirectory directory;
 
-  public MysqlDialer(IoThread thread, Executor worker, AccessReader accessReader) {
+  public MysqlDialer(IoThread thread, Executor worker, ClusterDirectory directory) {
     this.thread = thread;
     this.worker = worker;
-    this.accessReader = accessReader;
+    this.directory = directory;
+  }
+
+  /**
+   * Reads the current files, which may block.
+   *
+   * @param account one that routers accept, or null for the cluster's own
+   */
+  public static Access readAccess(ClusterDirectory directory, @Nullable String account)
+      throws IOException {
+    Path path = directory.path();
+    Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(path);
+    Path modeFile = ClusterDirectory.getMysqlSslModeFile(path);
+    String password =
+        account == null
+            ? Files.readString(ClusterDirectory.getMysqlPasswordFile(path))
+            : directory.findAccountPassword(account);
+    if (password == null) {
+      throw new IOException("this node's cluster.yaml has no account '" + account + "'");
+    }
+    return new Access(
+        account == null ? requireNonNull(directory.config().findMysql()).user() : account,
+        password,
+        Files.exists(authorityFile) ? Files.readString(authorityFile) : null,
+        Files.exists(modeFile)
+            ? MysqlSslMode.parse(Files.readString(modeFile))
+            : MysqlSslMode.VERIFY_IDENTITY);
   }
 
   /** Logs in as {@code account}, and calls one of the consumers on the loop in a later task. */
@@ -90,7 +114,8 @@ public final class MysqlDialer {
   private Preparation prepare(
       Address address, InetSocketAddress resolved, @Nullable String account) {
     try {
-      Access access = accessReader.readAccess(account);
+      directory.reloadConfig();
+      Access access = readAccess(directory, account);
       return new Preparation(
           access, createTlsContext(address, access.authority, access.sslMode), resolved);
     } catch (IOException e) {

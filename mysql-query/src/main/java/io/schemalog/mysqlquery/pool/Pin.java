@@ -21,12 +21,12 @@ import org.jspecify.annotations.Nullable;
  * @param sideEffects the sentinel also covers the tables that these reach
  */
 public record Pin(
-    String statementName,
+    int statementId,
     Fingerprint fingerprint,
     boolean isTransactional,
     @Nullable Fingerprint version,
     SideEffects sideEffects) {
-  static final String SQL_MODE = "'ANSI_QUOTES,HIGH_NOT_PRECEDENCE'";
+  static final String SQL_MODE = "'HIGH_NOT_PRECEDENCE'";
 
   /** What a connection pins. */
   public record Key(String table, Purpose purpose) {}
@@ -49,21 +49,21 @@ public record Pin(
   }
 
   Pin withVersion(Fingerprint resolved) {
-    return new Pin(statementName, fingerprint, isTransactional, resolved, sideEffects);
+    return new Pin(statementId, fingerprint, isTransactional, resolved, sideEffects);
   }
 
-  public String formatExecution() {
-    return "EXECUTE " + statementName;
+  Pin withSideEffects(SideEffects effects) {
+    return new Pin(statementId, fingerprint, isTransactional, version, effects);
   }
 
-  static String formatPreparation(
-      String statementName, String table, List<String> reachedTables, boolean locksForWrite) {
-    String sentinel =
-        Stream.concat(Stream.of(table), reachedTables.stream())
-            .map(name ->
-                "(SELECT 1 FROM \"%s\" WHERE 1 = NOT 1%s)"
-                    .formatted(name.replace("\"", "\"\""), locksForWrite ? " FOR UPDATE" : ""))
-            .collect(Collectors.joining(" UNION ALL "));
-    return "PREPARE " + statementName + " FROM " + SqlText.quoteString(sentinel);
+  /** {@code DO} is answered without a result set. */
+  static String formatSentinel(String table, List<String> reachedTables, boolean locksForWrite) {
+    return Stream.concat(Stream.of(table), reachedTables.stream())
+        .map(name ->
+            "(SELECT 1 FROM "
+                + SqlText.quoteIdentifier(name)
+                + " WHERE 1 = NOT 1"
+                + (locksForWrite ? " FOR UPDATE)" : ")"))
+        .collect(Collectors.joining(", ", "DO ", ""));
   }
 }

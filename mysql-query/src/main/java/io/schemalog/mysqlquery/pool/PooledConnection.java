@@ -1,33 +1,19 @@
 package io.schemalog.mysqlquery.pool;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-
-import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.Fingerprint;
-import io.schemalog.catalog.SqlError;
-import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
-import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
-import io.schemalog.sql.ddl.DdlRules;
-import io.schemalog.sql.ddl.render.SqlText;
-import io.schemalog.sql.ddl.text.TableText;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A connection with one client's settings, and what it has prepared. Owned by the event loop. */
 public final class PooledConnection {
-  /** Bounds the statement texts that one connection keeps in the executor's heap. */
-  private static final int MAX_STATEMENT_BYTES = 256 << 10;
-
   private static final int WARNING_MEMORY_READ_COUNT = 16;
 
   /** Receives the outcome of {@link #pinTable}. */
@@ -43,18 +29,12 @@ public final class PooledConnection {
   long lastUseNanos;
   private final MysqlChannel channel;
   private final boolean hasPassedSelfTest;
-  private final SequencedMap<Pin.Key, Pin> pins = new LinkedHashMap<>(16, 0.75f, true);
-
-  /** By the statement's bytes, each as one character. */
-  private final SequencedMap<String, Integer> statementIds = new LinkedHashMap<>(16, 0.75f, true);
-
+  final StatementCache statements;
   private ConnectionSettings settings;
   private SessionSetup.Facts facts;
   private @Nullable Runnable holder;
   private int warningCountdown;
   private boolean isReusable = true;
-  private int statementBytes;
-  private long pinCount;
 
   PooledConnection(
       ServerPool pool,
@@ -65,6 +45,7 @@ public final class PooledConnection {
     this.hasPassedSelfTest = hasPassedSelfTest;
     this.pool = pool;
     this.channel = channel;
+    this.statements = new StatementCache(pool.statements, channel);
     this.settings = settings;
     this.facts = facts;
   }
@@ -163,12 +144,15 @@ public final class PooledConnection {
   }
 
   public @Nullable Pin findPin(Pin.Key key) {
-    return pins.get(key);
+    return statements.findPin(key);
   }
 
   /** Records the {@link Pin#version} of the pin of {@code key}, if that still exists. */
   public void setPinVersion(Pin.Key key, Fingerprint version) {
-    pins.computeIfPresent(key, (_, pin) -> pin.withVersion(version));
+    Pin pin = findPin(key);
+    if (pin != null) {
+      statements.putPin(key, pin.withVersion(version));
+    }
   }
 
   /** Returns whether the history has changed a table on which {@code pin} depends. */
@@ -177,11 +161,7 @@ public final class PooledConnection {
   }
 
   public void discardPin(Pin.Key key) {
-    Pin pin = pins.remove(key);
-    if (pin != null) {
-      pool.addStatementCount(-1);
-      channel.sendQuery("DEALLOCATE PREPARE " + pin.statementName(), _ -> {});
-    }
+    statements.remove(key);
   }
 
   /**
@@ -191,30 +171,65 @@ public final class PooledConnection {
    */
   public void pinTable(Pin.Key key, int keptPinCount, PinListener listener) {
     discardPin(key);
-    evictStatements(keptPinCount);
-    sendPin(key, List.of(), key.purpose() != Pin.Purpose.READ, listener);
+    pool.statements.makeRoom(statements, keptPinCount);
+    new PinAttempt(this, key, keptPinCount, listener)
+        .sendPin(List.of(), key.purpose() != Pin.Purpose.READ);
   }
 
-  /** Returns the id of {@code sql} if this connection has prepared it. */
-  public @Nullable Integer findStatementId(byte[] sql) {
-    return statementIds.get(new String(sql, ISO_8859_1));
+  public @Nullable PreparedSql findStatement(byte[] sql) {
+    return statements.findStatement(sql);
   }
 
-  /** Prepares {@code sql} afresh, so that the reply describes the tables as they are now. */
+  /**
+   * Prepares {@code sql} afresh, so that the reply describes the tables as they are now. A
+   * statement that this connection already has for it is kept.
+   */
   public void prepareStatement(byte[] sql, int keptPinCount, Consumer<Reply> onReply) {
-    String text = new String(sql, ISO_8859_1);
-    closeStatement(text);
-    evictStatements(keptPinCount);
+    pool.statements.makeRoom(statements, keptPinCount);
     channel.sendPrepare(
         sql,
         reply -> {
-          if (reply.findFailure() == null) {
-            statementIds.put(text, reply.getStatementId());
-            statementBytes += sql.length;
-            pool.addStatementCount(1);
+          if (tryMakeRoomAfter(reply, keptPinCount)) {
+            prepareStatement(sql, keptPinCount, onReply);
+            return;
+          }
+          if (reply.findFailure() == null && findStatement(sql) == null) {
+            statements.putStatement(sql, new PreparedSql(reply.getStatementId(), false, 0));
+          } else if (reply.findFailure() == null) {
+            channel.sendCloseStatement(reply.getStatementId());
           }
           onReply.accept(reply);
         });
+    channel.flush();
+  }
+
+  /**
+   * Replaces {@code current} by the form of {@code sql} that is its own sentinel, or by the plain
+   * one. After a failure, the statement is not prepared.
+   */
+  public void replaceStatement(
+      byte[] sql, PreparedSql current, boolean isSentinel, Runnable onDone) {
+    if (isSentinel) {
+      channel.sendRequiredQuery(
+          "SET sql_mode = CONCAT(" + Pin.SQL_MODE + ", '," + facts.sqlMode() + "')");
+    }
+    statements.removeStatement(sql);
+    channel.sendPrepare(
+        isSentinel ? PreparedSql.formatSentinel(sql) : sql,
+        reply -> {
+          if (reply.findFailure() == null) {
+            statements.putStatement(
+                sql,
+                new PreparedSql(reply.getStatementId(), isSentinel, current.replacementCount + 1));
+          } else if (isSentinel) {
+            replaceStatement(sql, current, false, onDone);
+            return;
+          }
+          onDone.run();
+        });
+    if (isSentinel) {
+      channel.sendRequiredQuery("SET sql_mode = '" + facts.sqlMode() + "'");
+    }
     channel.flush();
   }
 
@@ -222,172 +237,16 @@ public final class PooledConnection {
     return isReusable && channel.isOpen();
   }
 
-  boolean hasPinned(Pin.Key key) {
-    return pins.containsKey(key);
-  }
-
-  int getMaxStatementCount() {
-    return facts.maxStatementCount();
-  }
-
-  /** Forgets the statements of a connection that has closed. */
-  void clearStatements() {
-    pool.addStatementCount(-pins.size() - statementIds.size());
-    pins.clear();
-    statementIds.clear();
-  }
-
-  /** Closes the statements that exceed the heap's bound, which a long one does by itself. */
-  void trimStatements() {
-    while (statementBytes > MAX_STATEMENT_BYTES && !statementIds.isEmpty()) {
-      closeStatement(statementIds.firstEntry().getKey());
-    }
-  }
-
-  private void sendPin(
-      Pin.Key key, List<String> reachedTables, boolean locksForWrite, PinListener listener) {
-    String name = "schemalog_" + pinCount++;
-    channel.sendRequiredQuery("SET NAMES utf8mb4, sql_mode = " + Pin.SQL_MODE);
-    Reply preparation =
-        channel.sendQuery(
-            Pin.formatPreparation(name, key.table(), reachedTables, locksForWrite), _ -> {});
-    Reply locking =
-        hasWorkingSentinels() ? preparation : channel.sendQuery("EXECUTE " + name, _ -> {});
-    channel.sendRequiredQuery("SET sql_mode = ''");
-    Reply shown =
-        channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
-    channel.sendQuery(
-        facts.restoreSql(),
-        restored -> {
-          if (restored.findFailure() != null) {
-            channel.close(restored.findFailure());
-            listener.onFailure(new IOException(restored.findFailure().getMessage()));
-          } else if (locksForWrite && preparation.hasError(MysqlException.TABLE_ACCESS_DENIED)) {
-            // The account can at most read or insert into this table.
-            sendPin(key, reachedTables, false, listener);
-          } else if (!reachedTables.isEmpty()
-              && preparation.hasError(MysqlException.NO_SUCH_TABLE)) {
-            sendPin(key, List.of(), true, listener);
-          } else if (!reachedTables.isEmpty()
-              && preparation.hasError(MysqlException.TABLE_ACCESS_DENIED)) {
-            listener.onFailure(
-                pool.sideEffects.createRefusal(
-                    key.table(),
-                    "the account needs SELECT on %s, which its triggers or cascades use"
-                        .formatted(reachedTables)));
-          } else {
-            finishPin(
-                key,
-                reachedTables,
-                name,
-                preparation,
-                locking.findFailure() == null ? shown : locking,
-                listener);
-          }
-        });
-    channel.flush();
-  }
-
-  private void finishPin(
-      Pin.Key key,
-      List<String> reachedTables,
-      String name,
-      Reply preparation,
-      Reply shown,
-      PinListener listener) {
-    Reply failed = preparation.findFailure() != null ? preparation : shown;
-    Exception failure = failed.findFailure();
-    TableDefinition definition = null;
-    try {
-      definition = failure == null ? readDefinition(key.table(), shown) : null;
-    } catch (SqlException unreadable) {
-      failure = unreadable;
-    }
-    if (definition != null) {
-      boolean isTransactional =
-          definition.constraints().stream()
-              .noneMatch(constraint -> constraint.kind() == Constraint.Kind.ENGINE);
-      pins.put(
-          key,
-          new Pin(
-              name, GuardFingerprint.compute(definition), isTransactional, null, SideEffects.NONE));
-      pool.addStatementCount(1);
-    } else if (preparation.findFailure() == null) {
-      channel.sendQuery("DEALLOCATE PREPARE " + name, _ -> {});
-    }
-    if (definition != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
-      checkSideEffects(key, reachedTables, definition, listener);
-    } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
-      listener.onPinned(definition);
-    } else {
-      listener.onFailure(failure);
-    }
+  SessionSetup.Facts getFacts() {
+    return facts;
   }
 
   /**
-   * A new trigger or referring foreign key invalidates a sentinel of its table. So the check holds
-   * if the sentinel precedes it, and has each table that it reaches among {@code pinnedTables}.
+   * Returns whether other clients have taken MySQL's prepared statements, and some are free now.
    */
-  private void checkSideEffects(
-      Pin.Key key, List<String> pinnedTables, TableDefinition definition, PinListener listener) {
-    pool.sideEffects.checkSideEffects(
-        key.table(),
-        effects -> {
-          Pin pin = pins.get(key);
-          if (pin == null || !channel.isOpen()) {
-            discardPin(key);
-            listener.onFailure(new IOException("the connection was closed"));
-          } else if (pinnedTables.containsAll(effects.reachedTables())) {
-            pins.put(
-                key,
-                new Pin(
-                    pin.statementName(), pin.fingerprint(), pin.isTransactional(), null, effects));
-            listener.onPinned(definition);
-          } else {
-            discardPin(key);
-            sendPin(key, effects.reachedTables(), true, listener);
-          }
-        },
-        failure -> {
-          discardPin(key);
-          listener.onFailure(failure);
-        });
-  }
-
-  private static TableDefinition readDefinition(String table, Reply shown) {
-    String sql = shown.decodeRows().getFirst().get("Create Table");
-    if (sql == null) {
-      throw new SqlException(
-          SqlError.NOT_SUPPORTED, "'" + table + "' is a view, which routers do not support");
-    }
-    try {
-      return TableText.resolveDefinition(sql, DdlRules.OFFLINE);
-    } catch (SqlException unreadable) {
-      throw new SqlException(
-          SqlError.NOT_SUPPORTED,
-          "The definition of table '%s' is unreadable: %s"
-              .formatted(table, unreadable.getMessage()));
-    }
-  }
-
-  /** Closes this connection's oldest statements while the pool has more than its share. */
-  private void evictStatements(int keptPinCount) {
-    for (int count = 0; count < 2 && pool.hasTooManyStatements(); count++) {
-      if (pins.size() > Math.max(keptPinCount, statementIds.size())) {
-        discardPin(pins.firstEntry().getKey());
-      } else if (!statementIds.isEmpty()) {
-        closeStatement(statementIds.firstEntry().getKey());
-      }
-    }
-  }
-
-  private void closeStatement(String text) {
-    Integer statementId = statementIds.remove(text);
-    if (statementId != null) {
-      statementBytes -= text.length();
-      pool.addStatementCount(-1);
-      channel.sendCloseStatement(statementId);
-    }
+  boolean tryMakeRoomAfter(Reply preparation, int keptPinCount) {
+    return preparation.hasError(MysqlException.TOO_MANY_PREPARED_STATEMENTS)
+        && pool.statements.tryShrink(statements, keptPinCount);
   }
 
   private static String getName(String assignment) {

@@ -47,9 +47,6 @@ public final class ServerPool {
   /** Logins cost more than statements, so a burst shares the connections that exist. */
   private static final int MAX_OPENING_COUNT = 4;
 
-  /** Three executors use a server, and other clients get the last quarter. */
-  private static final int STATEMENT_SHARE_DIVISOR = 4;
-
   private static final Duration FULL_SERVER_DELAY = Duration.ofSeconds(1);
 
   private static final Duration HEARTBEAT_INTERVAL = CommitLease.MYSQL_IDLE_TIMEOUT.dividedBy(5);
@@ -62,6 +59,12 @@ public final class ServerPool {
 
   private static final Duration MAX_IDLE_TIME = Duration.ofMinutes(1);
   private static final int MIN_CONNECTION_COUNT = 4;
+
+  /**
+   * Among how many executors the limits of a MySQL server are divided. Other clients keep an eighth
+   * of its connections, and a quarter of its prepared statements.
+   */
+  public record Share(int connectionDivisor, int statementDivisor) {}
 
   /** A statement that needs a connection. It gets one call of the first two methods. */
   public interface Borrower {
@@ -79,11 +82,13 @@ public final class ServerPool {
   }
 
   final SideEffectInspector sideEffects;
+  final StatementBudget statements = new StatementBudget(this::listIdleCaches);
   private final Address address;
   private final String database;
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private final Duration timeout;
+  private final Share share;
   private final Set<PooledConnection> connections = new HashSet<>();
 
   /** The most recently used last. */
@@ -103,8 +108,7 @@ public final class ServerPool {
   private boolean isInspecting;
   private long rotationNanos;
   private int openingCount;
-  private int statementCount;
-  private int maxStatementCount = Integer.MAX_VALUE;
+  private int maxConnectionCount = MAX_CONNECTION_COUNT;
   private long nextOpeningNanos;
   private long heartbeatNanos;
   private boolean isDispatchScheduled;
@@ -117,6 +121,7 @@ public final class ServerPool {
       EventLoop loop,
       MysqlDialer dialer,
       Duration timeout,
+      Share share,
       Function<String, @Nullable TableDefinition> history) {
     this.address = address;
     this.database = sources.database();
@@ -124,6 +129,7 @@ public final class ServerPool {
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
+    this.share = share;
     this.nextOpeningNanos = loop.nanoTime();
     this.heartbeatNanos = nextOpeningNanos;
     this.rotationNanos = nextOpeningNanos;
@@ -203,7 +209,7 @@ public final class ServerPool {
 
   void release(PooledConnection connection) {
     if (connection.isReusable()) {
-      connection.trimStatements();
+      connection.statements.trimTexts();
       connection.getChannel().flush();
       idleConnections.add(connection);
       scheduleDispatch();
@@ -231,12 +237,12 @@ public final class ServerPool {
     return killer;
   }
 
-  void addStatementCount(int difference) {
-    statementCount += difference;
+  public int getMaxConnectionCount() {
+    return maxConnectionCount;
   }
 
-  boolean hasTooManyStatements() {
-    return statementCount >= maxStatementCount;
+  private List<StatementCache> listIdleCaches() {
+    return idleConnections.stream().map(connection -> connection.statements).toList();
   }
 
   private void scheduleDispatch() {
@@ -336,7 +342,7 @@ public final class ServerPool {
   }
 
   private int countFreeConnections() {
-    return MAX_CONNECTION_COUNT - connections.size() + idleConnections.size();
+    return maxConnectionCount - connections.size() + idleConnections.size();
   }
 
   private int getLimit(StatementQueue queue) {
@@ -353,7 +359,7 @@ public final class ServerPool {
   }
 
   private boolean hasRoomForBlocked() {
-    return blockedCount < MAX_CONNECTION_COUNT / 4;
+    return blockedCount < maxConnectionCount / 4;
   }
 
   /** Takes back the connections of statements that wait for a lock, once others may need them. */
@@ -363,7 +369,7 @@ public final class ServerPool {
             && !blockedWaitingQueues.isEmpty()
             && now - rotationNanos > ROTATION_INTERVAL.toNanos();
     boolean isScarce =
-        countFreeConnections() < MAX_CONNECTION_COUNT / 4 || now - nextOpeningNanos < 0;
+        countFreeConnections() < maxConnectionCount / 4 || now - nextOpeningNanos < 0;
     if (isInspecting || !(rotates || isScarce)) {
       return;
     }
@@ -405,7 +411,7 @@ public final class ServerPool {
     for (int index = idleConnections.size() - 1; index >= 0; index--) {
       PooledConnection connection = idleConnections.get(index);
       if (connection.isReusable() && connection.getSettings().equals(queue.key.settings())) {
-        boolean isPinned = queue.pinKey == null || connection.hasPinned(queue.pinKey);
+        boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.pinKey);
         bestIndex = isPinned || bestIndex < 0 ? index : bestIndex;
         if (isPinned) {
           break;
@@ -425,7 +431,7 @@ public final class ServerPool {
     if (openingCount == MAX_OPENING_COUNT) {
       return false;
     }
-    if (connections.size() + openingCount >= MAX_CONNECTION_COUNT
+    if (connections.size() + openingCount >= maxConnectionCount
         || loop.nanoTime() - nextOpeningNanos < 0) {
       if (idleConnections.isEmpty()) {
         return false;
@@ -489,7 +495,13 @@ public final class ServerPool {
 
   private void addConnection(PooledConnection connection) {
     openingCount--;
-    maxStatementCount = connection.getMaxStatementCount() / STATEMENT_SHARE_DIVISOR;
+    SessionSetup.Facts facts = connection.getFacts();
+    statements.setLimit(facts.maxStatementCount() / 4 * 3 / share.statementDivisor);
+    maxConnectionCount =
+        Math.clamp(
+            facts.maxConnectionCount() * 7L / 8 / share.connectionDivisor,
+            MIN_CONNECTION_COUNT,
+            MAX_CONNECTION_COUNT);
     connections.add(connection);
     connection.lastUseNanos = loop.nanoTime();
     connection
@@ -497,7 +509,7 @@ public final class ServerPool {
         .setCloseListener(() -> {
           connections.remove(connection);
           idleConnections.remove(connection);
-          connection.clearStatements();
+          connection.statements.clear();
           scheduleDispatch();
         });
     release(connection);
@@ -509,6 +521,11 @@ public final class ServerPool {
     if (failure instanceof MysqlException error
         && error.getNumber() == MysqlException.TOO_MANY_CONNECTIONS) {
       nextOpeningNanos = loop.nanoTime() + FULL_SERVER_DELAY.toNanos();
+      if (connections.isEmpty() && openingCount == 0) {
+        // Another executor or replica may have connections.
+        IOException cause = new IOException(address + " has too many connections", failure);
+        removeWaiters(_ -> true).forEach(ticket -> ticket.borrower().onFailure(cause));
+      }
     } else {
       removeWaiters(ticket -> ticket.queue().key.settings().equals(settings))
           .forEach(ticket -> ticket.borrower().onFailure(failure));

@@ -32,7 +32,8 @@ final class SessionSetup {
         CAST(@@character_set_client AS BINARY) AS client_set,
         CAST(@@character_set_results AS BINARY) AS result_set,
         CAST(@@collation_connection AS BINARY) AS collation_name,
-        CAST(@@max_prepared_stmt_count AS BINARY) AS max_statements LIMIT 1\
+        CAST(@@max_prepared_stmt_count AS BINARY) AS max_statements,
+        CAST(@@max_connections AS BINARY) AS max_connections LIMIT 1\
       """;
 
   /**
@@ -42,7 +43,12 @@ final class SessionSetup {
    * @param restoreSql undoes the settings with which a table is pinned
    */
   record Facts(
-      String serverUuid, boolean parsesSentinels, int maxStatementCount, String restoreSql) {}
+      String serverUuid,
+      boolean parsesSentinels,
+      int maxStatementCount,
+      int maxConnectionCount,
+      String sqlMode,
+      String restoreSql) {}
 
   private SessionSetup() {}
 
@@ -104,6 +110,8 @@ final class SessionSetup {
         row.getOrDefault("uuid", ""),
         row.getOrDefault("mode", "").contains("HIGH_NOT_PRECEDENCE"),
         Integer.parseInt(row.getOrDefault("max_statements", "0")),
+        Integer.parseInt(row.getOrDefault("max_connections", "0")),
+        row.getOrDefault("mode", ""),
         "SET sql_mode = '%s', character_set_client = '%s', character_set_results = %s, collation_connection = '%s'"
             .formatted(
                 row.get("mode"),

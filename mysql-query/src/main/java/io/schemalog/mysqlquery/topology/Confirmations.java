@@ -116,7 +116,9 @@ final class Confirmations {
     List<String> uuids = new ArrayList<>(requiredCount);
     for (int index = 0; index < probes.size() && uuids.size() < requiredCount; index++) {
       ServerReport report = probes.get(index).findReport();
-      if (report != null && condition.test(probes.get(index)) && !uuids.contains(report.getUuid())) {
+      if (report != null
+          && condition.test(probes.get(index))
+          && !uuids.contains(report.getUuid())) {
         uuids.add(report.getUuid());
       }
     }
@@ -173,7 +175,8 @@ final class Confirmations {
         if (probe.getReportNumber() < newest.number) {
           probe.startPoll();
         }
-        promisingCount += probe.receivesFrom(newest.uuid) && !probe.isSilentFor(HEDGE_DELAY) ? 1 : 0;
+        promisingCount +=
+            probe.receivesFrom(newest.uuid) && !probe.isSilentFor(HEDGE_DELAY) ? 1 : 0;
       }
     }
     if (!awaitsReport(primaryChecks.element())) {

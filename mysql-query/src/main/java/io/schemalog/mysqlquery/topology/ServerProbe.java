@@ -109,7 +109,8 @@ final class ServerProbe {
   void awaitExecution(String gtid) {
     if (waiter == null) {
       waiter =
-          new ServerProbe(address, loop, dialer, pollNumbers, (_, _) -> listener.onPolled(this, false));
+          new ServerProbe(
+              address, loop, dialer, pollNumbers, (_, _) -> listener.onPolled(this, false));
     }
     waiter.awaitedGtid = gtid;
     waiter.startPoll();
@@ -147,7 +148,13 @@ final class ServerProbe {
     dialer.connect(
         address,
         null,
-        access -> new ClientLogin.Options(access.user(), access.password(), "", Capability.OPTIONAL_RESULTSET_METADATA, Map.of()),
+        access ->
+            new ClientLogin.Options(
+                access.user(),
+                access.password(),
+                "",
+                Capability.OPTIONAL_RESULTSET_METADATA,
+                Map.of()),
         opened -> {
           channel = opened;
           needsVariables = true;
@@ -198,8 +205,7 @@ final class ServerProbe {
     target.flush();
   }
 
-  private void finishPoll(
-      MysqlChannel target, Reply reply, long number) {
+  private void finishPoll(MysqlChannel target, Reply reply, long number) {
     IOException failure = reply.findFailure();
     if (failure != null) {
       failPoll(failure);

@@ -73,7 +73,8 @@ public final class ShardMonitor {
       probes =
           servers.stream()
               .map(address ->
-                  new ServerProbe(address, loop, dialer, confirmations::createNumber, this::onPolled))
+                  new ServerProbe(
+                      address, loop, dialer, confirmations::createNumber, this::onPolled))
               .toList();
       confirmations.setProbes(probes);
     }

@@ -67,7 +67,7 @@ public final class ResultPackets {
   }
 
   /** Returns the offset after the packet at {@code offset}, which may exceed the length. */
-  static int skipPacket(byte[] bytes, int offset) {
+  public static int skipPacket(byte[] bytes, int offset) {
     if (offset + HEADER_LENGTH > bytes.length) {
       return bytes.length + 1;
     }

@@ -50,6 +50,16 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryRequest.CommitLease.class,
               QueryRequest.CommitLease::encode,
               QueryRequest.CommitLease::decode)
+          .add(
+              21,
+              QueryRequest.ResolveVersion.class,
+              QueryRequest.ResolveVersion::encode,
+              QueryRequest.ResolveVersion::decode)
+          .add(
+              22,
+              QueryResponse.Version.class,
+              QueryResponse.Version::encode,
+              QueryResponse.Version::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

@@ -218,6 +218,22 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /** Asks which {@link QueryResponse.Version} of a table a MySQL server has. */
+  record ResolveVersion(long correlationId, String table, String serverUuid, String executedGtids)
+      implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(table);
+      writer.writeString(serverUuid);
+      writer.writeString(executedGtids);
+    }
+
+    static ResolveVersion decode(ByteReader reader) {
+      return new ResolveVersion(
+          reader.readVarLong(), reader.readString(), reader.readString(), reader.readString());
+    }
+  }
+
   /** Asks to end an unfinished statement, which still gets its response. It has none of its own. */
   record Cancel(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {

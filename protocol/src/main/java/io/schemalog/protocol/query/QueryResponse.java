@@ -322,6 +322,18 @@ public sealed interface QueryResponse extends QueryMessage {
     }
   }
 
+  /** Answers {@link QueryRequest.ResolveVersion}, with null if the server cannot tell. */
+  record Version(long correlationId, @Nullable ResolvedVersion version) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeNullable(version, ResolvedVersion::encode);
+    }
+
+    static Version decode(ByteReader reader) {
+      return new Version(reader.readVarLong(), reader.readNullable(ResolvedVersion::decode));
+    }
+  }
+
   /**
    * A reading of the server's monotonic clock. It answers {@link QueryRequest.GetClock}, and a
    * write that is past its {@link RequestId#deadlineNanos} and of which no attempt was applied.

@@ -5,6 +5,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.router.executor.LocalExecutors;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
@@ -70,6 +71,21 @@ public final class QueryRouter {
   public void start() {
     context.view().addListener(shard -> context.loop().execute(shards.get(shard)::onTrackerUpdate));
     context.loop().execute(() -> shards.forEach(ShardClient::onTrackerUpdate));
+  }
+
+  /**
+   * Runs statements for MySQL in this loop, not on the shards' servers. Called before the start.
+   */
+  public void useLocalExecutors(LocalExecutors executors) {
+    for (ShardClient shard : shards) {
+      int number = shard.getNumber();
+      shard.setLocalExecutor(
+          executors.createExecutor(
+              number,
+              (table, uuid, gtids, listener) ->
+                  new VersionCall(getShardForCall(number), table, uuid, gtids, listener).start(),
+              table -> context.findTable(number, table)));
+    }
   }
 
   public RoutingContext getContext() {

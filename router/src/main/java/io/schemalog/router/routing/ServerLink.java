@@ -16,6 +16,7 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,6 +66,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private final DatagramWindow window = new DatagramWindow();
   private final NodeName node;
   private final ShardClient shard;
+  private final Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector;
   private final AdaptiveTimeout pingDelay;
   private final Backoff backoff = new Backoff(MIN_RECONNECT_DELAY, MAX_RECONNECT_DELAY);
   private final ReceiverTable receivers;
@@ -85,7 +87,13 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
   private int pingTick;
 
-  ServerLink(NodeName node, ShardClient shard, ReceiverTable receivers, AdaptiveTimeout pingDelay) {
+  ServerLink(
+      NodeName node,
+      ShardClient shard,
+      ReceiverTable receivers,
+      AdaptiveTimeout pingDelay,
+      Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector) {
+    this.connector = connector;
     this.member = node.member();
     this.receivers = receivers;
     this.node = node;
@@ -146,7 +154,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   void connectIfIdle() {
     if (state == State.IDLE) {
       state = State.CONNECTING;
-      connection = shard.getContext().connector().connect(node, QueryMessage.PROTOCOL, this);
+      connection = connector.apply(this);
     }
   }
 

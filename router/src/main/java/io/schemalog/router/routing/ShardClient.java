@@ -1,10 +1,14 @@
 package io.schemalog.router.routing;
 
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +31,9 @@ final class ShardClient {
 
   private final RoutingContext context;
   private final int number;
+  private final int preferredMember;
   private final List<ServerLink> links;
+  private final ReceiverTable receivers;
   private final WriteSequence writes;
   private final ReplicaSelector replicas;
   private final HedgeScheduler hedges;
@@ -39,6 +45,7 @@ final class ShardClient {
   private long term;
 
   private @Nullable ServerLink primary;
+  private @Nullable ServerLink localExecutor;
   private long unavailableSinceNanos = AVAILABLE;
   private long lastUnavailableNanos;
 
@@ -60,9 +67,18 @@ final class ShardClient {
     this.foundVersions = foundVersions;
     this.context = context;
     this.number = number;
+    this.receivers = receivers;
+    int localMember = context.settings().localMembers().applyAsInt(number);
+    this.preferredMember = localMember < 0 ? number : localMember;
     this.links =
         NodeName.serversOf(number).stream()
-            .map(node -> new ServerLink(node, this, receivers, pingDelay))
+            .map(node ->
+                new ServerLink(
+                    node,
+                    this,
+                    receivers,
+                    pingDelay,
+                    handler -> context.connector().connect(node, QueryMessage.PROTOCOL, handler)))
             .toList();
     this.writes = new WriteSequence(sessionId);
     this.replicas = new ReplicaSelector(context, number, links);
@@ -119,14 +135,30 @@ final class ShardClient {
     return foundVersions;
   }
 
-  /**
-   * Returns an answering server outside {@code excludedMembers}, whatever its role. All routers
-   * prefer the same one, so that one pool of MySQL connections serves the shard.
-   */
+  void setLocalExecutor(
+      Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector) {
+    localExecutor =
+        new ServerLink(
+            links.getFirst().getNode(), this, receivers, ServerLink.createPingDelay(), connector);
+  }
+
+  /** Returns this loop's own executor if it has one, and otherwise a server's. */
   @Nullable ServerLink chooseExecutor(int excludedMembers) {
+    if (localExecutor == null) {
+      return chooseServer(excludedMembers);
+    }
+    localExecutor.connectIfIdle();
+    return excludedMembers == 0 && localExecutor.getConnectionNumber() >= 0 ? localExecutor : null;
+  }
+
+  /**
+   * Returns an answering server outside {@code excludedMembers}, whatever its role. All routers of
+   * a zone prefer the same one, so that few pools of MySQL connections serve the shard.
+   */
+  @Nullable ServerLink chooseServer(int excludedMembers) {
     ServerLink avoided = null;
     for (int distance = 0; distance < links.size(); distance++) {
-      ServerLink link = links.get((number + distance) % links.size());
+      ServerLink link = links.get((preferredMember + distance) % links.size());
       link.connectIfIdle();
       if (link.isResponsive() && (excludedMembers & link.getMemberBit()) == 0) {
         if (!link.isAvoided()) {
@@ -232,6 +264,9 @@ final class ShardClient {
 
   void onTick(long nowNanos) {
     links.forEach(ServerLink::onTick);
+    if (localExecutor != null) {
+      localExecutor.onTick();
+    }
     hasLateCall = false;
     for (ShardCall call : calls.copy()) {
       call.onTick(nowNanos);

@@ -1,0 +1,73 @@
+package io.schemalog.mysqlquery.pool;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.schemalog.mysql.server.ResultPackets;
+import io.schemalog.protocol.query.PlannedTable;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's statement, as one connection has prepared it. A frequent read becomes its own
+ * sentinel, and then needs no other; see {@link Pin} and journal/mysql-guard.md.
+ */
+public final class PreparedSql {
+  /** MySQL parses an unused common table expression, and does nothing else with it. */
+  private static final byte[] SENTINEL_PREFIX =
+      "WITH schemalog_guard AS (SELECT 1 = NOT 1) ".getBytes(ISO_8859_1);
+
+  private static final Pattern SELECT = Pattern.compile("(?i)\\s*SELECT\\b");
+
+  /**
+   * The sentinel's mode changes the precedence of NOT, and its prefix the blocks that hints name.
+   */
+  private static final Pattern OBSTACLE =
+      Pattern.compile("(?i)(?<![a-z_])(?<!\\bIS )NOT(?![a-z_])|/\\*[+!]|schemalog_guard");
+
+  /** Preparing costs about as much as this many sentinels. */
+  private static final int MIN_EXECUTION_COUNT = 4;
+
+  public final int statementId;
+  public final boolean isSentinel;
+  final int replacementCount;
+  private long executionCount;
+  private boolean hasObstacle;
+  private @Nullable List<PlannedTable> guardedTables;
+
+  PreparedSql(int statementId, boolean isSentinel, int replacementCount) {
+    this.statementId = statementId;
+    this.isSentinel = isSentinel;
+    this.replacementCount = replacementCount;
+  }
+
+  static byte[] formatSentinel(byte[] sql) {
+    return ResultPackets.concatenate(SENTINEL_PREFIX, sql);
+  }
+
+  /** Returns whether an execution gets error 1064 unless MySQL has {@code tables}. */
+  public boolean guards(List<PlannedTable> tables) {
+    return tables.equals(guardedTables);
+  }
+
+  /** Records a success, which the sentinels of {@code tables} have followed. */
+  public void recordGuardedExecution(List<PlannedTable> tables) {
+    executionCount++;
+    guardedTables = isSentinel ? tables : null;
+  }
+
+  /** Arguments of changing types defeat a sentinel each time, so the attempts become rarer. */
+  public boolean shouldBecomeSentinel(byte[] sql, List<PlannedTable> tables) {
+    if (isSentinel
+        || hasObstacle
+        || executionCount < (long) MIN_EXECUTION_COUNT << Math.min(replacementCount, 10)) {
+      return false;
+    }
+    String text = new String(sql, ISO_8859_1);
+    hasObstacle =
+        !SELECT.matcher(text).lookingAt()
+            || OBSTACLE.matcher(text).find()
+            || !tables.stream().allMatch(table -> text.contains(table.name()));
+    return !hasObstacle;
+  }
+}

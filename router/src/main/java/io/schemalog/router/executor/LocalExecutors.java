@@ -1,0 +1,76 @@
+package io.schemalog.router.executor;
+
+import io.schemalog.agent.memory.MemoryBudget;
+import io.schemalog.agent.memory.MemoryLimits;
+import io.schemalog.agent.query.QueryService;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysqlquery.ExecutorHost;
+import io.schemalog.mysqlquery.MysqlExecutor;
+import io.schemalog.mysqlquery.VersionResolver;
+import io.schemalog.mysqlquery.pool.ServerPool;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.query.QueryMessage;
+import io.schemalog.protocol.transport.Connection;
+import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import java.nio.file.Files;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Creates one query loop's executors. See journal/executor-placement.md. */
+public final class LocalExecutors {
+  /** With more, each would get too few of a MySQL server's prepared statements for its pins. */
+  private static final int MAX_AUTOMATIC_LOOP_COUNT = 4;
+
+  private static final Executor CREDENTIAL_READER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("mysql-login").daemon().factory());
+
+  private final ExecutorHost host;
+  private final LoopbackQueue queue;
+
+  private LocalExecutors(ExecutorHost host) {
+    this.host = host;
+    this.queue = new LoopbackQueue(host.loop());
+  }
+
+  /** Returns null if the shards' servers are to execute the statements of this router. */
+  public static @Nullable LocalExecutors createIfEnabled(NettyEventLoop loop, int loopsPerRouter) {
+    ClusterDirectory directory = loop.getDirectory();
+    int loopCount = loopsPerRouter * directory.config().routers().size();
+    boolean isEnabled =
+        switch (directory.config().settings().get(Settings.QUERY_EXECUTORS)) {
+          case ROUTERS -> true;
+          case SERVERS -> false;
+          case AUTO ->
+              loopCount <= MAX_AUTOMATIC_LOOP_COUNT
+                  && Files.isReadable(ClusterDirectory.getMysqlPasswordFile(directory.path()));
+        };
+    if (!isEnabled || directory.config().findMysql() == null) {
+      return null;
+    }
+    MemoryLimits limits = MemoryLimits.forHeap(Runtime.getRuntime().maxMemory());
+    MemoryBudget memory =
+        new MemoryBudget(
+            new MemoryLimits(
+                0, 0, limits.workingBytes() / loopsPerRouter, limits.statementBytes()));
+    return new LocalExecutors(
+        ExecutorHost.create(
+            loop, CREDENTIAL_READER, memory, new ServerPool.Share(loopCount, loopCount)));
+  }
+
+  /** Returns the function that connects a handler to a new executor of {@code shard}. */
+  public Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> createExecutor(
+      int shard, VersionResolver versions, Function<String, @Nullable TableDefinition> history) {
+    QueryService service =
+        new QueryService(
+            host.loop(),
+            host.memory(),
+            host.directory().config().settings().get(Settings.QUERY_TIMEOUT),
+            () -> 0,
+            new MysqlExecutor(host, shard, versions, history));
+    return client -> queue.connect(client, service.newConnectionHandler());
+  }
+}
