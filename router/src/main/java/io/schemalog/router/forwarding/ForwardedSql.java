@@ -1,5 +1,6 @@
 package io.schemalog.router.forwarding;
 
+import io.schemalog.sql.merge.MergePlanner;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.plan.PlanKind;
@@ -24,6 +25,9 @@ public final class ForwardedSql implements ClientStatement {
 
   /** The latest result of {@link PlacementRouter}. */
   PlacementRouter.@Nullable Plans plans;
+
+  /** Created when the statement first reads several shards. */
+  @Nullable MergePlanner mergePlanner;
 
   private ForwardedSql(
       @Nullable DmlStatement statement,
@@ -99,6 +103,10 @@ public final class ForwardedSql implements ClientStatement {
   /** Returns the tables of the routed database that the guard must check. */
   public List<String> getTables() {
     return tables;
+  }
+
+  public boolean isExplanation() {
+    return statement != null && statement.hasFeature(DmlStatement.Feature.EXPLAIN);
   }
 
   @Override

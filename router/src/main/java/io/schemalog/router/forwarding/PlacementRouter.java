@@ -1,5 +1,6 @@
 package io.schemalog.router.forwarding;
 
+import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -100,6 +101,14 @@ public final class PlacementRouter {
    */
   public boolean isPlacedByColumn(String table) {
     return placement.findRule(table) instanceof PlacementRule.ByColumn;
+  }
+
+  /** Returns the planner of the query {@code sql}, whose bytes are {@code text}. */
+  public MergePlanner getMergePlanner(ForwardedSql sql, byte[] text) {
+    if (sql.mergePlanner == null) {
+      sql.mergePlanner = new MergePlanner(sql.getStatement(), text, database, placement);
+    }
+    return sql.mergePlanner;
   }
 
   /** Returns the only shard that has {@code table}, or -1. */

@@ -31,6 +31,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   private Map<String, TableDefinition> unsavedTables = Map.of();
 
   private @Nullable ForwardedCall call;
+  private @Nullable MergedRead merged;
   private boolean interrupted;
   private boolean finished;
 
@@ -49,6 +50,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
 
   void interrupt() {
     interrupted = true;
+    if (merged != null) {
+      merged.interrupt();
+    }
     if (call != null && !call.isFinished()) {
       call.interrupt();
     }
@@ -102,6 +106,14 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     switch (route.destination()) {
       case Destination.OneShard(int shard) -> runOnShard(shard, route);
       case Destination.AnyShard _ -> runOnShard(chooseAnyShard(), route);
+      case Destination.ManyShards many when sql.isExplanation() ->
+          runOnShard(many.shards().getFirst(), null);
+      case Destination.ManyShards many when sql.getKind() == PlanKind.SELECT -> {
+        merged =
+            new MergedRead(
+                router, placement, query, options, route, many.shards(), getDeadlineNanos(), this);
+        merged.start();
+      }
       case Destination.ManyShards many ->
           throw new SqlException(
               SqlError.CROSS_SHARD_WRITE,

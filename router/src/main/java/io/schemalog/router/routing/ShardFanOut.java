@@ -1,5 +1,8 @@
 package io.schemalog.router.routing;
 
+import java.util.stream.Collectors;
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
@@ -71,6 +74,20 @@ final class ShardFanOut {
     }
     ReadGatherer.requireNoSwap(table, identities);
     return List.copyOf(definitions);
+  }
+
+  /** Does the same for the combinations of the versions of {@code tables} that the shards have. */
+  Set<Map<String, TableDefinition>> listVersions(List<String> tables) {
+    if (tables.stream().filter(table -> listDefinitions(table).size() > 1).count() == 0) {
+      return Set.of(getVersions(planners.getFirst(), tables));
+    }
+    return planners.stream().map(planner -> getVersions(planner, tables)).collect(Collectors.toSet());
+  }
+
+  private static Map<String, TableDefinition> getVersions(TablePlanner planner, List<String> tables) {
+    Map<String, TableDefinition> versions = new HashMap<>();
+    tables.forEach(table -> versions.put(table, requireNonNull(planner.findPlannedDefinition(table))));
+    return versions;
   }
 
   /** Asks each unfinished call to end with error 1317. Its receiver still gets its outcome. */

@@ -1,0 +1,190 @@
+package io.schemalog.router.routing;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.query.StatementPayload;
+import io.schemalog.plan.Refusals;
+import io.schemalog.router.forwarding.ForwardedSql;
+import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.merge.ResultMerge;
+import io.schemalog.sql.merge.MergePlanner;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query on several MySQL shards. The client gets the end of its reply only when every call has
+ * ended, since a transaction's or a session's connection runs one statement at a time.
+ */
+final class MergedRead implements ResultMerge.Host {
+  private final QueryRouter router;
+  private final PlacementRouter placement;
+  private final ForwardedQuery query;
+  private final QueryOptions options;
+  private final PlacementRouter.Route route;
+  private final List<Integer> shards;
+  private final ForwardedQuery.Receiver receiver;
+  private final ShardFanOut calls;
+  private final MergePlanner planner;
+  private final Map<String, TableDefinition> plannedVersions = new HashMap<>();
+  private final ResultMerge merge;
+
+  /** The call of the latest batch of groups. */
+  private @Nullable ShardFanOut evaluation;
+
+  /** Includes {@link #start} itself, so that the reply cannot end inside it. */
+  private int unfinishedCount = 1;
+
+  private byte @Nullable [] lastChunk;
+  private @Nullable SqlException failure;
+
+  /** Throws the refusal of a query that cannot be merged, before anything runs. */
+  MergedRead(
+      QueryRouter router,
+      PlacementRouter placement,
+      ForwardedQuery query,
+      QueryOptions options,
+      PlacementRouter.Route route,
+      List<Integer> shards,
+      long deadlineNanos,
+      ForwardedQuery.Receiver receiver) {
+    this.router = router;
+    this.placement = placement;
+    this.query = query;
+    this.options = options;
+    this.route = route;
+    this.shards = shards;
+    this.receiver = receiver;
+    this.calls = new ShardFanOut(router, placement, options, deadlineNanos);
+    this.planner = placement.getMergePlanner(query.sql(), query.payload().sql());
+    List<String> tables = query.sql().getTables();
+    for (int index = 0; index < tables.size(); index++) {
+      plannedVersions.put(tables.get(index), route.definitions().get(index).getFirst());
+    }
+    this.merge =
+        new ResultMerge(
+            planner.getPlan(plannedVersions),
+            query.payload(),
+            query.arguments(),
+            query.settings(),
+            router.getContext().resultBudget(),
+            this);
+  }
+
+  void start() {
+    ForwardedQuery shardQuery =
+        new ForwardedQuery(
+            query.sql(), query.arguments(), query.settings(), merge.createShardStatement());
+    List<ResultMerge.Input> inputs = shards.stream().map(_ -> merge.addShard()).toList();
+    for (int index = 0; index < shards.size() && !isEnding(); index++) {
+      calls.startCall(shards.get(index), shardQuery, route, new Part(inputs.get(index)));
+    }
+    onPartFinished();
+  }
+
+  void interrupt() {
+    fail(Refusals.createInterrupted());
+  }
+
+  @Override
+  public void checkVersions() {
+    planner.checkVersions(plannedVersions, calls.listVersions(query.sql().getTables()));
+  }
+
+  @Override
+  public void runEvaluation(StatementPayload statement, ResultMerge.Input input) {
+    RoutingContext context = router.getContext();
+    evaluation =
+        new ShardFanOut(
+            router,
+            placement,
+            new QueryOptions(options.target(), null, options.countFoundRows(), 0),
+            context.loop().nanoTime() + context.settings().queryTimeout().toNanos());
+    evaluation.startCall(
+        shards.get(router.chooseAnyShard() % shards.size()),
+        new ForwardedQuery(ForwardedSql.ofInternalRead(), new Object[0], query.settings(), statement),
+        null,
+        new Part(input));
+  }
+
+  @Override
+  public void sendChunk(byte[] content, Runnable onConsumed) {
+    receiver.onChunk(content, onConsumed);
+  }
+
+  @Override
+  public void sendLastChunk(byte[] content, int errorNumber) {
+    if (errorNumber == SqlError.UNKNOWN_COLUMN.number()
+        && route.definitions().stream().anyMatch(planner::namesChangingColumn)) {
+      fail(MergePlanner.createMismatch("only some have a column that the statement names"));
+    } else if (!isEnding()) {
+      lastChunk = content;
+      stopCalls();
+    }
+  }
+
+  @Override
+  public void fail(RuntimeException error) {
+    if (!isEnding()) {
+      failure = RoutingErrors.toSqlException(error);
+      stopCalls();
+    }
+  }
+
+  private boolean isEnding() {
+    return lastChunk != null || failure != null;
+  }
+
+  private void stopCalls() {
+    unfinishedCount++;
+    merge.close();
+    calls.interrupt();
+    if (evaluation != null) {
+      evaluation.interrupt();
+    }
+    onPartFinished();
+  }
+
+  private void onPartFinished() {
+    if (--unfinishedCount > 0) {
+      return;
+    } else if (failure != null) {
+      receiver.onFailure(failure);
+    } else if (lastChunk != null) {
+      receiver.onLastChunk(lastChunk);
+    }
+  }
+
+  /** Receives the reply of one call. */
+  private final class Part implements ForwardedQuery.Receiver {
+    private final ResultMerge.Input input;
+
+    Part(ResultMerge.Input input) {
+      this.input = input;
+      unfinishedCount++;
+    }
+
+    @Override
+    public void onChunk(byte[] content, Runnable onConsumed) {
+      input.addChunk(content, onConsumed);
+    }
+
+    @Override
+    public void onLastChunk(byte[] content) {
+      input.addChunk(content, () -> {});
+      onPartFinished();
+    }
+
+    @Override
+    public void onFailure(SqlException error) {
+      fail(error);
+      // Only a retryable error tells the client that its transaction is lost.
+      if (options.transaction() != null && error.error().isRetryable()) {
+        failure = error;
+      }
+      onPartFinished();
+    }
+  }
+}

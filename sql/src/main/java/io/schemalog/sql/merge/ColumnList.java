@@ -1,0 +1,104 @@
+package io.schemalog.sql.merge;
+
+import io.schemalog.sql.merge.MergePlan.Area;
+import io.schemalog.sql.merge.MergePlan.Field;
+import io.schemalog.sql.merge.MergePlan.Key;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The columns that a merge adds to one statement, each expression once. */
+final class ColumnList {
+  private static final String IS_PADDED = "CONCAT(LEFT($, 0), ' ') = ''";
+  private static final String SPACE_WEIGHT = "WEIGHT_STRING(CONCAT(LEFT($, 0), ' '))";
+
+  private final Area area;
+  private final boolean isGrouped;
+  private final List<Sql> columns = new ArrayList<>();
+  private final Map<Sql, Field> fields = new HashMap<>();
+
+  /** {@code isGrouped} is whether {@code ONLY_FULL_GROUP_BY} applies to the statement. */
+  ColumnList(Area area, boolean isGrouped) {
+    this.area = area;
+    this.isGrouped = isGrouped;
+  }
+
+  int size() {
+    return columns.size();
+  }
+
+  /** Records that the client's column {@code field} is {@code expression}. */
+  void addExisting(Sql expression, Field field) {
+    fields.putIfAbsent(expression, field);
+  }
+
+  Field add(Sql expression) {
+    return fields.computeIfAbsent(
+        expression,
+        _ -> {
+          columns.add(Sql.concatenate(expression, " AS ", MergePlan.HIDDEN_PREFIX, size()));
+          return new Field(area, size() - 1);
+        });
+  }
+
+  /** Adds a function of {@code expression}, which MySQL does not recognize as a grouping key. */
+  Field addDerived(Sql expression, String template) {
+    return add(expression.insertInto(isGrouped ? "ANY_VALUE(" + template + ")" : template));
+  }
+
+  /** Returns what names {@code expression} in {@code GROUP BY} and {@code ORDER BY}. */
+  Sql addReference(Sql expression) {
+    Field field = add(expression);
+    return Sql.of(
+        field.area() == area
+            ? MergePlan.HIDDEN_PREFIX + field.index()
+            : String.valueOf(field.index() + 1));
+  }
+
+  /** Equal values get equal weights, so that these change no {@code DISTINCT}. */
+  Key addKey(Sql expression, ValueType type) {
+    return switch (type.kind()) {
+      case PLAIN -> createKey(add(expression), type);
+      case FLOAT -> createKey(addDerived(expression, "($) + 0e0"), type);
+      case TIMESTAMP -> createKey(addDerived(expression, "UNIX_TIMESTAMP($)"), type);
+      case NUMBERED -> createKey(addDerived(expression, "CAST($ AS UNSIGNED)"), type);
+      case UNPADDED_TEXT -> {
+        Field weight = addDerived(expression, "WEIGHT_STRING($)");
+        yield new Key(weight, weight, null, null, type.name());
+      }
+      case PADDED_TEXT -> {
+        Field weight = addDerived(expression, "WEIGHT_STRING(RTRIM($))");
+        yield new Key(weight, weight, addDerived(expression, SPACE_WEIGHT), null, type.name());
+      }
+      case UNKNOWN ->
+          new Key(
+              add(expression),
+              addDerived(expression, "WEIGHT_STRING(IF(" + IS_PADDED + ", RTRIM($), CONCAT($)))"),
+              addDerived(expression, "IF(" + IS_PADDED + ", " + SPACE_WEIGHT + ", '')"),
+              addCollation(expression),
+              type.name());
+    };
+  }
+
+  Field addCollation(Sql expression) {
+    return addDerived(expression, "COLLATION($)");
+  }
+
+  /** Returns null unless MySQL may keep more digits of {@code expression} than it shows. */
+  @Nullable Field addPrecise(Sql expression, ValueType type) {
+    if (type.kind() == ValueType.Kind.FLOAT) {
+      return addDerived(expression, "($) + 0e0");
+    }
+    return type.hasHiddenDigits() ? addDerived(expression, "($) + 0." + "0".repeat(30)) : null;
+  }
+
+  Sql format(String prefix) {
+    return Sql.join(prefix, columns);
+  }
+
+  private static Key createKey(Field value, ValueType type) {
+    return new Key(value, null, null, null, type.name());
+  }
+}

@@ -1,0 +1,143 @@
+package io.schemalog.sql.merge;
+
+import io.schemalog.sql.dml.Expression;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the rows of several shards give the result of one query. Immutable.
+ *
+ * <p>Each shard returns the client's columns, which so have MySQL's own metadata, and then hidden
+ * ones. The steps are: merge by {@code shardOrder}, combine groups, evaluate, remove duplicates,
+ * sort by {@code finalOrder}, and apply the limit.
+ *
+ * @param shardSql the statement for each shard, up to its {@code LIMIT}
+ * @param lockingSql what follows that {@code LIMIT}
+ * @param grouping null unless a group can have rows of several shards
+ * @param evaluation null unless there are expressions of such groups' aggregates
+ * @param distinctKeys empty unless groups can give equal rows under {@code DISTINCT}
+ * @param finalOrder empty if {@code shardOrder} is the result's
+ * @param offset a literal or a parameter, as is {@code count}; null if the query has none
+ * @param needsEqualColumns whether omitting a column that some shards lack could leave duplicates
+ */
+public record MergePlan(
+    Sql shardSql,
+    Sql lockingSql,
+    int hiddenCount,
+    List<SortKey> shardOrder,
+    @Nullable Grouping grouping,
+    @Nullable Evaluation evaluation,
+    List<Key> distinctKeys,
+    List<SortKey> finalOrder,
+    @Nullable Expression offset,
+    @Nullable Expression count,
+    boolean needsEqualColumns) {
+  /** The alias of a hidden column is this and its index. */
+  static final String HIDDEN_PREFIX = "_schemalog_";
+
+  /** The name of an {@link Operand} is this and its index. */
+  public static final String OPERAND_PREFIX = "_schemalog_operand_";
+
+  /** Returns whether no shard has to return more rows than the offset and the count together. */
+  public boolean limitsShards() {
+    return finalOrder.isEmpty()
+        && distinctKeys.isEmpty()
+        && (evaluation == null || evaluation.condition() == null)
+        && (grouping == null
+            || grouping.aggregates().stream().allMatch(value -> value.distinctKeys().isEmpty()));
+  }
+
+  /** One value of a row. */
+  public record Field(Area area, int index) {}
+
+  /** A range of a row's values. */
+  public enum Area {
+    /** The client's columns, counted from the first. */
+    LEADING,
+    /** The client's columns, counted from the last, since a {@code *} precedes them. */
+    TRAILING,
+    HIDDEN,
+    /** The columns of the {@link Evaluation}. */
+    EVALUATED
+  }
+
+  /**
+   * A value that rows are compared by. Text is compared by the weights that MySQL gives it.
+   *
+   * @param weight null if {@code value} is known not to be text
+   * @param padding the weight of a space, or no bytes in a {@code NO PAD} collation; null if that
+   *     is known to be so
+   * @param collation the name of its collation; null if the definitions give that
+   * @param type what the definitions say about its order, which all shards must agree on
+   */
+  public record Key(
+      Field value,
+      @Nullable Field weight,
+      @Nullable Field padding,
+      @Nullable Field collation,
+      String type) {}
+
+  /** An element of an order. */
+  public record SortKey(Key key, boolean isDescending) {}
+
+  /**
+   * How adjacent rows are combined.
+   *
+   * @param keyCount how many of {@link #shardOrder} identify a group
+   * @param rowCount null with {@code GROUP BY}. Without it there is always one group, and this
+   *     counts the rows of a shard.
+   */
+  public record Grouping(int keyCount, @Nullable Field rowCount, List<Aggregate> aggregates) {}
+
+  /** The aggregate functions that can be combined. */
+  public enum Function {
+    COUNT,
+    SUM,
+    AVG,
+    MIN,
+    MAX,
+    BIT_AND,
+    BIT_OR,
+    BIT_XOR
+  }
+
+  /**
+   * A partial aggregate of each row, which the group's replaces.
+   *
+   * @param precise null, or {@code value} with the digits that MySQL keeps and does not show
+   * @param key only for {@code MIN} and {@code MAX}
+   * @param inputs only for {@code AVG}: its sum and its count
+   * @param distinctKeys with {@code DISTINCT}, the arguments, which the shards group by too
+   */
+  public record Aggregate(
+      Function function,
+      Field value,
+      @Nullable Field precise,
+      @Nullable Key key,
+      List<Aggregate> inputs,
+      List<Key> distinctKeys) {}
+
+  /**
+   * A value of a group that the {@link Evaluation} uses.
+   *
+   * @param precise as in an {@link Aggregate}
+   * @param collation null if {@code value} is known not to be text
+   */
+  public record Operand(Field value, @Nullable Field precise, @Nullable Field collation) {}
+
+  /** The client's column {@code target} gets the evaluated value {@code source}. */
+  public record Assignment(Field source, Field target) {}
+
+  /**
+   * The expressions of aggregates, which one MySQL server computes from the combined groups.
+   *
+   * @param selectList uses each operand as a column, named with {@link #OPERAND_PREFIX}
+   * @param condition null, or the field that is 1 if the group satisfies {@code HAVING}
+   */
+  public record Evaluation(
+      List<Operand> operands,
+      Sql selectList,
+      int columnCount,
+      List<Assignment> assignments,
+      @Nullable Field condition) {}
+}
