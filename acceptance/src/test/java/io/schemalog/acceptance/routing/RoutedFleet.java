@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Two MySQL shards behind one router. The account {@code shop} may use rows, and {@code owner} may
- * also change tables.
+ * MySQL shards behind one router. The account {@code shop} may use rows, and {@code owner} may also
+ * change tables.
  */
 final class RoutedFleet implements AutoCloseable {
   static final String PASSWORD = "shop secret";
@@ -35,9 +35,14 @@ final class RoutedFleet implements AutoCloseable {
   private List<String> clusterOptions = List.of();
 
   RoutedFleet(Path directory) {
+    this(directory, 2);
+  }
+
+  RoutedFleet(Path directory, int shardCount) {
     this.directory = directory;
     this.cluster = directory.resolve("cluster");
-    this.shards = List.of(new ReplicaSet(directory, OPTIONS), new ReplicaSet(directory, OPTIONS));
+    this.shards =
+        Stream.generate(() -> new ReplicaSet(directory, OPTIONS)).limit(shardCount).toList();
   }
 
   /** Puts {@code rules}, which are YAML mappings, before the default ones. */
@@ -77,7 +82,7 @@ final class RoutedFleet implements AutoCloseable {
             database: orders
             user: schemalog
             password_file: mysql.secret
-            shards: [%s, %s]
+            shards: %s
             placement:%s
               - {tables: [currency], reference: true}
               - {tables: ["local_*"], shard: 0}
@@ -87,8 +92,7 @@ final class RoutedFleet implements AutoCloseable {
               - {name: owner, password_file: shop.secret}
             """
                 .formatted(
-                    shards.get(0).getAddresses(),
-                    shards.get(1).getAddresses(),
+                    shards.stream().map(ReplicaSet::getAddresses).toList(),
                     placementRules.stream()
                         .map(rule -> "\n  - " + rule)
                         .collect(Collectors.joining())));
@@ -99,7 +103,7 @@ final class RoutedFleet implements AutoCloseable {
                 "up",
                 "--mysql=" + file,
                 "--routers=1",
-                "--base-port=" + FreePorts.reservePorts(15)));
+                "--base-port=" + FreePorts.reservePorts(3 + 6 * shards.size())));
     arguments.addAll(clusterOptions);
     runCommand(arguments.toArray(String[]::new)).requireSuccess();
   }

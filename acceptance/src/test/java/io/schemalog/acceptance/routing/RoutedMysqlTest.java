@@ -188,7 +188,7 @@ class RoutedMysqlTest {
       quoteCharacter = '"',
       textBlock =
           """
-          orders         | SELECT COUNT(*) FROM item                             | 9006 | item.seller_id
+          orders         | SELECT STD(id) FROM item                              | 9006 | STD
           orders         | INSERT INTO item (seller_id, id) VALUES (40, 1), (41, 1) | 9006 | different shards
           orders         | DELETE FROM currency                                  | 9006 | reference table
           orders:0       | INSERT INTO item (seller_id, id) VALUES (41, 1)       | 9006 | shard 0

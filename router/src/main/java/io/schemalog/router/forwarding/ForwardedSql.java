@@ -1,11 +1,11 @@
 package io.schemalog.router.forwarding;
 
-import io.schemalog.sql.merge.MergePlanner;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
+import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package io.schemalog.router.forwarding;
 
-import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.sql.dml.Statement;
+import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.RoutingPlan;
 import io.schemalog.tracker.ClusterView;

@@ -155,7 +155,7 @@ abstract sealed class Accumulator {
               .mapToInt(Integer::intValue)
               .filter(index -> index >= 0)
               .toArray();
-      if (key.type().isEmpty() && layout.getColumn(valueIndex).getFamily() == Family.OTHER) {
+      if (layout.getColumn(valueIndex).getFamily() == Family.OTHER) {
         throw createRefusal(aggregate.function() + " of BIT, JSON or geometries");
       }
     }

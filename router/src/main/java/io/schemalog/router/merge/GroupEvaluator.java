@@ -123,8 +123,7 @@ final class GroupEvaluator implements RowSource {
       OperandColumn operand = operands.get(index);
       expressions.add(
           operand.formatExpression("c" + index) + " AS " + MergePlan.OPERAND_PREFIX + index);
-      columns.add(
-          "c%d %s PATH '$[%1$d]' ERROR ON ERROR".formatted(index, operand.formatType()));
+      columns.add("c%d %s PATH '$[%1$d]' ERROR ON ERROR".formatted(index, operand.formatType()));
     }
     return encoder.encodeWithText(
         Sql.concatenate(

@@ -23,6 +23,7 @@ final class KeyOrder implements Comparator<@Nullable Object[]> {
     final int padding;
     final int collation;
     final boolean isDescending;
+    final boolean comparesLabels;
     byte @Nullable [] firstCollation;
 
     Part(Layout layout, SortKey sortKey) {
@@ -31,6 +32,7 @@ final class KeyOrder implements Comparator<@Nullable Object[]> {
       weight = layout.findIndex(key.weight());
       padding = layout.findIndex(key.padding());
       collation = layout.findIndex(key.collation());
+      comparesLabels = key.type().equals(Key.LABEL_TEXT);
       isDescending = sortKey.isDescending();
     }
   }
@@ -84,7 +86,7 @@ final class KeyOrder implements Comparator<@Nullable Object[]> {
   }
 
   private Object readText(Part part, ResultColumn column, byte[] value, byte[] @Nullable [] row) {
-    if (column.hasLabels() || (part.weight < 0 && !column.isBinary())) {
+    if ((column.hasLabels() && !part.comparesLabels) || (part.weight < 0 && !column.isBinary())) {
       throw createRefusal("by '%s', whose order it cannot tell".formatted(column.label()));
     } else if (part.weight < 0) {
       return value;

@@ -2,9 +2,8 @@ package io.schemalog.router.merge;
 
 import static io.schemalog.sql.routing.SpreadQuery.createRefusal;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.router.merge.ResultColumn.Family;
 import io.schemalog.sql.merge.MergePlan.Operand;
 import java.math.RoundingMode;
@@ -56,9 +55,7 @@ final class OperandColumn {
         if (column.isDecimal()) {
           yield "DECIMAL(65, %d)".formatted(column.scale() - (isQuotient ? DIVISION_SCALE : 0));
         }
-        yield column.type() == FieldType.YEAR
-            ? "YEAR"
-            : column.isUnsigned() ? "BIGINT UNSIGNED" : "BIGINT";
+        yield column.isUnsigned() ? "BIGINT UNSIGNED" : "BIGINT";
       }
       case FLOAT, DOUBLE, DATE -> column.getFamily().name();
       case DATETIME, TIME -> column.getFamily() + "(" + column.scale() + ")";
@@ -120,10 +117,13 @@ final class OperandColumn {
       HexFormat.of().formatHex(json, value);
       return;
     }
-    for (char character : new String(value, UTF_8).toCharArray()) {
+    String sent = column.findCharacterSet();
+    CharacterSet decoder = "latin1".equals(sent) ? CharacterSet.LATIN1 : CharacterSet.UTF8MB4;
+    // A conversion gives a question mark for what the client's character set lacks.
+    boolean isLossless = "utf8mb4".equals(sent) || collation.startsWith(sent + "_");
+    for (char character : decoder.decodeLeniently(value, 0, value.length).toCharArray()) {
       boolean isPrintable = character >= ' ' && character <= '~';
-      // Another character set has a question mark for what it lacks.
-      if (!column.isUtf8mb4() && (!isPrintable || character == '?')) {
+      if ((sent == null && !isPrintable) || (!isLossless && character == '?')) {
         throw createRefusal("an expression of aggregates with this text, other than in utf8mb4");
       } else if (isPrintable && character != '"' && character != '\\') {
         json.append(character);

@@ -16,7 +16,9 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The two encodings of MySQL's rows. A value stays encoded, without its length, until it is used. */
+/**
+ * The two encodings of MySQL's rows. A value stays encoded, without its length, until it is used.
+ */
 enum Protocol {
   TEXT,
   BINARY;
@@ -66,7 +68,9 @@ enum Protocol {
     writer.endPacket();
   }
 
-  /** Returns a {@code Long} or a {@code BigDecimal} for an exact number, and else a {@code Double}. */
+  /**
+   * Returns a {@code Long} or a {@code BigDecimal} for an exact number, and else a {@code Double}.
+   */
   Number decodeNumber(ResultColumn column, byte[] value) {
     if (this == BINARY && !column.isDecimal()) {
       long bits = new PacketReader(value, value.length).readInteger(value.length);

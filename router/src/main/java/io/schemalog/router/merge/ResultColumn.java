@@ -128,9 +128,17 @@ record ResultColumn(
     return collationId == BINARY_COLLATION_ID;
   }
 
-  boolean isUtf8mb4() {
-    return collationId == 45 || collationId == 46 || (collationId >= 255 && collationId <= 323)
-        || (collationId >= 224 && collationId <= 247);
+  /** Returns the character set in which its text is sent, unless it is an uncommon one. */
+  @Nullable String findCharacterSet() {
+    return switch (collationId) {
+      case 5, 8, 15, 31, 47, 48, 49, 94 -> "latin1";
+      case 33, 76, 83 -> "utf8mb3";
+      case 45, 46 -> "utf8mb4";
+      default ->
+          collationId >= 224 && collationId <= 323 && (collationId < 248 || collationId > 250)
+              ? "utf8mb4"
+              : collationId >= 192 && collationId <= 223 ? "utf8mb3" : null;
+    };
   }
 
   /** Returns this column with a type that has the values of {@code other} too, if there is one. */
@@ -147,7 +155,8 @@ record ResultColumn(
           case DATETIME, TIME -> scale >= other.scale ? this : other;
           case DATE, NULL -> this;
           case STRING -> length >= other.length ? this : other;
-          case OTHER -> type == other.type && (type != FieldType.BIT || length == other.length) ? this : null;
+          case OTHER ->
+              type == other.type && (type != FieldType.BIT || length == other.length) ? this : null;
         };
     return wide == null
         ? null
@@ -164,25 +173,35 @@ record ResultColumn(
 
   private @Nullable ResultColumn widenExact(ResultColumn other) {
     if ((type == FieldType.YEAR) != (other.type == FieldType.YEAR)) {
-      return null;
-    } else if (!isDecimal() && !other.isDecimal() && (hasRangeOf(other) || other.hasRangeOf(this))) {
+      // A temporary table, which only some shards may use, stores YEAR(date) as an integer.
+      ResultColumn integer = type == FieldType.YEAR ? other : this;
+      return integer.getBinaryLength() >= Integer.BYTES ? integer : null;
+    } else if (!isDecimal()
+        && !other.isDecimal()
+        && (hasRangeOf(other) || other.hasRangeOf(this))) {
       return hasRangeOf(other) ? this : other;
     }
     int wideScale = Math.max(getExactScale(), other.getExactScale());
-    long wideLength = Math.max(length - getExactScale(), other.length - other.getExactScale()) + wideScale;
+    long wideLength =
+        Math.max(length - getExactScale(), other.length - other.getExactScale()) + wideScale;
     return new ResultColumn(
         names,
         identity,
         label,
         collationId,
-        wideLength + (isUnsigned() == other.isUnsigned() && (getExactScale() > 0) == (other.getExactScale() > 0) ? 0 : 1),
+        wideLength
+            + (isUnsigned() == other.isUnsigned()
+                    && (getExactScale() > 0) == (other.getExactScale() > 0)
+                ? 0
+                : 1),
         FieldType.NEWDECIMAL,
         flags & other.flags,
         wideScale);
   }
 
   private boolean hasRangeOf(ResultColumn other) {
-    return (!isUnsigned() || other.isUnsigned()) && countMagnitudeBits() >= other.countMagnitudeBits();
+    return (!isUnsigned() || other.isUnsigned())
+        && countMagnitudeBits() >= other.countMagnitudeBits();
   }
 
   private int countMagnitudeBits() {

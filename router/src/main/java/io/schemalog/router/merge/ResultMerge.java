@@ -208,7 +208,8 @@ public final class ResultMerge {
     }
     if (!plan.distinctKeys().isEmpty()) {
       source =
-          new DuplicateFilter(source, KeyOrder.createAscending(layout, plan.distinctKeys()), memory);
+          new DuplicateFilter(
+              source, KeyOrder.createAscending(layout, plan.distinctKeys()), memory);
     }
     return plan.finalOrder().isEmpty()
         ? source
@@ -264,7 +265,9 @@ public final class ResultMerge {
 
   /** Reading a limited reply to its end costs less than killing it, and shows a deadlock. */
   private boolean tryDrainShards() {
-    for (; (plan.limitsShards() || isLocking) && exhaustedCount < replies.size(); exhaustedCount++) {
+    for (;
+        (plan.limitsShards() || isLocking) && exhaustedCount < replies.size();
+        exhaustedCount++) {
       ShardReply reply = replies.get(exhaustedCount);
       while (reply.readRow() != null) {
         // The row is beyond the limit.

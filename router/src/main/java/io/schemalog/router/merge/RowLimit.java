@@ -14,7 +14,9 @@ record RowLimit(long offset, long count) {
 
   private static final String SELECT_LIMIT = "sql_select_limit = ";
 
-  /** Without {@code LIMIT}, the {@code sql_select_limit} of the encoded {@code settings} applies. */
+  /**
+   * Without {@code LIMIT}, the {@code sql_select_limit} of the encoded {@code settings} applies.
+   */
   static RowLimit evaluate(MergePlan plan, @Nullable Object[] arguments, byte[] settings) {
     if (plan.count() != null) {
       return new RowLimit(

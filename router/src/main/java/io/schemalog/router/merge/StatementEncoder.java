@@ -46,7 +46,8 @@ final class StatementEncoder {
         values.skip(length == 0 ? values.readLength() : length);
       }
       arguments.add(
-          new Argument(type, isNull ? null : Arrays.copyOfRange(encoded, start, values.position())));
+          new Argument(
+              type, isNull ? null : Arrays.copyOfRange(encoded, start, values.position())));
     }
   }
 
@@ -72,7 +73,8 @@ final class StatementEncoder {
             Kind.READ,
             Sql.concatenate(before, "?", after),
             new Argument(
-                FieldType.VAR_STRING, new PacketWriter().writeLengthEncodedBytes(ascii).toByteArray()));
+                FieldType.VAR_STRING,
+                new PacketWriter().writeLengthEncodedBytes(ascii).toByteArray()));
   }
 
   /** {@code last} follows the client's arguments, and is null in the text protocol. */

@@ -104,7 +104,8 @@ final class MergedRead implements ResultMerge.Host {
             context.loop().nanoTime() + context.settings().queryTimeout().toNanos());
     evaluation.startCall(
         shards.get(router.chooseAnyShard() % shards.size()),
-        new ForwardedQuery(ForwardedSql.ofInternalRead(), new Object[0], query.settings(), statement),
+        new ForwardedQuery(
+            ForwardedSql.ofInternalRead(), new Object[0], query.settings(), statement),
         null,
         new Part(input));
   }

@@ -1,8 +1,5 @@
 package io.schemalog.router.routing;
 
-import java.util.stream.Collectors;
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
@@ -10,10 +7,13 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.router.forwarding.PlacementRouter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,12 +81,16 @@ final class ShardFanOut {
     if (tables.stream().filter(table -> listDefinitions(table).size() > 1).count() == 0) {
       return Set.of(getVersions(planners.getFirst(), tables));
     }
-    return planners.stream().map(planner -> getVersions(planner, tables)).collect(Collectors.toSet());
+    return planners.stream()
+        .map(planner -> getVersions(planner, tables))
+        .collect(Collectors.toSet());
   }
 
-  private static Map<String, TableDefinition> getVersions(TablePlanner planner, List<String> tables) {
+  private static Map<String, TableDefinition> getVersions(
+      TablePlanner planner, List<String> tables) {
     Map<String, TableDefinition> versions = new HashMap<>();
-    tables.forEach(table -> versions.put(table, requireNonNull(planner.findPlannedDefinition(table))));
+    tables.forEach(
+        table -> versions.put(table, requireNonNull(planner.findPlannedDefinition(table))));
     return versions;
   }
 

@@ -33,12 +33,22 @@ final class AggregatePlanner {
   /** The arguments of the aggregates with {@code DISTINCT}. */
   private final Set<Sql> distinctReferences = new LinkedHashSet<>();
 
+  /** False if each DISTINCT has a sharding column, so that the shards' results simply add up. */
+  private final boolean groupsByArguments;
+
   private @Nullable Field condition;
   private boolean hasRowOperand;
 
-  AggregatePlanner(BlockTerms terms, ColumnList hidden) {
+  /** {@code calls} are all the aggregates of the block. */
+  AggregatePlanner(BlockTerms terms, ColumnList hidden, List<Expression> calls) {
     this.terms = terms;
     this.hidden = hidden;
+    this.groupsByArguments =
+        calls.stream()
+            .filter(call -> terms.details().hasModifier(call, Modifier.DISTINCT))
+            .anyMatch(call ->
+                call.operands().stream()
+                    .noneMatch(value -> terms.query().isShardingKey(terms.select(), value)));
   }
 
   List<Aggregate> getAggregates() {
@@ -134,12 +144,9 @@ final class AggregatePlanner {
         isExtremum ? List.of() : addDistinctKeys(term));
   }
 
-  /** No two shards have equal values of a sharding column, so their results simply add up. */
   private List<Key> addDistinctKeys(Term term) {
     List<Term> arguments = terms.listOperands(term).stream().map(terms::resolveAlias).toList();
-    if (!isDistinct(term)
-        || arguments.stream()
-            .anyMatch(value -> terms.query().isShardingKey(terms.select(), value.expression()))) {
+    if (!isDistinct(term) || !groupsByArguments) {
       return List.of();
     }
     List<Key> keys = new ArrayList<>();
@@ -173,7 +180,8 @@ final class AggregatePlanner {
     boolean isLeaf =
         term.expression() instanceof Expression.ColumnReference
             || term.expression() instanceof Expression.Subquery;
-    if (!isLeaf && (!terms.isSelectable(term) || terms.hasAggregate(term) || !terms.usesRows(term))) {
+    if (!isLeaf
+        && (!terms.isSelectable(term) || terms.hasAggregate(term) || !terms.usesRows(term))) {
       return null;
     } else if (!terms.isSelectable(term)) {
       throw createRefusal("this use of a column or a subquery beside an aggregate");

@@ -174,7 +174,8 @@ record BlockTerms(Query.Select select, SyntaxDetails details, SourceText text, S
       return listOperands(term).stream().anyMatch(this::mayBeRounded)
           ? ValueType.ROUNDED
           : ValueType.PLAIN;
-    } else if (ARITHMETIC.contains(name) && node.operands().stream().noneMatch(BlockTerms::isInterval)) {
+    } else if (ARITHMETIC.contains(name)
+        && node.operands().stream().noneMatch(BlockTerms::isInterval)) {
       return mayBeRounded(term) ? ValueType.ROUNDED : ValueType.PLAIN;
     }
     return ValueType.UNKNOWN;

@@ -75,7 +75,10 @@ public record MergePlan(
       @Nullable Field weight,
       @Nullable Field padding,
       @Nullable Field collation,
-      String type) {}
+      String type) {
+    /** The type of an {@code ENUM} or a {@code SET} that is compared as text. */
+    public static final String LABEL_TEXT = "label text";
+  }
 
   /** An element of an order. */
   public record SortKey(Key key, boolean isDescending) {}

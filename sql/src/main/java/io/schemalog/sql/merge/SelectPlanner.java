@@ -32,7 +32,8 @@ final class SelectPlanner {
    * @param written its text in that clause
    * @param sql its text for a select list
    */
-  private record Operand(@Nullable Term term, Sql written, Sql sql, ValueType type, boolean isDescending) {}
+  private record Operand(
+      @Nullable Term term, Sql written, Sql sql, ValueType type, boolean isDescending) {}
 
   /** The labels of each key that is ordered by them. */
   final List<List<String>> keyLabels = new ArrayList<>();
@@ -43,6 +44,7 @@ final class SelectPlanner {
   private final SyntaxDetails.SelectClauses clauses;
   private final SyntaxDetails.QueryClauses queryClauses;
   private final List<Integer> starIndexes;
+  private final List<Expression> aggregateCalls;
   private final boolean isAggregated;
 
   /** Whether a group, or a set of equal rows, can have rows of several shards. */
@@ -64,9 +66,9 @@ final class SelectPlanner {
     List<Expression> expressions = new ArrayList<>(query.orderBy());
     select.items().forEach(item -> expressions.add(item.value()));
     expressions.addAll(select.laterExpressions());
-    this.isAggregated =
-        !select.groupBy().isEmpty()
-            || SyntaxDetails.listNodes(expressions).stream().anyMatch(terms.details()::isAggregate);
+    this.aggregateCalls =
+        SyntaxDetails.listNodes(expressions).stream().filter(terms.details()::isAggregate).toList();
+    this.isAggregated = !select.groupBy().isEmpty() || !aggregateCalls.isEmpty();
     this.combinesRows =
         (isAggregated && !terms.query().groupsByShardingKey(select))
             || (clauses.isDistinct() && !terms.query().selectsShardingKey(select));
@@ -79,6 +81,10 @@ final class SelectPlanner {
   MergePlan createPlan() {
     boolean hasOneRow = isAggregated && select.groupBy().isEmpty();
     List<Operand> order = hasOneRow ? List.of() : resolveKeys(query.orderBy(), Clause.HAVING);
+    if (order.stream().anyMatch(key -> key.type.equals(ValueType.LABEL_EXTREMUM))) {
+      // MySQL sorts these by text or by number, depending on its plan.
+      throw createRefusal("by the MIN or MAX of an ENUM, a SET or a BIT");
+    }
     if (clauses.isDistinct()) {
       order.forEach(this::requireSelected);
     }
@@ -121,7 +127,7 @@ final class SelectPlanner {
             .map(key -> appendDirection(hidden.addReference(key.sql), key))
             .toList();
 
-    AggregatePlanner aggregates = new AggregatePlanner(terms, hidden);
+    AggregatePlanner aggregates = new AggregatePlanner(terms, hidden, aggregateCalls);
     for (int index = 0; index < select.items().size(); index++) {
       if (terms.hasAggregate(terms.getItem(index))) {
         aggregates.addItem(terms.getItem(index), getField(index));

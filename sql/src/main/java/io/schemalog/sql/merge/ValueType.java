@@ -20,6 +20,9 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
   static final ValueType ROUNDED = new ValueType(Kind.PLAIN, "", List.of(), true);
   static final ValueType UNKNOWN = of(Kind.UNKNOWN);
 
+  static final ValueType LABEL_EXTREMUM =
+      new ValueType(Kind.UNKNOWN, MergePlan.Key.LABEL_TEXT, List.of(), false);
+
   enum Kind {
     /** A number, a time or bytes, which the client's value shows exactly. */
     PLAIN,
@@ -59,7 +62,7 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
   ValueType toExtremum() {
     return switch (kind) {
       case TIMESTAMP -> PLAIN;
-      case NUMBERED -> UNKNOWN;
+      case NUMBERED -> LABEL_EXTREMUM;
       default -> this;
     };
   }
