@@ -1,12 +1,13 @@
 package io.schemalog.router.merge;
 
+import io.schemalog.sql.merge.MergePlan.SortKey;
 import static io.schemalog.sql.routing.SpreadQuery.createRefusal;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.router.merge.ResultColumn.Family;
 import io.schemalog.sql.merge.MergePlan.Aggregate;
 import io.schemalog.sql.merge.MergePlan.Function;
-import io.schemalog.sql.merge.MergePlan.Key;
+import io.schemalog.sql.merge.MergePlan.RowKey;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
@@ -132,7 +133,6 @@ abstract sealed class Accumulator {
 
   private static final class Extremum extends Accumulator {
     private final KeyOrder order;
-    private final int sign;
 
     /** The fields that belong to the value. */
     private final int[] indexes;
@@ -142,9 +142,8 @@ abstract sealed class Accumulator {
 
     Extremum(Layout layout, Aggregate aggregate) {
       super(layout, aggregate);
-      Key key = requireNonNull(aggregate.key());
-      order = KeyOrder.createAscending(layout, List.of(key));
-      sign = aggregate.function() == Function.MIN ? 1 : -1;
+      RowKey key = requireNonNull(aggregate.key());
+      order = new KeyOrder(layout, List.of(new SortKey(key, aggregate.function() == Function.MAX)));
       indexes =
           Stream.of(
                   valueIndex,
@@ -164,7 +163,7 @@ abstract sealed class Accumulator {
     void addRow(byte[] @Nullable [] row) {
       if (row[valueIndex] != null) {
         @Nullable Object[] keys = order.readKeys(row);
-        if (bestRow == null || sign * order.compare(keys, bestKeys) < 0) {
+        if (bestRow == null || order.compare(keys, bestKeys) < 0) {
           bestRow = row;
           bestKeys = keys;
         }

@@ -3,7 +3,7 @@ package io.schemalog.router.merge;
 import static io.schemalog.sql.routing.SpreadQuery.createRefusal;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import io.schemalog.sql.merge.MergePlan.Key;
+import io.schemalog.sql.merge.MergePlan.RowKey;
 import io.schemalog.sql.merge.MergePlan.SortKey;
 import io.schemalog.sql.merge.MergePlanner;
 import java.util.Arrays;
@@ -27,12 +27,12 @@ final class KeyOrder implements Comparator<@Nullable Object[]> {
     byte @Nullable [] firstCollation;
 
     Part(Layout layout, SortKey sortKey) {
-      Key key = sortKey.key();
+      RowKey key = sortKey.key();
       value = layout.getIndex(key.value());
       weight = layout.findIndex(key.weight());
       padding = layout.findIndex(key.padding());
       collation = layout.findIndex(key.collation());
-      comparesLabels = key.type().equals(Key.LABEL_TEXT);
+      comparesLabels = key.type().equals(RowKey.LABEL_TEXT);
       isDescending = sortKey.isDescending();
     }
   }
@@ -45,7 +45,7 @@ final class KeyOrder implements Comparator<@Nullable Object[]> {
     this.parts = keys.stream().map(key -> new Part(layout, key)).toArray(Part[]::new);
   }
 
-  static KeyOrder createAscending(Layout layout, List<Key> keys) {
+  static KeyOrder createAscending(Layout layout, List<RowKey> keys) {
     return new KeyOrder(layout, keys.stream().map(key -> new SortKey(key, false)).toList());
   }
 

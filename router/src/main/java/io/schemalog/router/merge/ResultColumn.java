@@ -167,7 +167,7 @@ record ResultColumn(
             collationId,
             Math.max(wide.length, Math.max(length, other.length)),
             wide.type,
-            wide.flags & (flags & other.flags | ~ColumnFlag.NOT_NULL),
+            wide.flags & ((flags & other.flags) | ~ColumnFlag.NOT_NULL),
             wide.scale);
   }
 

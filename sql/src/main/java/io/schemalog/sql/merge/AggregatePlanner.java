@@ -10,8 +10,8 @@ import io.schemalog.sql.merge.MergePlan.Assignment;
 import io.schemalog.sql.merge.MergePlan.Evaluation;
 import io.schemalog.sql.merge.MergePlan.Field;
 import io.schemalog.sql.merge.MergePlan.Function;
-import io.schemalog.sql.merge.MergePlan.Key;
 import io.schemalog.sql.merge.MergePlan.Operand;
+import io.schemalog.sql.merge.MergePlan.RowKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -85,14 +85,14 @@ final class AggregatePlanner {
   }
 
   /** Returns the key of {@code term}, which has an aggregate. */
-  Key addKey(Term term) {
+  RowKey addKey(Term term) {
     if (!isAggregate(term)) {
       return evaluated.addKey(renderForEvaluation(term), terms.findType(term));
     }
     Aggregate aggregate = addAggregate(term, hidden.add(terms.render(term)));
     return aggregate.key() != null
         ? aggregate.key()
-        : new Key(aggregate.value(), null, null, null, "");
+        : new RowKey(aggregate.value(), null, null, null, "");
   }
 
   private Aggregate addAggregate(Term term, Field value) {
@@ -144,12 +144,12 @@ final class AggregatePlanner {
         isExtremum ? List.of() : addDistinctKeys(term));
   }
 
-  private List<Key> addDistinctKeys(Term term) {
+  private List<RowKey> addDistinctKeys(Term term) {
     List<Term> arguments = terms.listOperands(term).stream().map(terms::resolveAlias).toList();
     if (!isDistinct(term) || !groupsByArguments) {
       return List.of();
     }
-    List<Key> keys = new ArrayList<>();
+    List<RowKey> keys = new ArrayList<>();
     for (Term argument : arguments) {
       Sql sql = terms.render(argument);
       distinctReferences.add(hidden.addReference(sql));

@@ -2,7 +2,7 @@ package io.schemalog.sql.merge;
 
 import io.schemalog.sql.merge.MergePlan.Area;
 import io.schemalog.sql.merge.MergePlan.Field;
-import io.schemalog.sql.merge.MergePlan.Key;
+import io.schemalog.sql.merge.MergePlan.RowKey;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -58,7 +58,7 @@ final class ColumnList {
   }
 
   /** Equal values get equal weights, so that these change no {@code DISTINCT}. */
-  Key addKey(Sql expression, ValueType type) {
+  RowKey addKey(Sql expression, ValueType type) {
     return switch (type.kind()) {
       case PLAIN -> createKey(add(expression), type);
       case FLOAT -> createKey(addDerived(expression, "($) + 0e0"), type);
@@ -66,14 +66,14 @@ final class ColumnList {
       case NUMBERED -> createKey(addDerived(expression, "CAST($ AS UNSIGNED)"), type);
       case UNPADDED_TEXT -> {
         Field weight = addDerived(expression, "WEIGHT_STRING($)");
-        yield new Key(weight, weight, null, null, type.name());
+        yield new RowKey(weight, weight, null, null, type.name());
       }
       case PADDED_TEXT -> {
         Field weight = addDerived(expression, "WEIGHT_STRING(RTRIM($))");
-        yield new Key(weight, weight, addDerived(expression, SPACE_WEIGHT), null, type.name());
+        yield new RowKey(weight, weight, addDerived(expression, SPACE_WEIGHT), null, type.name());
       }
       case UNKNOWN ->
-          new Key(
+          new RowKey(
               add(expression),
               addDerived(expression, "WEIGHT_STRING(IF(" + IS_PADDED + ", RTRIM($), CONCAT($)))"),
               addDerived(expression, "IF(" + IS_PADDED + ", " + SPACE_WEIGHT + ", '')"),
@@ -98,7 +98,7 @@ final class ColumnList {
     return Sql.join(prefix, columns);
   }
 
-  private static Key createKey(Field value, ValueType type) {
-    return new Key(value, null, null, null, type.name());
+  private static RowKey createKey(Field value, ValueType type) {
+    return new RowKey(value, null, null, null, type.name());
   }
 }

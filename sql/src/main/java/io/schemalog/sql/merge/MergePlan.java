@@ -27,7 +27,7 @@ public record MergePlan(
     List<SortKey> shardOrder,
     @Nullable Grouping grouping,
     @Nullable Evaluation evaluation,
-    List<Key> distinctKeys,
+    List<RowKey> distinctKeys,
     List<SortKey> finalOrder,
     @Nullable Expression offset,
     @Nullable Expression count,
@@ -70,7 +70,7 @@ public record MergePlan(
    * @param collation the name of its collation; null if the definitions give that
    * @param type what the definitions say about its order, which all shards must agree on
    */
-  public record Key(
+  public record RowKey(
       Field value,
       @Nullable Field weight,
       @Nullable Field padding,
@@ -81,7 +81,7 @@ public record MergePlan(
   }
 
   /** An element of an order. */
-  public record SortKey(Key key, boolean isDescending) {}
+  public record SortKey(RowKey key, boolean isDescending) {}
 
   /**
    * How adjacent rows are combined.
@@ -116,9 +116,9 @@ public record MergePlan(
       Function function,
       Field value,
       @Nullable Field precise,
-      @Nullable Key key,
+      @Nullable RowKey key,
       List<Aggregate> inputs,
-      List<Key> distinctKeys) {}
+      List<RowKey> distinctKeys) {}
 
   /**
    * A value of a group that the {@link Evaluation} uses.

@@ -12,7 +12,7 @@ import io.schemalog.sql.dml.SyntaxDetails.Modifier;
 import io.schemalog.sql.merge.MergePlan.Area;
 import io.schemalog.sql.merge.MergePlan.Field;
 import io.schemalog.sql.merge.MergePlan.Grouping;
-import io.schemalog.sql.merge.MergePlan.Key;
+import io.schemalog.sql.merge.MergePlan.RowKey;
 import io.schemalog.sql.merge.MergePlan.SortKey;
 import io.schemalog.sql.merge.Term.Clause;
 import io.schemalog.sql.routing.SpreadQuery;
@@ -138,7 +138,7 @@ final class SelectPlanner {
     for (Operand key : keepsOrder ? List.<Operand>of() : order) {
       finalOrder.add(new SortKey(addKey(key, aggregates), key.isDescending));
     }
-    List<Key> distinctKeys = new ArrayList<>();
+    List<RowKey> distinctKeys = new ArrayList<>();
     if (isAggregated && clauses.isDistinct() && !select.groupBy().isEmpty()) {
       listItems().forEach(item -> distinctKeys.add(addKey(item, aggregates)));
     }
@@ -202,7 +202,7 @@ final class SelectPlanner {
       List<SortKey> shardOrder,
       @Nullable Grouping grouping,
       MergePlan.@Nullable Evaluation evaluation,
-      List<Key> distinctKeys,
+      List<RowKey> distinctKeys,
       List<SortKey> finalOrder) {
     return new MergePlan(
         sql,
@@ -308,7 +308,7 @@ final class SelectPlanner {
     }
   }
 
-  private Key addKey(Operand key, AggregatePlanner aggregates) {
+  private RowKey addKey(Operand key, AggregatePlanner aggregates) {
     return key.term != null && terms.hasAggregate(key.term)
         ? aggregates.addKey(key.term)
         : addSortKey(key).key();

@@ -21,7 +21,7 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
   static final ValueType UNKNOWN = of(Kind.UNKNOWN);
 
   static final ValueType LABEL_EXTREMUM =
-      new ValueType(Kind.UNKNOWN, MergePlan.Key.LABEL_TEXT, List.of(), false);
+      new ValueType(Kind.UNKNOWN, MergePlan.RowKey.LABEL_TEXT, List.of(), false);
 
   enum Kind {
     /** A number, a time or bytes, which the client's value shows exactly. */
