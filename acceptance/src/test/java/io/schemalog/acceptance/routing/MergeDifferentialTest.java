@@ -139,7 +139,8 @@ final class MergeDifferentialTest {
           SELECT 1 FROM a ORDER BY RAND() LIMIT 3
           TABLE b\
           """
-              .split("\n")) {
+              .lines()
+              .toList()) {
         assertThat(compare(whole, routed, sql, isPrepared, differences)).as(sql).isEmpty();
       }
     }

@@ -178,7 +178,8 @@ final class MergeStatements {
         + from
         + " ORDER BY "
         + String.join(", ", order)
-        + choose(List.of("", "", " LIMIT 3", " LIMIT 2, 4", " LIMIT 1 OFFSET 1", " LIMIT 0"));
+        + choose(
+            List.of("", " LIMIT 99", " LIMIT 3", " LIMIT 2, 4", " LIMIT 1 OFFSET 1", " LIMIT 0"));
   }
 
   /** Refers to each item by its text, its alias or its position. */
@@ -193,7 +194,7 @@ final class MergeStatements {
   }
 
   private String generateColumn() {
-    return "a." + choose(COLUMNS).getFirst().split(" ")[0];
+    return "a." + choose(COLUMNS).getFirst().replaceFirst(" .*", "");
   }
 
   private String generateAggregateValue() {
@@ -225,7 +226,7 @@ final class MergeStatements {
     return switch (random.nextInt(8)) {
       case 0 -> "COUNT(*)";
       case 1 -> "COUNT(" + generateValue() + ")";
-      case 2 -> "COUNT(DISTINCT " + generateValue() + choose(List.of("", "", ", a.n")) + ")";
+      case 2 -> "COUNT(DISTINCT " + generateValue() + choose(List.of("", ", a.n")) + ")";
       case 3 -> choose(List.of("BIT_AND", "BIT_OR", "BIT_XOR")) + "(a.id)";
       case 4 -> choose(List.of("SUM", "AVG")) + "(DISTINCT " + choose(NUMBERS) + ")";
       case 5 -> choose(List.of("SUM(a.n > 1)", "SUM(a.d * a.n)", "AVG(a.f)", "SUM(a.n / 8)"));

@@ -171,12 +171,24 @@ public final class PlacementRouter {
     for (String table : sql.getTables()) {
       String formerName = view.findMisplacingName(table);
       if (formerName != null) {
-        throw new SqlException(
-            SqlError.NOT_SUPPORTED,
-            "Table '%s' was renamed from '%s', whose placement rule puts rows on other shards; give both names one rule, rename it back, or name a shard as in '%s:0'"
-                .formatted(table, formerName, database));
+        throw createMisplaced(table, formerName);
       }
     }
+  }
+
+  /** Throws error 1235 if a rename that no view has yet has moved {@code table} to another rule. */
+  public void checkFormerNames(String table, List<String> formerNames) {
+    String formerName = placement.findConflictingName(table, formerNames);
+    if (formerName != null) {
+      throw createMisplaced(table, formerName);
+    }
+  }
+
+  private SqlException createMisplaced(String table, String formerName) {
+    return new SqlException(
+        SqlError.NOT_SUPPORTED,
+        "Table '%s' was renamed from '%s', whose placement rule puts rows on other shards; give both names one rule, rename it back, or name a shard as in '%s:0'"
+            .formatted(table, formerName, database));
   }
 
   private RoutingPlan createPlan(ForwardedSql sql, List<TableDefinition> versions) {

@@ -1,6 +1,5 @@
 package io.schemalog.router.merge;
 
-import io.schemalog.sql.merge.MergePlan.SortKey;
 import static io.schemalog.sql.routing.SpreadQuery.createRefusal;
 import static java.util.Objects.requireNonNull;
 
@@ -8,6 +7,7 @@ import io.schemalog.router.merge.ResultColumn.Family;
 import io.schemalog.sql.merge.MergePlan.Aggregate;
 import io.schemalog.sql.merge.MergePlan.Function;
 import io.schemalog.sql.merge.MergePlan.RowKey;
+import io.schemalog.sql.merge.MergePlan.SortKey;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;

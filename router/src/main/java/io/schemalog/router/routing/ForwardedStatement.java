@@ -181,8 +181,8 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   }
 
   /**
-   * Views trail MySQL, so only MySQL can deny that {@code table} exists. Only the history shows
-   * under which name its rows were placed.
+   * Views trail MySQL, so only MySQL can deny that {@code table} exists. Only the saved or pending
+   * history shows under which name its rows were placed.
    */
   private void probeTable(String table) {
     int homeShard =
@@ -200,16 +200,10 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
             onLastChunk(reply);
           } else if (found == null) {
             fail(RoutingErrors.createNoSuchTable(context.settings().database(), table));
-          } else if (options.target().isOneShard()) {
+          } else {
             unsavedTables = new HashMap<>(unsavedTables);
             unsavedTables.put(table, found);
             start();
-          } else if (context.loop().nanoTime() - getDeadlineNanos() < 0) {
-            context
-                .loop()
-                .schedule(QueryRouter.TICK.multipliedBy(2), () -> runGuarded(this::start));
-          } else {
-            fail(RoutingErrors.createUnsavedChange(table, shard.getNumber()));
           }
         });
   }
@@ -222,6 +216,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       QueryOptions stepOptions,
       BiConsumer<TablePlanner, byte[]> continuation) {
     TablePlanner planner = new TablePlanner(shard, placement, step, tables, null);
+    if (!options.target().isOneShard()) {
+      planner.requireVersions();
+    }
     ForwardedQuery.Receiver stepReceiver =
         new ForwardedQuery.Receiver() {
           @Override

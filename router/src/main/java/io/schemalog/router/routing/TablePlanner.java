@@ -39,6 +39,9 @@ final class TablePlanner {
   private final boolean[] hasRequiredVersion;
   private boolean requiresVersions;
 
+  /** Whether an executor has reported a definition to this statement. */
+  private boolean hasReport;
+
   /** {@code route} is null if the shard was chosen without the tables' definitions. */
   TablePlanner(
       ShardClient shard,
@@ -64,6 +67,19 @@ final class TablePlanner {
 
   /** Returns the versions for the next attempt, or throws error 9001 if they need another shard. */
   List<PlannedTable> planTables(boolean isForReplica) {
+    try {
+      return planOnFoundVersions(isForReplica);
+    } catch (SqlException refusal) {
+      // No executor would correct an outdated entry that keeps statements from being sent.
+      tables.forEach(table -> shard.getFoundVersions().removeEntry(shard.getNumber(), table));
+      if (hasReport) {
+        throw refusal;
+      }
+      return planOnFoundVersions(isForReplica);
+    }
+  }
+
+  private List<PlannedTable> planOnFoundVersions(boolean isForReplica) {
     List<PlannedTable> versions = new ArrayList<>(tables.size());
     List<TableDefinition> definitions = new ArrayList<>(tables.size());
     for (int index = 0; index < tables.size(); index++) {
@@ -99,6 +115,9 @@ final class TablePlanner {
     TableProvenance provenance =
         entry == null ? shard.getFoundVersions().findUsualProvenance(table) : entry.provenance();
     provenances[index] = provenance;
+    if (provenance != null && entry != null) {
+      placement.checkFormerNames(table, provenance.formerNames());
+    }
     if (provenance == null && route != null) {
       // No version matches, so the executor reports its own. A shown definition must not route.
       planned[index] = saved != null ? saved : route.definitions().get(index).getFirst();
@@ -130,6 +149,7 @@ final class TablePlanner {
     String table = differs.table();
     TableDefinition found = differs.definition();
     if (found != null) {
+      hasReport = true;
       TableDefinition saved = context.findTable(shard.getNumber(), table);
       boolean isSaved =
           differs.provenance() == null

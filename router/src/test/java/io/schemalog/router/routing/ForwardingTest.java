@@ -196,6 +196,22 @@ class ForwardingTest {
   }
 
   @Test
+  void outdatedPendingVersionRefusesNoStatement() {
+    TableDefinition reordered = define("(a INT, id INT PRIMARY KEY)");
+    TableProvenance provenance =
+        TableProvenance.of(TableLineages.EMPTY.getIdentity("item"), List.of());
+    var _ = forward(READ);
+    executor.respond(
+        new QueryResponse.DefinitionDiffers(
+            executor.takeExecute().correlationId(), "item", reordered, provenance));
+    var _ = complete(executor, false);
+    // The shard has changed the table back before the view had the first change.
+    Reply reply = forward("INSERT INTO item VALUES (1, 2)");
+    assertThat(complete(executor, false).tables().getFirst().version()).isNull();
+    assertThat(reply.isComplete).isTrue();
+  }
+
+  @Test
   void positionalInsertIsNotPlacedByAnotherColumn() {
     Reply reply = forward("INSERT INTO item VALUES (1, 2)");
     fixture.apply(1, "ALTER TABLE item MODIFY a INT FIRST");
