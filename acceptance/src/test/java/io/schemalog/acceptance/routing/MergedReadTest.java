@@ -37,7 +37,7 @@ final class MergedReadTest {
 
   @BeforeAll
   static void startFleet() throws Exception {
-    fleet = new RoutedFleet(directory).withOptions("--set=router_heap=128M");
+    fleet = new RoutedFleet(directory).withOptions("--set=router_heap=128MB");
     String numbers =
         "WITH RECURSIVE n (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM n WHERE id < 999) ";
     fleet.start(
@@ -142,7 +142,7 @@ final class MergedReadTest {
             .containsExactly("0|1", "1|2");
         assertThat(queryRows(replicaReads, "SELECT SUM(v) FROM pending")).containsExactly("3");
 
-        fleet.executeOnShard(0, "CREATE TABLE unsaved (seller_id INT)");
+        fleet.executeDirectly("CREATE TABLE unsaved (seller_id INT)");
         assertThat(queryRows(connection, "SELECT * FROM unsaved WHERE seller_id = 0")).isEmpty();
 
         fleet.executeOnShard(0, "DROP TABLE pending", "RENAME TABLE local_note TO pending");
@@ -240,11 +240,11 @@ final class MergedReadTest {
   }
 
   @Test
-  void rowLargerThanAPacketIsMerged() throws SQLException {
+  void rowLargerThanAFrameIsMerged() throws SQLException {
     try (Connection connection = fleet.connect("orders")) {
-      assertThat(queryRows(connection, "SELECT REPEAT('x', IF(id = 4, 100000, id)) FROM sale ORDER BY id"))
+      assertThat(queryRows(connection, "SELECT REPEAT('x', IF(id = 4, 17000000, id)) FROM sale ORDER BY id"))
           .extracting(String::length)
-          .containsExactly(1, 2, 3, 100_000, 5, 6);
+          .containsExactly(1, 2, 3, 17_000_000, 5, 6);
     }
   }
 
@@ -294,7 +294,7 @@ final class MergedReadTest {
     }
   }
 
-  /** Creates a table with one row on each shard, and waits until the router has served it. */
+  /** Creates a table with one row on each shard. */
   private static String createTable(String name, String columns, String... values)
       throws SQLException {
     for (int shard = 0; shard < 2; shard++) {
@@ -302,11 +302,6 @@ final class MergedReadTest {
           shard,
           "CREATE TABLE %s (seller_id INT, %s)".formatted(name, columns),
           "INSERT INTO %s VALUES (%d, %s)".formatted(name, shard, values[shard]));
-    }
-    try (Connection connection = fleet.connect("orders")) {
-      while (queryRows(connection, "SHOW SHARD VERSIONS LIKE '" + name + "'").size() < 0) {
-        Thread.onSpinWait();
-      }
     }
     return name;
   }

@@ -138,6 +138,26 @@ final class RoutingDifferentialTest {
     }
   }
 
+  @Test
+  void rangesAgreeWithOneDatabase() throws SQLException {
+    int comparedCount = 0;
+    for (String table : List.of("a", "ranged")) {
+      for (String form :
+          List.of(
+              "k BETWEEN %d AND %d",
+              "k > %d AND k < %d",
+              "%d <= k AND %d >= k",
+              "(k < %d OR %d < k)",
+              "k NOT BETWEEN %d AND %d")) {
+        for (int ends = 0; ends < 49; ends++) {
+          String condition = form.formatted(ends / 7 - 1, ends % 7 - 1);
+          comparedCount += compareIfConfined("SELECT * FROM " + table + " WHERE " + condition) ? 1 : 0;
+        }
+      }
+    }
+    assertThat(comparedCount).isGreaterThan(80);
+  }
+
   /** Beside other types, MySQL compares such integers as DOUBLE, which equals their neighbours. */
   @Test
   void integersBeyondDoublePrecisionAgreeWithOneDatabase() throws SQLException {

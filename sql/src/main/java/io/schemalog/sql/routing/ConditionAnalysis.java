@@ -14,7 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a true condition implies about one table's key. Only equalities count, which are never
+ * Finds what a true condition implies about one table's key. Only comparisons count, which are never
  * true for the NULL that an outer join supplies.
  *
  * @param subqueryColumns returns the columns of a subquery, or null if they are not known
@@ -39,6 +39,16 @@ record ConditionAnalysis(
           operands.getLast() instanceof Row list
               ? findListBound(operands.getFirst(), list.operands())
               : findEquality(operands.getFirst(), operands.getLast());
+      case "<", "<=", ">", ">=" ->
+          requireAll(
+              List.of(true, false),
+              isKeyFirst -> findInequality(operator, isKeyFirst ? operands : operands.reversed(), isKeyFirst));
+      case "BETWEEN" ->
+          findEquality(operands.getFirst(), operands.get(1)) instanceof KeyBound.Constant low
+                  && findEquality(operands.getFirst(), operands.getLast())
+                      instanceof KeyBound.Constant high
+              ? new KeyBound.Between(low.value(), high.value(), true)
+              : null;
       default -> null;
     };
   }
@@ -63,6 +73,18 @@ record ConditionAnalysis(
 
   static boolean areColocated(TableUse first, TableUse second) {
     return first.key != null && second.key != null && first.key.isColocatedWith(second.key);
+  }
+
+  /** {@code operands} begin with the one that may be the key. */
+  private @Nullable KeyBound findInequality(
+      String operator, List<Expression> operands, boolean isKeyFirst) {
+    if (!(operands.getFirst() instanceof ColumnReference column)
+        || !(findEquality(column, operands.getLast()) instanceof KeyBound.Constant constant)) {
+      return null;
+    }
+    boolean isUpper = operator.startsWith("<") == isKeyFirst;
+    return new KeyBound.Between(
+        isUpper ? null : constant.value(), isUpper ? constant.value() : null, operator.endsWith("="));
   }
 
   private @Nullable KeyBound findListBound(Expression left, List<Expression> items) {

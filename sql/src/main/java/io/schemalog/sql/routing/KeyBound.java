@@ -1,5 +1,6 @@
 package io.schemalog.sql.routing;
 
+import org.jspecify.annotations.Nullable;
 import io.schemalog.sql.dml.Expression;
 import java.util.List;
 
@@ -10,6 +11,10 @@ sealed interface KeyBound {
 
   /** It equals one of the literals and parameters of a list, which MySQL gives a common type. */
   record Listed(List<Expression> values) implements KeyBound {}
+
+  /** It is within literals or parameters, each of which is null if that end is open. */
+  record Between(@Nullable Expression low, @Nullable Expression high, boolean isInclusive)
+      implements KeyBound {}
 
   /** It equals the key of a row of {@code source}, whose table is co-located. */
   record KeyOf(TableUse source) implements KeyBound {}

@@ -133,6 +133,13 @@ public final class RoutingPlan {
           addComparedShards(use, getValue(constant, arguments), areExact, shards);
         }
       }
+      case KeyBound.Between(var low, var high, boolean isInclusive) ->
+          requireNonNull(use.key)
+              .addRangeShards(
+                  low == null ? ShardingKey.OPEN_END : getValue(low, arguments),
+                  high == null ? ShardingKey.OPEN_END : getValue(high, arguments),
+                  isInclusive,
+                  shards);
       case KeyBound.AllOf(List<KeyBound> parts) -> {
         shards.set(0, shardCount);
         parts.forEach(part -> shards.and(evaluateBound(part, use, shardsByUse, arguments)));

@@ -1,5 +1,6 @@
 package io.schemalog.sql.routing;
 
+import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.schemalog.catalog.Collation;
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The sharding column of one definition of a table, and the shards of its values. */
 public record ShardingKey(String table, Column column, ShardFunction function, int shardCount) {
+  /** The end of a range that has none. */
+  static final Object OPEN_END = new Object();
+
   private static final Pattern INTEGER_TEXT = Pattern.compile("-?\\d{1,20}");
 
   /** From here on, a DOUBLE equals several integers. */
@@ -100,6 +104,41 @@ public record ShardingKey(String table, Column column, ShardFunction function, i
     return key == null || equalsSeveralKeys
         ? ShardFunction.NO_SHARD
         : function.computeShard(key, getType(), shardCount);
+  }
+
+  /**
+   * Adds to {@code shards} those of the keys from {@code low} to {@code high}. Only integers narrow
+   * them, since MySQL may compare other values as a DOUBLE.
+   */
+  void addRangeShards(
+      @Nullable Object low, @Nullable Object high, boolean isInclusive, BitSet shards) {
+    if (getType().family() != Family.INTEGER || !isRangeEnd(low) || !isRangeEnd(high)) {
+      shards.set(0, shardCount);
+      return;
+    }
+    int margin = isInclusive ? 0 : 1;
+    Long first = low instanceof Long number ? number + margin : null;
+    Long last = high instanceof Long number ? number - margin : null;
+    if (function instanceof ShardFunction.Range) {
+      int firstShard = first == null ? 0 : findComparedShard(first, true);
+      int lastShard = last == null ? shardCount - 1 : findComparedShard(last, true);
+      shards.set(firstShard, Math.max(firstShard, lastShard + 1));
+    } else if (function instanceof ShardFunction.Modulo
+        && first != null
+        && last != null
+        && last - first < shardCount) {
+      for (long key = first; key <= last; key++) {
+        shards.set(findComparedShard(key, true));
+      }
+    } else {
+      shards.set(0, shardCount);
+    }
+  }
+
+  /** MySQL can take a negative argument for a large value of an unsigned column. */
+  private static boolean isRangeEnd(@Nullable Object value) {
+    return OPEN_END.equals(value)
+        || (value instanceof Long number && number >= 0 && number < Long.MAX_VALUE);
   }
 
   /**

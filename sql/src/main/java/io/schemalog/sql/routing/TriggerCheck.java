@@ -103,7 +103,7 @@ public record TriggerCheck(
           parts.stream().anyMatch(part -> isLocal(part, localUses));
       case KeyBound.AnyOf(List<KeyBound> parts) ->
           parts.stream().allMatch(part -> isLocal(part, localUses));
-      case KeyBound.Constant _, KeyBound.Listed _ -> false;
+      case KeyBound.Constant _, KeyBound.Listed _, KeyBound.Between _ -> false;
     };
   }
 
