@@ -59,8 +59,8 @@ final class MergeRaceTest {
               threads.submit(() -> readUntilFinished(fleet.connect("orders"), true)),
               threads.submit(() -> readUntilFinished(fleet.connect("orders"), false)),
               threads.submit(() -> readUntilFinished(fleet.connect("orders@replica"), true)),
-              threads.submit(
-                  () -> readUntilFinished(fleet.connect("orders", "useServerPrepStmts=true"), true)));
+              threads.submit(() ->
+                  readUntilFinished(fleet.connect("orders", "useServerPrepStmts=true"), true)));
       try {
         swapInRounds(fleet, readers);
       } finally {
@@ -77,7 +77,9 @@ final class MergeRaceTest {
   private void swapInRounds(RoutedFleet fleet, List<Future<?>> readers) throws Exception {
     SplittableRandom random = new SplittableRandom(1);
     try (Connection connection = fleet.connect("orders")) {
-      for (int round = 0; round < ROUND_COUNT && readers.stream().noneMatch(Future::isDone); round++) {
+      for (int round = 0;
+          round < ROUND_COUNT && readers.stream().noneMatch(Future::isDone);
+          round++) {
         String swap = SWAPS.get(random.nextInt(SWAPS.size()));
         int firstShard = random.nextInt(SHARD_COUNT);
         for (int step = 0; step < SHARD_COUNT; step++) {
@@ -96,7 +98,10 @@ final class MergeRaceTest {
     try (connection) {
       connection.setAutoCommit(isAutocommit);
       List<String> queries =
-          List.of("SELECT x FROM odd", "SELECT y FROM even ORDER BY y", "SELECT MIN(x) FROM odd GROUP BY seller_id % 3");
+          List.of(
+              "SELECT x FROM odd",
+              "SELECT y FROM even ORDER BY y",
+              "SELECT MIN(x) FROM odd GROUP BY seller_id % 3");
       int index = 0;
       for (; !isFinished.get(); index++) {
         var _ = tryRead(connection, queries.get(index % queries.size()));

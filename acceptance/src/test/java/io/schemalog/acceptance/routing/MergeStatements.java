@@ -111,7 +111,7 @@ final class MergeStatements {
 
   /** Returns a seller, of which the lower ones have more rows. */
   int generateSeller() {
-    return Math.min(random.nextInt(SELLER_COUNT), random.nextInt(SELLER_COUNT));
+    return random.ints(2, 0, SELLER_COUNT).min().orElseThrow();
   }
 
   String generateInsert(String table, int id, int seller) {

@@ -82,7 +82,9 @@ final class MergedReadTest {
     try (Connection connection = fleet.connect("orders", "useServerPrepStmts=" + isPrepared)) {
       fleet.executeOnShard(
           1,
-          "ALTER TABLE " + table + " ADD extra INT FIRST, MODIFY b DECIMAL(9, 2) FIRST, MODIFY a BIGINT",
+          "ALTER TABLE "
+              + table
+              + " ADD extra INT FIRST, MODIFY b DECIMAL(9, 2) FIRST, MODIFY a BIGINT",
           "UPDATE " + table + " SET a = 5000000000");
       assertThat(queryPrepared(connection, all)).containsExactly("0|-1|1.50", "1|5000000000|2.00");
       assertThat(queryPrepared(connection, "SELECT SUM(a), AVG(b), MIN(a) FROM " + table))
@@ -191,7 +193,7 @@ final class MergedReadTest {
     try (Connection connection = fleet.connect("orders", "characterEncoding=latin1");
         Statement statement = connection.createStatement()) {
       // The driver goes on sending latin1, so the router gets bytes that are no UTF-8.
-      statement.execute("SET character_set_client = utf8mb4");
+      statement.execute("SET NAMES utf8mb4");
       String bytes = new String(new byte[] {-1, -61}, ISO_8859_1);
       assertThat(queryRows(connection, "SELECT HEX(_binary'" + bytes + "') h, COUNT(*) FROM sale"))
           .containsExactly("FFC3|6");
@@ -242,7 +244,9 @@ final class MergedReadTest {
   @Test
   void rowLargerThanAFrameIsMerged() throws SQLException {
     try (Connection connection = fleet.connect("orders")) {
-      assertThat(queryRows(connection, "SELECT REPEAT('x', IF(id = 4, 17000000, id)) FROM sale ORDER BY id"))
+      assertThat(
+              queryRows(
+                  connection, "SELECT REPEAT('x', IF(id = 4, 17000000, id)) FROM sale ORDER BY id"))
           .extracting(String::length)
           .containsExactly(1, 2, 3, 17_000_000, 5, 6);
     }
@@ -254,13 +258,14 @@ final class MergedReadTest {
         "SELECT id, REPEAT('x', 4000), IF(id = 901, (SELECT id FROM currency), 0) FROM number ORDER BY id";
     try (Connection connection = fleet.connect("orders")) {
       List<Integer> ids = new ArrayList<>();
-      assertThatThrownBy(() -> {
-            try (ResultSet rows = openStream(connection, sql)) {
-              while (rows.next()) {
-                ids.add(rows.getInt(1));
-              }
-            }
-          })
+      assertThatThrownBy(
+              () -> {
+                try (ResultSet rows = openStream(connection, sql)) {
+                  while (rows.next()) {
+                    ids.add(rows.getInt(1));
+                  }
+                }
+              })
           .extracting("errorCode")
           .isEqualTo(1242);
       assertThat(ids).hasSizeBetween(1, 901).isSorted().doesNotHaveDuplicates();
@@ -283,12 +288,13 @@ final class MergedReadTest {
                       1,
                       "SELECT id FROM information_schema.processlist WHERE info LIKE 'SELECT 1000 %'")
                   .getLast());
-      assertThatThrownBy(() -> {
-            do {
-              assertThat(numbers.get(rows.getInt(1))).isFalse();
-              numbers.set(rows.getInt(1));
-            } while (rows.next());
-          })
+      assertThatThrownBy(
+              () -> {
+                do {
+                  assertThat(numbers.get(rows.getInt(1))).isFalse();
+                  numbers.set(rows.getInt(1));
+                } while (rows.next());
+              })
           .isInstanceOf(SQLException.class);
       assertThat(numbers.cardinality()).isLessThan(1_000_000);
     }

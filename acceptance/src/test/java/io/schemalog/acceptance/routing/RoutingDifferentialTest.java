@@ -151,7 +151,8 @@ final class RoutingDifferentialTest {
               "k NOT BETWEEN %d AND %d")) {
         for (int ends = 0; ends < 49; ends++) {
           String condition = form.formatted(ends / 7 - 1, ends % 7 - 1);
-          comparedCount += compareIfConfined("SELECT * FROM " + table + " WHERE " + condition) ? 1 : 0;
+          comparedCount +=
+              compareIfConfined("SELECT * FROM " + table + " WHERE " + condition) ? 1 : 0;
         }
       }
     }

@@ -14,8 +14,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a true condition implies about one table's key. Only comparisons count, which are never
- * true for the NULL that an outer join supplies.
+ * Finds what a true condition implies about one table's key. Only comparisons count, which are
+ * never true for the NULL that an outer join supplies.
  *
  * @param subqueryColumns returns the columns of a subquery, or null if they are not known
  */
@@ -42,7 +42,9 @@ record ConditionAnalysis(
       case "<", "<=", ">", ">=" ->
           requireAll(
               List.of(true, false),
-              isKeyFirst -> findInequality(operator, isKeyFirst ? operands : operands.reversed(), isKeyFirst));
+              isKeyFirst ->
+                  findInequality(
+                      operator, isKeyFirst ? operands : operands.reversed(), isKeyFirst));
       case "BETWEEN" ->
           findEquality(operands.getFirst(), operands.get(1)) instanceof KeyBound.Constant low
                   && findEquality(operands.getFirst(), operands.getLast())
@@ -84,7 +86,9 @@ record ConditionAnalysis(
     }
     boolean isUpper = operator.startsWith("<") == isKeyFirst;
     return new KeyBound.Between(
-        isUpper ? null : constant.value(), isUpper ? constant.value() : null, operator.endsWith("="));
+        isUpper ? null : constant.value(),
+        isUpper ? constant.value() : null,
+        operator.endsWith("="));
   }
 
   private @Nullable KeyBound findListBound(Expression left, List<Expression> items) {

@@ -1,8 +1,8 @@
 package io.schemalog.sql.routing;
 
-import org.jspecify.annotations.Nullable;
 import io.schemalog.sql.dml.Expression;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A statement about the value of a sharding column. */
 sealed interface KeyBound {

@@ -1,6 +1,5 @@
 package io.schemalog.sql.routing;
 
-import java.util.BitSet;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.schemalog.catalog.Collation;
@@ -17,6 +16,7 @@ import io.schemalog.catalog.placement.ShardFunction;
 import io.schemalog.catalog.value.ValueCoercion;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.BitSet;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
