@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.recovery;
 
+import io.schemalog.launcher.ClusterInitializer;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -88,6 +89,25 @@ final class MachineLossTest {
     writeAndCheckRows();
     assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
         .isEqualTo("north");
+  }
+
+  @Test
+  void spareRebuildsADeadMachineWithoutAnOperator() throws Exception {
+    machines.copyTemplate(SPARE);
+    ClusterDirectory spare = ClusterDirectory.open(machines.getPath(SPARE));
+    ClusterInitializer.update(spare, spare.config().withZones(spare.config().zones().withHost("north", SPARE)));
+    Process watcher = machines.startCommand(SPARE, "cluster spare --after 10s --max-rebuilds 2 --host " + SPARE);
+    try {
+      machines.getNodes(THIRD).killAll();
+      machines.runCommand(FIRST, "cluster wait --timeout 3m").requireSuccess();
+    } finally {
+      watcher.destroyForcibly().waitFor();
+    }
+
+    machines.getNodes(SECOND).killAll();
+    writeAndCheckRows();
+    assertThat(machines.getNodes(SPARE).findNodesOfProcess(NodeName.server(0, 2))).hasSize(SHARD_COUNT);
+    assertThat(spare.getNonVoterMarker(NodeName.server(0, 2))).doesNotExist();
   }
 
   /** Enough keys to reach every shard. */

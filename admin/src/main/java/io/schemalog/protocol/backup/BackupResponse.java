@@ -24,11 +24,11 @@ public sealed interface BackupResponse {
                 writer.writeList(
                     response.generations(), (generation, output) -> output.writeVarInt(generation));
                 writer.writeBoolean(response.awaitsFirstStart());
+writer.writeList(response.silenceMillis(), (millis, output) -> output.writeVarLong(millis));
               },
               reader ->
                   new KnownGenerations(
-                      reader.readList(ByteReader::readVarInt), reader.readBoolean()))
-          .build();
+                      reader.readList(ByteReader::readVarInt), reader.readBoolean(), reader.readList(ByteReader::readVarLong))).build();
 
   /** This server cannot answer now; another server of the shard may. */
   record Unavailable(String reason) implements BackupResponse {}
@@ -85,7 +85,8 @@ public sealed interface BackupResponse {
    * The highest generation that the server knows of each of its shard's members.
    *
    * @param awaitsFirstStart whether the server has no entry, and may start an empty log
+   * @param silenceMillis for each member, how long the server has run without a message from it
    */
-  record KnownGenerations(List<Integer> generations, boolean awaitsFirstStart)
+  record KnownGenerations(List<Integer> generations, boolean awaitsFirstStart, List<Long> silenceMillis)
       implements BackupResponse {}
 }

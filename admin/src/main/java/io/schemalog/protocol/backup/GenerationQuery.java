@@ -10,7 +10,7 @@ import java.util.List;
 
 /** Asks a server for the generations of its shard. */
 public final class GenerationQuery {
-  private static final KnownGenerations UNKNOWN = new KnownGenerations(List.of(), false);
+  private static final KnownGenerations UNKNOWN = new KnownGenerations(List.of(), false, List.of());
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private GenerationQuery() {}

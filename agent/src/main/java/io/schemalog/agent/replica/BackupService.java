@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * Serves a member's checkpoint and committed entries. Owned by the event loop; files are read on
  * the background thread, one page for each request.
  */
-record BackupService(Member member, Executor loop, Executor background)
+record BackupService(Member member, PeerConnections peers, Executor loop, Executor background)
     implements RpcProtocol.Handler<BackupRequest, BackupResponse> {
   private static final int PAGE_BYTES = 128 << 10;
   private static final int CHECKPOINT_CHUNK_BYTES = 1 << 20;
@@ -37,7 +37,7 @@ record BackupService(Member member, Executor loop, Executor background)
         Generations known = member.createHello().generations();
         responder.accept(
             new BackupResponse.KnownGenerations(
-                List.of(known.first(), known.second(), known.third()), member.awaitsFirstStart()));
+                List.of(known.first(), known.second(), known.third()), member.awaitsFirstStart(), peers.listSilenceMillis()));
       }
       case BackupRequest.ReadCheckpoint(long minimumIndex, long checkpointIndex, long offset) ->
           member.readCheckpoint(

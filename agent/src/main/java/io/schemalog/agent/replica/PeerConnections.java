@@ -111,7 +111,12 @@ final class PeerConnections {
     return new Handler(null);
   }
 
-  List<Integer> listDisconnectedPeers() {
+  /** Clock samples keep every live pair talking, whatever their roles. */
+List<Long> listSilenceMillis() {
+return peers.stream().map(peer -> TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - peer.receivedNanos)).toList();
+}
+
+List<Integer> listDisconnectedPeers() {
     return peers.stream()
         .filter(peer -> !peer.name.equals(name) && peer.connections.isEmpty())
         .map(peer -> peer.name.member())
@@ -133,6 +138,7 @@ final class PeerConnections {
     private boolean dialing;
     private boolean awaitingAnswer;
     private long requestNanos;
+private long receivedNanos = loop.nanoTime();
 
     Peer(NodeName name) {
       this.name = name;
@@ -179,7 +185,8 @@ final class PeerConnections {
         generation = envelope.senderGeneration();
         closeConnections();
       }
-      boolean current = !connections.isEmpty() && connections.getLast().equals(connection);
+      receivedNanos = loop.nanoTime();
+boolean current = !connections.isEmpty() && connections.getLast().equals(connection);
       if (first || (!current && envelope.message().isRequest() && connections.remove(connection))) {
         connections.add(connection);
       }

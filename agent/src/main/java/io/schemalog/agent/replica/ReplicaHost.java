@@ -98,7 +98,7 @@ public final class ReplicaHost {
   }
 
   public RpcProtocol.Handler<BackupRequest, BackupResponse> createBackupService() {
-    return new BackupService(member, loop, backgroundExecutor);
+    return new BackupService(member, connections, loop, backgroundExecutor);
   }
 
   /** Describes why the log makes no progress although its members answer, as with a hung disk. */

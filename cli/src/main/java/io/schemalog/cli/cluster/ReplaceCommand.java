@@ -214,13 +214,13 @@ final class ReplaceCommand implements Runnable {
     }
   }
 
-  private static List<NodeName> listPeers(NodeName server) {
+  static List<NodeName> listPeers(NodeName server) {
     return NodeName.serversOf(server.shard()).stream()
         .filter(peer -> !peer.equals(server))
         .toList();
   }
 
-  private static void moveDataAside(Path data, int generation) {
+  static void moveDataAside(Path data, int generation) {
     if (Files.exists(data) && !FileTrees.isEmptyDirectory(data)) {
       boolean isLinked = ServerDirectories.isLinked(data);
       Path target =

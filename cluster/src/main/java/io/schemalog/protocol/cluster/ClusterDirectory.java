@@ -216,6 +216,14 @@ public final class ClusterDirectory {
     return getDataDirectory(directory, node).resolve(CREATION_MARKER_NAME);
   }
 
+  /**
+   * Returns the file that keeps an automatic replacement from voting. The server deletes it once it
+   * has recovered.
+   */
+  public Path getNonVoterMarker(NodeName server) {
+    return getDataDirectory(server).resolve("non-voter");
+  }
+
   /** Returns the file that exists while the packed process of {@code server} has stopped it. */
   public Path getStopMarker(NodeName server) {
     return path.resolve("run").resolve(server + ".stopped");
