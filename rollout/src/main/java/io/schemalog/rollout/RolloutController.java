@@ -89,8 +89,7 @@ final class RolloutController {
    * @throws SqlException if it is rejected, which leaves nothing behind
    */
   RouterResponse.Rollouts submit(
-      RolloutPlan plan, String description, @Nullable Long requestId, boolean mayQueue) {
-    RolloutStore.Creation creation = createRollout(plan, description, requestId, mayQueue);
+      RolloutPlan plan, String description, @Nullable Long requestId, @Nullable Migration migration, boolean mayQueue) { RolloutStore.Creation creation = createRollout(plan, description, requestId, migration, mayQueue);
     if (!creation.isRepeated()) {
       return admit(startDriver(creation.stored(), plan));
     }
@@ -120,7 +119,7 @@ final class RolloutController {
   private RolloutStore.Stored storeStatement(RolloutPlan plan, String description) {
     CompletableFuture<RolloutStore.Stored> creation =
         CompletableFuture.supplyAsync(
-            () -> createRollout(plan, description, null, /* mayQueue= */ true).stored(),
+            () -> createRollout(plan, description, null, null, /* mayQueue= */ true).stored(),
             task -> scheduler.startThread("rollout-creation", task));
     if (!scheduler.awaitCompletion(creation, queryTimeout)) {
       throw new SqlException(
@@ -172,7 +171,7 @@ final class RolloutController {
   }
 
   private RolloutStore.Creation createRollout(
-      RolloutPlan plan, String description, @Nullable Long requestId, boolean mayQueue) {
+      RolloutPlan plan, String description, @Nullable Long requestId, @Nullable Migration migration, boolean mayQueue) {
     List<ShardProgress> shards =
         plan.scriptsByShard().keySet().stream()
             .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
@@ -189,9 +188,7 @@ final class RolloutController {
                     1,
                     shards,
                     null),
-            plan,
-            requestId,
-            () -> {
+            plan, requestId, migration, () -> {
               checkQueue(plan, mayQueue);
               scriptBudget.requireCapacity(plan.spec());
             });

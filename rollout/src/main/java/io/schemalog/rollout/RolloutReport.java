@@ -22,6 +22,7 @@ public record RolloutReport(
     List<NextStep> nextSteps,
     boolean keepsOldNames) {
   static final String REVERTED = "reverted";
+static final String REVERTING = "reverting";
 
   /** A command, as the {@code arguments} of {@code schemalog}. */
   public record NextStep(String purpose, List<String> arguments) {
@@ -39,7 +40,10 @@ public record RolloutReport(
     return !rollout.status().isFinal() || keepsOldNames;
   }
 
-  /** Returns the label of the shard's state, or else held, skipped, partial or reverted. */
+  /** Returns whether a revert has undone it or is doing so. */
+public boolean isReverted() { return state.equals(REVERTED) || state.equals(REVERTING); }
+
+/** Returns the label of the shard's state, or else held, skipped, partial or reverted. */
   public String getShardState(ShardProgress progress) {
     if (progress.isHeld()) {
       return "held";

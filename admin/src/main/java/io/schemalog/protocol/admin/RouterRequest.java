@@ -76,8 +76,9 @@ public sealed interface RouterRequest {
    * @param maxReplicaLag as in {@link RolloutPace}
    * @param shards the shards to change, or none for all
    * @param mayQueue false if the sender has made a check that waiting would outdate.
+   * @param name if not null, a repetition with the same statements has no effect
    */
-  record StartRollout(
+ record StartRollout(
       long requestId,
       String script,
       Duration duration,
@@ -87,9 +88,7 @@ public sealed interface RouterRequest {
       boolean keepOldNames,
       @Nullable Duration maxReplicaLag,
       List<Integer> shards,
-      boolean mayQueue)
-      implements RouterRequest {
-    private static final SecureRandom REQUEST_IDS = new SecureRandom();
+      boolean mayQueue, @Nullable String name) implements RouterRequest { private static final SecureRandom REQUEST_IDS = new SecureRandom();
 
     public StartRollout(
         String script,
@@ -119,8 +118,7 @@ public sealed interface RouterRequest {
           dryRun,
           keepOldNames,
           maxReplicaLag,
-          shards,
-          /* mayQueue= */ true);
+          shards, /* mayQueue= */ true, null);
     }
 
     public StartRollout withQueueing(boolean isAllowed) {
@@ -133,9 +131,10 @@ public sealed interface RouterRequest {
           dryRun,
           keepOldNames,
           maxReplicaLag,
-          shards,
-          isAllowed);
-    }
+          shards, isAllowed, name); }
+
+public StartRollout withName(@Nullable String newName) {
+return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, maxReplicaLag, shards, mayQueue, newName); }
 
     private void encode(ByteWriter writer) {
       writer.writeLong(requestId);
@@ -146,8 +145,7 @@ public sealed interface RouterRequest {
       writer.writeBoolean(dryRun);
       writer.writeBoolean(keepOldNames);
       RolloutPace.encodeOptional(maxReplicaLag, writer);
-      writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard));
-      writer.writeBoolean(mayQueue);
+      writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard)); writer.writeBoolean(mayQueue); writer.writeNullableString(name);
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -160,8 +158,7 @@ public sealed interface RouterRequest {
           reader.readBoolean(),
           reader.readBoolean(),
           RolloutPace.decodeOptional(reader),
-          reader.readList(ByteReader::readVarInt),
-          reader.readBoolean());
+          reader.readList(ByteReader::readVarInt), reader.readBoolean(), reader.readNullableString());
     }
   }
 

@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "rollout",
-    description = "Changes the schema shard by shard.",
+    description = "Changes the schema shard by shard.", subcommands = RolloutWaitCommand.class,
     footer =
         "%nExample:%n  schemalog rollout start --sql 'ALTER TABLE invoice ADD note TEXT' --duration 20m")
 public final class RolloutCommand {
@@ -105,6 +105,7 @@ public final class RolloutCommand {
           @Nullable String sql,
       @Option(names = "--file", paramLabel = "F", description = "A migration file.")
           @Nullable Path file,
+@Option(names = "--name", paramLabel = "NAME", description = "Names the migration, so that repeating the command has no effect.") @Nullable String name,
       @Option(names = "--duration", paramLabel = "DURATION", description = DURATION_HELP)
           @Nullable Duration duration,
       @Option(
@@ -155,7 +156,7 @@ public final class RolloutCommand {
                       keepOldNames,
                       maxReplicaLag,
                       shards)
-                  .withQueueing(evidence.unusedFor == null));
+                  .withQueueing(evidence.unusedFor == null).withName(name));
     }
   }
 

@@ -29,7 +29,7 @@ public final class RolloutOutput {
             rollout.shards().size());
   }
 
-  private static String formatReport(RolloutReport report) {
+  static String formatReport(RolloutReport report) {
     return formatState(report.rollout(), report.state())
         + (report.detail().isEmpty() ? "" : "; " + report.detail());
   }

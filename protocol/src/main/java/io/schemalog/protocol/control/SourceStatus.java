@@ -42,22 +42,22 @@ public record SourceStatus(
    * One MySQL server.
    *
    * @param role {@code primary}, {@code replica}, {@code detached} or {@code down}
+   * @param executedGtids empty if it is down
    * @param missingCount the primary's transactions that it has not executed
    * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
    */
   public record Server(
-      String address, String role, long missingCount, long lagSeconds, @Nullable String problem) {
+      String address, String role, String executedGtids, long missingCount, long lagSeconds, @Nullable String problem) {
     private void encode(ByteWriter writer) {
       writer.writeString(address);
-      writer.writeString(role);
+      writer.writeString(role); writer.writeString(executedGtids);
       writer.writeVarLong(missingCount);
       writer.writeLong(lagSeconds);
       writer.writeNullableString(problem);
     }
 
     private static Server decode(ByteReader reader) {
-      return new Server(
-          reader.readString(),
+      return new Server( reader.readString(), reader.readString(),
           reader.readString(),
           reader.readVarLong(),
           reader.readLong(),
