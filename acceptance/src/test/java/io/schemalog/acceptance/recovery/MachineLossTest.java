@@ -83,11 +83,12 @@ final class MachineLossTest {
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       NodeName replacement =
           NodeName.server(shard, Math.floorMod(2 - shard, NodeName.MEMBER_COUNT));
-      machines.runCommand(SPARE, "replica promote " + replacement).requireSuccess();
+      machines.runCommand(FIRST, "replica promote " + replacement).requireSuccess();
     }
 
-    writeAndCheckRows();
-    assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
+    assertThat(machines.runCommand(SECOND, "status").requireSuccess().output()).doesNotContain("down");
+machines.runCommand(SECOND, "schema diff").requireSuccess();
+writeAndCheckRows(); assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
         .isEqualTo("north");
   }
 

@@ -12,7 +12,10 @@ import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
-import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeConfig;
+import java.util.HashMap;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -40,20 +43,26 @@ public final class ControlClient {
   private static final Duration DIRECT_CHANGE_TIMEOUT = DEFAULT_TIMEOUT.minusSeconds(1);
 
   private final RpcClient<ControlRequest, ControlResponse> rpc;
-  private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
+  private final ClusterDirectory directory;
+private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
 
-  public ControlClient(EventLoop loop) {
+  public ControlClient(NettyEventLoop loop) { directory = loop.getDirectory();
     rpc = new RpcClient<>(loop, ControlRequest.PROTOCOL);
   }
 
   /**
-   * Sends {@code request} to one server, once.
+   * Sends {@code request} to one server, once, and to its replacement if that has another address.
    *
    * @throws SqlException if the server refuses it
    * @throws UncheckedIOException if the server does not answer
    */
   public ControlResponse call(NodeName server, ControlRequest request) {
-    return call(server, request, DEFAULT_TIMEOUT, Futures::await);
+    NodeConfig dialed = directory.locateNode(server);
+try { return call(server, request, DEFAULT_TIMEOUT, Futures::await); } catch (UncheckedIOException e) {
+// The handshakes with its peers tell whether it has been replaced.
+var _ = getStatuses(NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)).toList());
+if (directory.locateNode(server).address().equals(dialed.address())) { throw e; }
+return call(server, request, DEFAULT_TIMEOUT, Futures::await); }
   }
 
   /** Like {@link #call}, but finds the shard's primary and follows it through failovers. */
@@ -135,9 +144,13 @@ public final class ControlClient {
 
   private <R extends ControlResponse> Map<NodeName, R> callAll(
       Collection<NodeName> servers, ControlRequest request, Class<R> responseType) {
-    Map<NodeName, R> responses = new TreeMap<>();
-    rpc.callAll(servers, request, STATUS_TIMEOUT)
-        .forEach((server, response) -> {
+    Map<NodeName, NodeConfig> dialed = new HashMap<>();
+servers.forEach(server -> dialed.put(server, directory.locateNode(server)));
+Map<NodeName, ControlResponse> answers = new HashMap<>(rpc.callAll(servers, request, STATUS_TIMEOUT));
+// Those handshakes may have reported replacements.
+List<NodeName> moved = servers.stream().filter(server -> !directory.locateNode(server).equals(dialed.get(server))).toList();
+answers.putAll(rpc.callAll(moved, request, STATUS_TIMEOUT));
+Map<NodeName, R> responses = new TreeMap<>(); answers.forEach((server, response) -> {
           if (responseType.isInstance(response)) {
             responses.put(server, responseType.cast(response));
           }
