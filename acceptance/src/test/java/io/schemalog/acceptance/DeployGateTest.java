@@ -10,7 +10,7 @@ final class DeployGateTest {
     try (TestCluster cluster = TestCluster.start(2, 1, "servers_per_process=2")) {
       cluster.execute("orders", "CREATE TABLE invoice (id INT PRIMARY KEY)");
       String[] start = {"rollout", "start", "--name=042", "--duration=0s", "--pause-after=1", "--wait", "--sql=ALTER TABLE invoice ADD note TEXT"};
-      String id = cluster.runCommand(start).requireSuccess().output().strip();
+      String id = cluster.runCommand(start).requireSuccess().strip();
       assertThat(waitBriefly(cluster)).contains("paused");
 
       String replica = cluster.findReplicas(1).getFirst().toString();
@@ -19,7 +19,7 @@ final class DeployGateTest {
       assertThat(waitBriefly(cluster)).contains("have yet to apply it", replica);
 
       cluster.runCommand("replica", "delay", replica, "0s").requireSuccess();
-      assertThat(cluster.runCommand(start).requireSuccess().output().strip()).isEqualTo(id);
+      assertThat(cluster.runCommand(start).requireSuccess().strip()).isEqualTo(id);
       cluster.runCommand("rollout", "wait", "042").requireSuccess();
 
       cluster.runCommand("rollout", "revert", id, "--wait", "--allow-breaking").requireSuccess();

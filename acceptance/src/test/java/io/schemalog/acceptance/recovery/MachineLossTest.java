@@ -86,7 +86,7 @@ final class MachineLossTest {
       machines.runCommand(FIRST, "replica promote " + replacement).requireSuccess();
     }
 
-    assertThat(machines.runCommand(SECOND, "status").requireSuccess().output()).doesNotContain("down");
+    assertThat(machines.runCommand(SECOND, "status").requireSuccess()).doesNotContain("down");
 machines.runCommand(SECOND, "schema diff").requireSuccess();
 writeAndCheckRows(); assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
         .isEqualTo("north");
