@@ -100,8 +100,7 @@ final class Consensus implements RaftHost, Peers {
           raft.leaderCommitIndex() - config.settings().maxReplayEntryCount());
     }
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
-      fileOperations.submit(memberFile::deleteCreationFlag);
-    }
+      fileOperations.submit(memberFile::deleteCreationFlag); } else if (!raft.isRecovering() && memberFile.hasNonVoterFlag()) { fileOperations.submit(memberFile::deleteNonVoterFlag); }
   }
 
   Role computeRole(Role currentRole, long appliedIndex, long appliedTerm) {
@@ -214,7 +213,9 @@ final class Consensus implements RaftHost, Peers {
             .anyMatch(member -> memberFile.generations().get(member) == 0);
   }
 
-  void setRebuild(ReplicatedLog.Rebuild newRebuild) {
+  @Override public boolean isNonVoter() { return memberFile.hasNonVoterFlag(); }
+
+void setRebuild(ReplicatedLog.Rebuild newRebuild) {
     rebuild = newRebuild;
   }
 

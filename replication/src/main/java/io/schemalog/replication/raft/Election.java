@@ -115,7 +115,7 @@ final class Election {
           (long) context.settings.electionTimeoutMillis()
               << Math.min(context.getBackoffExponent(), MAX_RETRY_EXPONENT));
     }
-    if (context.log.lastIndex() > 0 || context.host.mayCreateLog()) {
+    if (!context.mustAbstain() && (context.log.lastIndex() > 0 || context.host.mayCreateLog())) {
       requestVotes(Phase.PRE_VOTE);
     }
   }
@@ -129,7 +129,7 @@ final class Election {
 
   void answerVoteRequest(int candidate, long incarnation, VoteRequest request) {
     int comparison = compareWithOwnLog(request);
-    boolean eligible = comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
+    boolean eligible = !context.mustAbstain() && comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
     boolean granted =
         request.preVote()
             ? decidePreVote(candidate, request, eligible, comparison)

@@ -55,7 +55,13 @@ final class RaftContext {
     applyLag = new ApplyLag(settings.electionTimeoutMillis());
   }
 
-  boolean hasCommittedInTerm() {
+  /**
+ * Returns whether this member must neither vote nor answer a probe. A peer with an old disk could
+ * otherwise recover without the entries that only the replaced member has.
+ */
+boolean mustAbstain() { return recovering && host.isNonVoter(); }
+
+boolean hasCommittedInTerm() {
     return log.getTerm(commitIndex) == term;
   }
 

@@ -228,7 +228,7 @@ public final class RaftNode {
       }
       case Probe(long token) -> {
         boolean acceptsToken = issuedTokens.redeemToken(sender, incarnation, token);
-        context.host.send(sender, new ProbeReply(incarnation, context.term, acceptsToken));
+        if (!context.mustAbstain()) { context.host.send(sender, new ProbeReply(incarnation, context.term, acceptsToken)); }
         suspectIfLeader(sender);
       }
       case ProbeReply reply -> onProbeReply(sender, reply);

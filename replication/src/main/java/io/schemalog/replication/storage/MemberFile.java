@@ -16,7 +16,10 @@ public final class MemberFile {
   /** An empty file that permits starting an empty log. It exists until the first commit. */
   public static final String CREATION_FLAG_NAME = "new-log";
 
-  static final String FILE_NAME = "member";
+  /** An empty file of an automatic replacement. It exists until that member has recovered. */
+public static final String NON_VOTER_FLAG_NAME = "non-voter";
+
+static final String FILE_NAME = "member";
 
   private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
   private static final String TEMPORARY_NAME = "member.tmp";
@@ -29,6 +32,7 @@ public final class MemberFile {
   private volatile long term;
   private volatile Generations generations;
   private volatile boolean creationFlag;
+private volatile boolean nonVoterFlag;
 
   /**
    * Reads or creates the file.
@@ -41,8 +45,8 @@ public final class MemberFile {
     this.member = member;
     generations = configuredGenerations;
     creationFlag = disk.listFiles().contains(CREATION_FLAG_NAME);
-    byte[] content = disk.readFile(FILE_NAME);
-    ByteReader reader = Checksums.unseal(content);
+    nonVoterFlag = disk.listFiles().contains(NON_VOTER_FLAG_NAME);
+byte[] content = disk.readFile(FILE_NAME); ByteReader reader = Checksums.unseal(content);
     if (reader != null) {
       decode(reader);
     } else if (content != null) {
@@ -84,7 +88,11 @@ public final class MemberFile {
     save();
   }
 
-  public void deleteCreationFlag() {
+  public boolean hasNonVoterFlag() { return nonVoterFlag; }
+
+public void deleteNonVoterFlag() { disk.delete(NON_VOTER_FLAG_NAME); disk.syncDirectory(); nonVoterFlag = false; }
+
+public void deleteCreationFlag() {
     disk.delete(CREATION_FLAG_NAME);
     disk.syncDirectory();
     creationFlag = false;

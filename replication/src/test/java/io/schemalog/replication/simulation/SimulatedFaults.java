@@ -53,6 +53,8 @@ final class SimulatedFaults {
   private final int roleChangeFaultPercent;
   private boolean active = true;
   private boolean stopsCleanly;
+private @Nullable Consumer<SimulatedDisk> spareDiskSetUp;
+private int spareReplacementCount;
   private @Nullable Machine damaged;
   private Predicate<SimulatedDisk> damageGone = _ -> true;
 
@@ -74,7 +76,13 @@ final class SimulatedFaults {
     stopsCleanly = true;
   }
 
-  void start() {
+  /**
+ * Replaces one machine at a random fault, whether or not it runs or another disk is damaged. The
+ * shard may then wait for an operator, but must lose nothing.
+ */
+void enableAutomaticReplacement(Consumer<SimulatedDisk> diskSetUp) { spareDiskSetUp = diskSetUp; }
+
+void start() {
     machines.forEach(this::startProcess);
     scheduleNextFault();
   }
@@ -173,7 +181,11 @@ final class SimulatedFaults {
     int index = machine.memberIndex;
     int peer = (index + 1 + random.nextInt(2)) % MEMBER_COUNT;
     simulation.trace(fault + " on member " + index + ", peer " + peer);
-    if (stopsCleanly && random.nextBoolean()) {
+    if (spareDiskSetUp != null && spareReplacementCount == 0 && simulation.committedIndex() > 0 && random.nextInt(5) == 0) {
+spareReplacementCount++;
+simulation.count("automatic replacement");
+replaceMachine(machines.get(random.nextInt(MEMBER_COUNT)), spareDiskSetUp); }
+if (stopsCleanly && random.nextBoolean()) {
       stopCleanly(machines.get(random.nextInt(MEMBER_COUNT)));
     }
     switch (fault) {
@@ -245,7 +257,7 @@ final class SimulatedFaults {
     damaged = machine;
     damageGone = _ -> true;
     if (fault == Fault.REPLACE) {
-      replaceMachine(machine);
+      replaceMachine(machine, _ -> {});
       return;
     }
     crash(machine, true);
@@ -273,7 +285,7 @@ final class SimulatedFaults {
   }
 
   /** The replaced process keeps running, as it would if the operator was wrong about it. */
-  private void replaceMachine(Machine machine) {
+  private void replaceMachine(Machine machine, Consumer<SimulatedDisk> diskSetUp) {
     machine.generations = incrementGeneration(machine.generations, machine.memberIndex);
     SimulatedProcess former = machine.process;
     if (former != null) {
@@ -282,7 +294,8 @@ final class SimulatedFaults {
     }
     machine.process = null;
     machine.disk = new SimulatedDisk();
-    machine.backup = null;
+    diskSetUp.accept(machine.disk);
+machine.backup = null;
     startProcess(machine);
   }
 
