@@ -9,7 +9,15 @@ final class DeployGateTest {
   void waitSucceedsOnlyWhenEveryReplicaHasTheChange() throws Exception {
     try (TestCluster cluster = TestCluster.start(2, 1, "servers_per_process=2")) {
       cluster.execute("orders", "CREATE TABLE invoice (id INT PRIMARY KEY)");
-      String[] start = {"rollout", "start", "--name=042", "--duration=0s", "--pause-after=1", "--wait", "--sql=ALTER TABLE invoice ADD note TEXT"};
+      String[] start = {
+        "rollout",
+        "start",
+        "--name=042",
+        "--duration=0s",
+        "--pause-after=1",
+        "--wait",
+        "--sql=ALTER TABLE invoice ADD note TEXT"
+      };
       String id = cluster.runCommand(start).requireSuccess().strip();
       assertThat(waitBriefly(cluster)).contains("paused");
 

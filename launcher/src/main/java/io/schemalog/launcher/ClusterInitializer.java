@@ -66,12 +66,17 @@ public final class ClusterInitializer {
   }
 
   /** Without its marker, a server waits to recover from peers that have no log either. */
-  public static void writeCreationMarker(Path directory, NodeName server) { writeMarker(ClusterDirectory.getCreationMarker(directory, server)); }
+  public static void writeCreationMarker(Path directory, NodeName server) {
+    writeMarker(ClusterDirectory.getCreationMarker(directory, server));
+  }
 
-/** Keeps an empty server from voting until it has recovered. */
-public static void writeNonVoterMarker(ClusterDirectory directory, NodeName server) { writeMarker(directory.getNonVoterMarker(server)); }
+  /** Keeps an empty server from voting until it has recovered. */
+  public static void writeNonVoterMarker(ClusterDirectory directory, NodeName server) {
+    writeMarker(directory.getNonVoterMarker(server));
+  }
 
-private static void writeMarker(Path marker) { try {
+  private static void writeMarker(Path marker) {
+    try {
       PrivateFiles.write(marker, "");
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write " + marker + ": " + e, e);

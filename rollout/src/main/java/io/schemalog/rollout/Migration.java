@@ -31,9 +31,12 @@ record Migration(String name, String digest) {
   static Migration create(String name, List<String> statements, List<Integer> shards) {
     if (!name.matches("[\\w.-]{1,128}") || isRolloutId(name)) {
       throw new RolloutException(
-          "--name must be 1 to 128 letters, digits, dots, underscores or hyphens, and not a rollout id such as r42: '" + name + "'");
+          "--name must be 1 to 128 letters, digits, dots, underscores or hyphens, and not a rollout id such as r42: '"
+              + name
+              + "'");
     }
-    String content = shards.stream().sorted().toList() + String.join("\0", statements).replace("\r\n", "\n");
+    String content =
+        shards.stream().sorted().toList() + String.join("\0", statements).replace("\r\n", "\n");
     return new Migration(name, UUID.nameUUIDFromBytes(content.getBytes(UTF_8)).toString());
   }
 

@@ -78,15 +78,24 @@ final class RolloutCommands {
                     script.statements().size() > 1 ? statement.line() : 0, statement.sql()))
             .toList();
     checkShards(request);
-String name = request.name();
-Migration migration = name == null ? null : Migration.create(name, ddl.stream().map(ScriptStatement::sql).toList(), request.shards());
-String earlierId = migration == null ? null : store.findEarlierRollout(migration).orElse(null);
-if (earlierId != null) {
-List<Rollout> earlier = store.find(earlierId).map(RolloutStore.Stored::rollout).stream().toList();
-String state = earlier.isEmpty() ? "done" : earlier.getFirst().status().getLabel();
-return new RouterResponse.Rollouts(request.dryRun() ? List.of() : earlier, List.of("%s is rollout %s, which is %s; nothing was started".formatted(name, earlierId, state)));
-}
-RolloutPlan plan =
+    String name = request.name();
+    Migration migration =
+        name == null
+            ? null
+            : Migration.create(
+                name, ddl.stream().map(ScriptStatement::sql).toList(), request.shards());
+    String earlierId = migration == null ? null : store.findEarlierRollout(migration).orElse(null);
+    if (earlierId != null) {
+      List<Rollout> earlier =
+          store.find(earlierId).map(RolloutStore.Stored::rollout).stream().toList();
+      String state = earlier.isEmpty() ? "done" : earlier.getFirst().status().getLabel();
+      return new RouterResponse.Rollouts(
+          request.dryRun() ? List.of() : earlier,
+          List.of(
+              "%s is rollout %s, which is %s; nothing was started"
+                  .formatted(name, earlierId, state)));
+    }
+    RolloutPlan plan =
         RolloutPlan.create(
             RolloutSpec.Origin.COMMAND,
             statements,
@@ -117,7 +126,8 @@ RolloutPlan plan =
         controller.submit(
             plan.withUsageRequirement(usageRequirement),
             (ddl.size() > 1 ? ddl.size() + " statements: " : "") + ddl.getFirst().sql(),
-            request.requestId(), migration,
+            request.requestId(),
+            migration,
             request.mayQueue());
     notes.addAll(submitted.notes());
     return new RouterResponse.Rollouts(submitted.rollouts(), notes);
@@ -285,7 +295,11 @@ RolloutPlan plan =
     RolloutPlan completion = RolloutPlan.createCompletion(removal, context);
     if (!dryRun) {
       return controller.submit(
-          completion.withUsageRequirement(usageRequirement), "completion of " + id, null, null, mayQueue);
+          completion.withUsageRequirement(usageRequirement),
+          "completion of " + id,
+          null,
+          null,
+          mayQueue);
     }
     RolloutCheck check = RolloutCheck.runDry(context, completion);
     controller.checkQueue(completion, mayQueue);
@@ -327,7 +341,10 @@ RolloutPlan plan =
                   plan.createRevert(
                           stopped, check.listChangedShards(), duration, allowBreaking, context)
                       .withUsageRequirement(usageRequirement),
-                  "revert of " + id + ": " + stopped.summary(), null, null, /* mayQueue= */ true)
+                  "revert of " + id + ": " + stopped.summary(),
+                  null,
+                  null,
+                  /* mayQueue= */ true)
               .rollouts();
     } else {
       store.cancelForRevert(id, stopped.epoch());

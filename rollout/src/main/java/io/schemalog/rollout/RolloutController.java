@@ -89,7 +89,13 @@ final class RolloutController {
    * @throws SqlException if it is rejected, which leaves nothing behind
    */
   RouterResponse.Rollouts submit(
-      RolloutPlan plan, String description, @Nullable Long requestId, @Nullable Migration migration, boolean mayQueue) { RolloutStore.Creation creation = createRollout(plan, description, requestId, migration, mayQueue);
+      RolloutPlan plan,
+      String description,
+      @Nullable Long requestId,
+      @Nullable Migration migration,
+      boolean mayQueue) {
+    RolloutStore.Creation creation =
+        createRollout(plan, description, requestId, migration, mayQueue);
     if (!creation.isRepeated()) {
       return admit(startDriver(creation.stored(), plan));
     }
@@ -171,7 +177,11 @@ final class RolloutController {
   }
 
   private RolloutStore.Creation createRollout(
-      RolloutPlan plan, String description, @Nullable Long requestId, @Nullable Migration migration, boolean mayQueue) {
+      RolloutPlan plan,
+      String description,
+      @Nullable Long requestId,
+      @Nullable Migration migration,
+      boolean mayQueue) {
     List<ShardProgress> shards =
         plan.scriptsByShard().keySet().stream()
             .map(shard -> new ShardProgress(shard, ShardProgress.State.QUEUED, 0, null, null))
@@ -188,7 +198,10 @@ final class RolloutController {
                     1,
                     shards,
                     null),
-            plan, requestId, migration, () -> {
+            plan,
+            requestId,
+            migration,
+            () -> {
               checkQueue(plan, mayQueue);
               scriptBudget.requireCapacity(plan.spec());
             });

@@ -22,7 +22,7 @@ public record RolloutReport(
     List<NextStep> nextSteps,
     boolean keepsOldNames) {
   static final String REVERTED = "reverted";
-static final String REVERTING = "reverting";
+  static final String REVERTING = "reverting";
 
   /** A command, as the {@code arguments} of {@code schemalog}. */
   public record NextStep(String purpose, List<String> arguments) {
@@ -41,9 +41,11 @@ static final String REVERTING = "reverting";
   }
 
   /** Returns whether a revert has undone it or is doing so. */
-public boolean isReverted() { return state.equals(REVERTED) || state.equals(REVERTING); }
+  public boolean isReverted() {
+    return state.equals(REVERTED) || state.equals(REVERTING);
+  }
 
-/** Returns the label of the shard's state, or else held, skipped, partial or reverted. */
+  /** Returns the label of the shard's state, or else held, skipped, partial or reverted. */
   public String getShardState(ShardProgress progress) {
     if (progress.isHeld()) {
       return "held";

@@ -1,16 +1,16 @@
 package io.schemalog.rollout;
 
-import io.schemalog.protocol.admin.RolloutException;
-import io.schemalog.protocol.cluster.Durations;
-import java.util.Collections;
-import java.time.Duration;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.admin.UsageRequirement;
+import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.rollout.RolloutReport.NextStep;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,24 +38,36 @@ public final class RolloutReporter {
   }
 
   /**
- * Returns the report of the rollout with the id or name {@code reference}, or nothing for a name
- * whose rollout is done and no longer retained.
- *
- * @throws RolloutException if there is no such rollout
- */
-public static Optional<RolloutReport> findReport(ControlClient control, String reference) {
-RolloutStore store = new RolloutStore(control::callPrimary, new VirtualThreadScheduler());
-boolean isId = Migration.isRolloutId(reference);
-String id = isId ? reference : store.findMigration(reference).orElseThrow(() -> RolloutException.createUnknown(reference)).rolloutId();
-Optional<RolloutReport> report = listReports(control).stream().filter(each -> each.rollout().id().equals(id)).findFirst();
-// A name is deleted together with a rollout that was rejected meanwhile.
-if (report.isEmpty() && (isId || store.findMigration(reference).filter(named -> named.rolloutId().equals(id)).isEmpty())) {
-throw RolloutException.createUnknown(reference);
-}
-return report;
-}
+   * Returns the report of the rollout with the id or name {@code reference}, or nothing for a name
+   * whose rollout is done and no longer retained.
+   *
+   * @throws RolloutException if there is no such rollout
+   */
+  public static Optional<RolloutReport> findReport(ControlClient control, String reference) {
+    RolloutStore store = new RolloutStore(control::callPrimary, new VirtualThreadScheduler());
+    boolean isId = Migration.isRolloutId(reference);
+    String id =
+        isId
+            ? reference
+            : store
+                .findMigration(reference)
+                .orElseThrow(() -> RolloutException.createUnknown(reference))
+                .rolloutId();
+    Optional<RolloutReport> report =
+        listReports(control).stream().filter(each -> each.rollout().id().equals(id)).findFirst();
+    // A name is deleted together with a rollout that was rejected meanwhile.
+    if (report.isEmpty()
+        && (isId
+            || store
+                .findMigration(reference)
+                .filter(named -> named.rolloutId().equals(id))
+                .isEmpty())) {
+      throw RolloutException.createUnknown(reference);
+    }
+    return report;
+  }
 
-/** Returns the {@code --require-unused-for} of rollout {@code id}, if that is unfinished. */
+  /** Returns the {@code --require-unused-for} of rollout {@code id}, if that is unfinished. */
   public static Optional<UsageRequirement> findUsageRequirement(ControlClient control, String id) {
     return new RolloutStore(control::callPrimary, new VirtualThreadScheduler())
         .findUsageRequirement(id);
@@ -153,12 +165,17 @@ return report;
   }
 
   /** Returns 5 minutes, or twice the rollout's limit if that is more. */
-private String suggestLagLimit(String id) {
-Duration doubled = store.findSpec(id).map(spec -> store.getPace(id, spec).maxReplicaLag()).orElse(Duration.ZERO).multipliedBy(2);
-return Durations.format(Collections.max(List.of(doubled, Duration.ofMinutes(5))));
-}
+  private String suggestLagLimit(String id) {
+    Duration doubled =
+        store
+            .findSpec(id)
+            .map(spec -> store.getPace(id, spec).maxReplicaLag())
+            .orElse(Duration.ZERO)
+            .multipliedBy(2);
+    return Durations.format(Collections.max(List.of(doubled, Duration.ofMinutes(5))));
+  }
 
-private static void describeOldNames(
+  private static void describeOldNames(
       Rollout rollout, List<String> details, List<NextStep> steps) {
     String id = rollout.id();
     details.add("keeps old column names until it is completed");

@@ -97,7 +97,9 @@ final class RolloutStore {
   Creation create(
       Function<String, Rollout> factory,
       RolloutPlan plan,
-      @Nullable Long requestId, @Nullable Migration migration, Runnable precondition) {
+      @Nullable Long requestId,
+      @Nullable Migration migration,
+      Runnable precondition) {
     RolloutSpec spec = plan.spec();
     byte[] specValue = SpecFormat.encodeSpec(plan.spec());
     List<String> queueTables =
@@ -140,11 +142,13 @@ final class RolloutStore {
                   encode(writer -> writer.writeList(retained, CompletedRequest::encode))));
         }
         if (migration != null) {
-Stored started = findEarlierRollout(migration).flatMap(this::find).orElse(null);
-if (started != null) { return new Creation(started, true); }
-updates.add(migration.createUpdate(id));
-}
-precondition.run();
+          Stored started = findEarlierRollout(migration).flatMap(this::find).orElse(null);
+          if (started != null) {
+            return new Creation(started, true);
+          }
+          updates.add(migration.createUpdate(id));
+        }
+        precondition.run();
         byte[] counter = encode(writer -> writer.writeVarLong(number));
         ControlResponse response = write(COUNTER_KEY, knownCounter.version(), counter, updates);
         if (response instanceof ControlResponse.RecordWritten written) {
@@ -162,34 +166,39 @@ precondition.run();
   }
 
   /** Returns the latest rollout with the {@code name}, which may no longer be retained. */
-Optional<Migration.Stored> findMigration(String name) {
-return findRecord(Migration.getKey(name)).map(Migration.Stored::decode);
-}
+  Optional<Migration.Stored> findMigration(String name) {
+    return findRecord(Migration.getKey(name)).map(Migration.Stored::decode);
+  }
 
-/**
- * Returns the id of the rollout that already applies {@code migration}.
- *
- * @throws RolloutException if its name is in use for other statements or shards
- */
-Optional<String> findEarlierRollout(Migration migration) {
-return findMigration(migration.name())
-.filter(earlier -> !isAbandoned(earlier.rolloutId()))
-.map(earlier -> {
-if (!earlier.digest().equals(migration.digest())) {
-throw new RolloutException("rollout %s has the name %s, but other statements or shards; choose another name".formatted(earlier.rolloutId(), migration.name()));
-}
-return earlier.rolloutId();
-});
-}
+  /**
+   * Returns the id of the rollout that already applies {@code migration}.
+   *
+   * @throws RolloutException if its name is in use for other statements or shards
+   */
+  Optional<String> findEarlierRollout(Migration migration) {
+    return findMigration(migration.name())
+        .filter(earlier -> !isAbandoned(earlier.rolloutId()))
+        .map(earlier -> {
+          if (!earlier.digest().equals(migration.digest())) {
+            throw new RolloutException(
+                "rollout %s has the name %s, but other statements or shards; choose another name"
+                    .formatted(earlier.rolloutId(), migration.name()));
+          }
+          return earlier.rolloutId();
+        });
+  }
 
-/** Returns whether retained rollout {@code id} was rejected, cancelled or wholly reverted. */
-private boolean isAbandoned(String id) {
-RolloutStatus status = find(id).map(stored -> stored.rollout().status()).orElse(null);
-return status == RolloutStatus.REJECTED || status == RolloutStatus.CANCELLED
-|| findRevert(id).filter(revert -> revert.status() == RolloutStatus.DONE && !isAbandoned(revert.id())).isPresent();
-}
+  /** Returns whether retained rollout {@code id} was rejected, cancelled or wholly reverted. */
+  private boolean isAbandoned(String id) {
+    RolloutStatus status = find(id).map(stored -> stored.rollout().status()).orElse(null);
+    return status == RolloutStatus.REJECTED
+        || status == RolloutStatus.CANCELLED
+        || findRevert(id)
+            .filter(revert -> revert.status() == RolloutStatus.DONE && !isAbandoned(revert.id()))
+            .isPresent();
+  }
 
-/** Returns the latest requests that created a rollout, newest first. */
+  /** Returns the latest requests that created a rollout, newest first. */
   private List<CompletedRequest> listCompletedRequests() {
     return findRecord(REQUESTS_KEY)
         .map(record -> decode(record, reader -> reader.readList(CompletedRequest::decode)))
@@ -413,14 +422,21 @@ return status == RolloutStatus.REJECTED || status == RolloutStatus.CANCELLED
 
   /** A conflict means that another router deletes the same rollouts. */
   private void deleteAll(List<SystemRecord> states) {
-    if (states.isEmpty()) { return; }
-List<String> ids = states.stream().map(RecordKind.STATE::parseId).toList();
-List<RecordUpdate> deletions = new ArrayList<>();
-for (String id : ids) { for (RecordKind kind : RecordKind.values()) { deletions.add(kind.createUpdate(id, null)); } }
-readRecords(Migration.KEY_PREFIX).stream().map(Migration.Stored::decode)
-.filter(named -> ids.contains(named.rolloutId()) && isAbandoned(named.rolloutId()))
-.forEach(named -> deletions.add(new RecordUpdate(named.key(), null)));
-write(states.getFirst().key(), states.getFirst().version(), null, deletions);
+    if (states.isEmpty()) {
+      return;
+    }
+    List<String> ids = states.stream().map(RecordKind.STATE::parseId).toList();
+    List<RecordUpdate> deletions = new ArrayList<>();
+    for (String id : ids) {
+      for (RecordKind kind : RecordKind.values()) {
+        deletions.add(kind.createUpdate(id, null));
+      }
+    }
+    readRecords(Migration.KEY_PREFIX).stream()
+        .map(Migration.Stored::decode)
+        .filter(named -> ids.contains(named.rolloutId()) && isAbandoned(named.rolloutId()))
+        .forEach(named -> deletions.add(new RecordUpdate(named.key(), null)));
+    write(states.getFirst().key(), states.getFirst().version(), null, deletions);
   }
 
   private ControlResponse write(

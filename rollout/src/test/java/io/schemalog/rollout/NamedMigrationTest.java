@@ -18,12 +18,18 @@ final class NamedMigrationTest {
   @Test
   void concurrentAndLaterRepetitionsStartOneRollout() {
     cluster.run(() -> {
-      List<SimulatedCluster.Router> routers = List.of(cluster.startRouter(), cluster.startRouter(), cluster.startRouter());
-      cluster.client.forEachConcurrently(routers, routers.size(), router -> assertThat(startAndWait(router, SCRIPT)).isEqualTo("r1"));
+      List<SimulatedCluster.Router> routers =
+          List.of(cluster.startRouter(), cluster.startRouter(), cluster.startRouter());
+      cluster.client.forEachConcurrently(
+          routers,
+          routers.size(),
+          router -> assertThat(startAndWait(router, SCRIPT)).isEqualTo("r1"));
 
-      assertThat(startAndWait(routers.getFirst(), "-- edited\r\n" + SCRIPT.replace("\n", "\r\n"))).isEqualTo("r1");
+      assertThat(startAndWait(routers.getFirst(), "-- edited\r\n" + SCRIPT.replace("\n", "\r\n")))
+          .isEqualTo("r1");
       assertThat(cluster.listRollouts()).hasSize(1);
-      assertThatThrownBy(() -> start(routers.getFirst(), "ALTER TABLE blue ADD d INT")).hasMessageContaining("other statements");
+      assertThatThrownBy(() -> start(routers.getFirst(), "ALTER TABLE blue ADD d INT"))
+          .hasMessageContaining("other statements");
     });
   }
 
@@ -31,9 +37,11 @@ final class NamedMigrationTest {
   void nameOutlivesItsRolloutOnlyIfTheChangeIsInEffect() {
     cluster.run(() -> {
       SimulatedCluster.Router router = cluster.startRouter();
-      assertThatThrownBy(() -> start(router, "ALTER TABLE absent ADD c INT")).hasMessageContaining("absent");
+      assertThatThrownBy(() -> start(router, "ALTER TABLE absent ADD c INT"))
+          .hasMessageContaining("absent");
       String reverted = startAndWait(router, SCRIPT);
-      cluster.waitUntilStopped(router.commands().revert(reverted, Duration.ZERO, true, 0).rollouts().getFirst().id());
+      cluster.waitUntilStopped(
+          router.commands().revert(reverted, Duration.ZERO, true, 0).rollouts().getFirst().id());
       router.store().delete(reverted);
 
       String repeated = startAndWait(router, SCRIPT);
@@ -53,6 +61,10 @@ final class NamedMigrationTest {
   }
 
   private static RouterResponse.Rollouts start(SimulatedCluster.Router router, String script) {
-    return router.commands().start(new RouterRequest.StartRollout(script, Duration.ZERO, 0, false, false, false).withName("042"));
+    return router
+        .commands()
+        .start(
+            new RouterRequest.StartRollout(script, Duration.ZERO, 0, false, false, false)
+                .withName("042"));
   }
 }

@@ -158,17 +158,23 @@ final class MysqlRolloutTest {
       assertThat(readDefinitions().get("slow")).contains("`m`");
       assertThat(showRollout(id)).contains("saved on 0 of 1");
 
-ReplicaSet.setDelay(shard.mysql.getReplicas().getFirst(), 0);
-FollowedShard.waitUntil(() -> shard.run("rollout", "wait", id, "--timeout=0s").errors().contains("1 replica(s) have yet to apply it"));
+      ReplicaSet.setDelay(shard.mysql.getReplicas().getFirst(), 0);
+      FollowedShard.waitUntil(() ->
+          shard
+              .run("rollout", "wait", id, "--timeout=0s")
+              .errors()
+              .contains("1 replica(s) have yet to apply it"));
     } finally {
       for (LocalMysql replica : shard.mysql.getReplicas()) {
         ReplicaSet.setDelay(replica, 0);
       }
     }
     shard.run("rollout", "wait", id).requireSuccess();
-assertThat(showRollout(id)).contains(id + " done"); }
+    assertThat(showRollout(id)).contains(id + " done");
+  }
 
-@Test void revertRestoresWhatOnlyMysqlHas() throws Exception {
+  @Test
+  void revertRestoresWhatOnlyMysqlHas() throws Exception {
     shard.waitUntilSaved();
     Map<String, String> original = readDefinitions();
     for (String script :

@@ -1,17 +1,19 @@
 package io.schemalog.acceptance.recovery;
 
-import io.schemalog.launcher.ClusterInitializer;
 import static io.schemalog.acceptance.TestCluster.queryRows;
+import static io.schemalog.acceptance.TestCluster.waitUntil;
 import static io.schemalog.acceptance.recovery.TestMachines.HOSTS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.cluster.Zones;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -87,8 +89,9 @@ final class MachineLossTest {
     }
 
     assertThat(machines.runCommand(SECOND, "status").requireSuccess()).doesNotContain("down");
-machines.runCommand(SECOND, "schema diff").requireSuccess();
-writeAndCheckRows(); assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
+    machines.runCommand(SECOND, "schema diff").requireSuccess();
+    writeAndCheckRows();
+    assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
         .isEqualTo("north");
   }
 
@@ -96,19 +99,30 @@ writeAndCheckRows(); assertThat(ClusterDirectory.open(machines.getPath(SPARE)).c
   void spareRebuildsADeadMachineWithoutAnOperator() throws Exception {
     machines.copyTemplate(SPARE);
     ClusterDirectory spare = ClusterDirectory.open(machines.getPath(SPARE));
-    ClusterInitializer.update(spare, spare.config().withZones(spare.config().zones().withHost("north", SPARE)));
-    Process watcher = machines.startCommand(SPARE, "cluster spare --after 10s --max-rebuilds 2 --host " + SPARE);
+    ClusterInitializer.update(
+        spare, spare.config().withZones(spare.config().zones().withHost("north", SPARE)));
+    Process watcher =
+        machines.startCommand(SPARE, "cluster spare --after 10s --max-rebuilds 2 --host " + SPARE);
     try {
       machines.getNodes(THIRD).killAll();
-      machines.runCommand(FIRST, "cluster wait --timeout 3m").requireSuccess();
+      waitUntil(
+          "the spare has rebuilt every server",
+          () ->
+              spare.reloadConfig().servers().stream()
+                      .filter(server ->
+                          server.address().host().equals(SPARE)
+                              && Files.notExists(spare.getNonVoterMarker(server.name())))
+                      .count()
+                  == SHARD_COUNT);
+      machines.runCommand(SPARE, "cluster wait").requireSuccess();
     } finally {
       watcher.destroyForcibly().waitFor();
     }
 
     machines.getNodes(SECOND).killAll();
     writeAndCheckRows();
-    assertThat(machines.getNodes(SPARE).findNodesOfProcess(NodeName.server(0, 2))).hasSize(SHARD_COUNT);
-    assertThat(spare.getNonVoterMarker(NodeName.server(0, 2))).doesNotExist();
+    assertThat(machines.getNodes(SPARE).findNodesOfProcess(NodeName.server(0, 2)))
+        .hasSize(SHARD_COUNT);
   }
 
   /** Enough keys to reach every shard. */

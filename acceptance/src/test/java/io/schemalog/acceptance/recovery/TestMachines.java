@@ -61,14 +61,19 @@ final class TestMachines implements AutoCloseable {
   }
 
   /** Runs {@code command}, whose arguments are separated by spaces, in the machine's directory. */
-  CommandResult runCommand(String machine, String command) { return CommandResult.run(createCommand(machine, command)); }
+  CommandResult runCommand(String machine, String command) {
+    return CommandResult.run(createCommand(machine, command));
+  }
 
-/** Like {@link #runCommand}, but in the background. The output goes to a file of the machine. */
-Process startCommand(String machine, String command) throws IOException {
-return new ProcessBuilder(createCommand(machine, command)).redirectErrorStream(true).redirectOutput(root.resolve(machine + ".output").toFile()).start();
-}
+  /** Like {@link #runCommand}, but in the background. The output goes to a file of the machine. */
+  Process startCommand(String machine, String command) throws IOException {
+    return new ProcessBuilder(createCommand(machine, command))
+        .redirectErrorStream(true)
+        .redirectOutput(root.resolve(machine + ".output").toFile())
+        .start();
+  }
 
-private List<String> createCommand(String machine, String command) {
+  private List<String> createCommand(String machine, String command) {
     List<String> words =
         new ArrayList<>(
             launchersByMachine.getOrDefault(machine, JavaCommand.createSchemalogCommand()));

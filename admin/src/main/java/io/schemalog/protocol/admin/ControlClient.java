@@ -3,7 +3,9 @@ package io.schemalog.protocol.admin;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -13,13 +15,11 @@ import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.NodeConfig;
-import java.util.HashMap;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,9 +44,10 @@ public final class ControlClient {
 
   private final RpcClient<ControlRequest, ControlResponse> rpc;
   private final ClusterDirectory directory;
-private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
 
-  public ControlClient(NettyEventLoop loop) { directory = loop.getDirectory();
+  public ControlClient(NettyEventLoop loop) {
+    directory = loop.getDirectory();
     rpc = new RpcClient<>(loop, ControlRequest.PROTOCOL);
   }
 
@@ -58,11 +59,20 @@ private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
    */
   public ControlResponse call(NodeName server, ControlRequest request) {
     NodeConfig dialed = directory.locateNode(server);
-try { return call(server, request, DEFAULT_TIMEOUT, Futures::await); } catch (UncheckedIOException e) {
-// The handshakes with its peers tell whether it has been replaced.
-var _ = getStatuses(NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)).toList());
-if (directory.locateNode(server).address().equals(dialed.address())) { throw e; }
-return call(server, request, DEFAULT_TIMEOUT, Futures::await); }
+    try {
+      return call(server, request, DEFAULT_TIMEOUT, Futures::await);
+    } catch (UncheckedIOException e) {
+      // The handshakes with its peers tell whether it has been replaced.
+      var _ =
+          getStatuses(
+              NodeName.serversOf(server.shard()).stream()
+                  .filter(peer -> !peer.equals(server))
+                  .toList());
+      if (directory.locateNode(server).address().equals(dialed.address())) {
+        throw e;
+      }
+      return call(server, request, DEFAULT_TIMEOUT, Futures::await);
+    }
   }
 
   /** Like {@link #call}, but finds the shard's primary and follows it through failovers. */
@@ -145,16 +155,21 @@ return call(server, request, DEFAULT_TIMEOUT, Futures::await); }
   private <R extends ControlResponse> Map<NodeName, R> callAll(
       Collection<NodeName> servers, ControlRequest request, Class<R> responseType) {
     Map<NodeName, NodeConfig> dialed = new HashMap<>();
-servers.forEach(server -> dialed.put(server, directory.locateNode(server)));
-Map<NodeName, ControlResponse> answers = new HashMap<>(rpc.callAll(servers, request, STATUS_TIMEOUT));
-// Those handshakes may have reported replacements.
-List<NodeName> moved = servers.stream().filter(server -> !directory.locateNode(server).equals(dialed.get(server))).toList();
-answers.putAll(rpc.callAll(moved, request, STATUS_TIMEOUT));
-Map<NodeName, R> responses = new TreeMap<>(); answers.forEach((server, response) -> {
-          if (responseType.isInstance(response)) {
-            responses.put(server, responseType.cast(response));
-          }
-        });
+    servers.forEach(server -> dialed.put(server, directory.locateNode(server)));
+    Map<NodeName, ControlResponse> answers =
+        new HashMap<>(rpc.callAll(servers, request, STATUS_TIMEOUT));
+    // Those handshakes may have reported replacements.
+    List<NodeName> moved =
+        servers.stream()
+            .filter(server -> !directory.locateNode(server).equals(dialed.get(server)))
+            .toList();
+    answers.putAll(rpc.callAll(moved, request, STATUS_TIMEOUT));
+    Map<NodeName, R> responses = new TreeMap<>();
+    answers.forEach((server, response) -> {
+      if (responseType.isInstance(response)) {
+        responses.put(server, responseType.cast(response));
+      }
+    });
     return responses;
   }
 

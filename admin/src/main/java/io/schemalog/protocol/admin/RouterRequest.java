@@ -78,7 +78,7 @@ public sealed interface RouterRequest {
    * @param mayQueue false if the sender has made a check that waiting would outdate.
    * @param name if not null, a repetition with the same statements has no effect
    */
- record StartRollout(
+  record StartRollout(
       long requestId,
       String script,
       Duration duration,
@@ -88,7 +88,10 @@ public sealed interface RouterRequest {
       boolean keepOldNames,
       @Nullable Duration maxReplicaLag,
       List<Integer> shards,
-      boolean mayQueue, @Nullable String name) implements RouterRequest { private static final SecureRandom REQUEST_IDS = new SecureRandom();
+      boolean mayQueue,
+      @Nullable String name)
+      implements RouterRequest {
+    private static final SecureRandom REQUEST_IDS = new SecureRandom();
 
     public StartRollout(
         String script,
@@ -118,7 +121,9 @@ public sealed interface RouterRequest {
           dryRun,
           keepOldNames,
           maxReplicaLag,
-          shards, /* mayQueue= */ true, null);
+          shards,
+          /* mayQueue= */ true,
+          null);
     }
 
     public StartRollout withQueueing(boolean isAllowed) {
@@ -131,10 +136,25 @@ public sealed interface RouterRequest {
           dryRun,
           keepOldNames,
           maxReplicaLag,
-          shards, isAllowed, name); }
+          shards,
+          isAllowed,
+          name);
+    }
 
-public StartRollout withName(@Nullable String newName) {
-return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, maxReplicaLag, shards, mayQueue, newName); }
+    public StartRollout withName(@Nullable String newName) {
+      return new StartRollout(
+          requestId,
+          script,
+          duration,
+          pauseAfter,
+          allowBreaking,
+          dryRun,
+          keepOldNames,
+          maxReplicaLag,
+          shards,
+          mayQueue,
+          newName);
+    }
 
     private void encode(ByteWriter writer) {
       writer.writeLong(requestId);
@@ -145,7 +165,9 @@ return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, 
       writer.writeBoolean(dryRun);
       writer.writeBoolean(keepOldNames);
       RolloutPace.encodeOptional(maxReplicaLag, writer);
-      writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard)); writer.writeBoolean(mayQueue); writer.writeNullableString(name);
+      writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard));
+      writer.writeBoolean(mayQueue);
+      writer.writeNullableString(name);
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -158,7 +180,9 @@ return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, 
           reader.readBoolean(),
           reader.readBoolean(),
           RolloutPace.decodeOptional(reader),
-          reader.readList(ByteReader::readVarInt), reader.readBoolean(), reader.readNullableString());
+          reader.readList(ByteReader::readVarInt),
+          reader.readBoolean(),
+          reader.readNullableString());
     }
   }
 

@@ -24,11 +24,15 @@ public sealed interface BackupResponse {
                 writer.writeList(
                     response.generations(), (generation, output) -> output.writeVarInt(generation));
                 writer.writeBoolean(response.awaitsFirstStart());
-writer.writeList(response.silenceMillis(), (millis, output) -> output.writeVarLong(millis));
+                writer.writeList(
+                    response.silenceMillis(), (millis, output) -> output.writeVarLong(millis));
               },
               reader ->
                   new KnownGenerations(
-                      reader.readList(ByteReader::readVarInt), reader.readBoolean(), reader.readList(ByteReader::readVarLong))).build();
+                      reader.readList(ByteReader::readVarInt),
+                      reader.readBoolean(),
+                      reader.readList(ByteReader::readVarLong)))
+          .build();
 
   /** This server cannot answer now; another server of the shard may. */
   record Unavailable(String reason) implements BackupResponse {}
@@ -87,6 +91,7 @@ writer.writeList(response.silenceMillis(), (millis, output) -> output.writeVarLo
    * @param awaitsFirstStart whether the server has no entry, and may start an empty log
    * @param silenceMillis for each member, how long the server has run without a message from it
    */
-  record KnownGenerations(List<Integer> generations, boolean awaitsFirstStart, List<Long> silenceMillis)
+  record KnownGenerations(
+      List<Integer> generations, boolean awaitsFirstStart, List<Long> silenceMillis)
       implements BackupResponse {}
 }

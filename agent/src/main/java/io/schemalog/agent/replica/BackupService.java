@@ -37,7 +37,9 @@ record BackupService(Member member, PeerConnections peers, Executor loop, Execut
         Generations known = member.createHello().generations();
         responder.accept(
             new BackupResponse.KnownGenerations(
-                List.of(known.first(), known.second(), known.third()), member.awaitsFirstStart(), peers.listSilenceMillis()));
+                List.of(known.first(), known.second(), known.third()),
+                member.awaitsFirstStart(),
+                peers.listSilenceMillis()));
       }
       case BackupRequest.ReadCheckpoint(long minimumIndex, long checkpointIndex, long offset) ->
           member.readCheckpoint(

@@ -112,11 +112,13 @@ final class PeerConnections {
   }
 
   /** Clock samples keep every live pair talking, whatever their roles. */
-List<Long> listSilenceMillis() {
-return peers.stream().map(peer -> TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - peer.receivedNanos)).toList();
-}
+  List<Long> listSilenceMillis() {
+    return peers.stream()
+        .map(peer -> TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - peer.receivedNanos))
+        .toList();
+  }
 
-List<Integer> listDisconnectedPeers() {
+  List<Integer> listDisconnectedPeers() {
     return peers.stream()
         .filter(peer -> !peer.name.equals(name) && peer.connections.isEmpty())
         .map(peer -> peer.name.member())
@@ -138,7 +140,7 @@ List<Integer> listDisconnectedPeers() {
     private boolean dialing;
     private boolean awaitingAnswer;
     private long requestNanos;
-private long receivedNanos = loop.nanoTime();
+    private long receivedNanos = loop.nanoTime();
 
     Peer(NodeName name) {
       this.name = name;
@@ -186,7 +188,7 @@ private long receivedNanos = loop.nanoTime();
         closeConnections();
       }
       receivedNanos = loop.nanoTime();
-boolean current = !connections.isEmpty() && connections.getLast().equals(connection);
+      boolean current = !connections.isEmpty() && connections.getLast().equals(connection);
       if (first || (!current && envelope.message().isRequest() && connections.remove(connection))) {
         connections.add(connection);
       }

@@ -300,7 +300,10 @@ public record Topology(List<Observation> servers, int confirmationCount) {
       descriptions.add(
           new SourceStatus.Server(
               observation.address().toString(),
-              role, state == null ? "" : state.executed().toString(), missingCount, state == null ? -1 : state.lagSeconds(),
+              role,
+              state == null ? "" : state.executed().toString(),
+              missingCount,
+              state == null ? -1 : state.lagSeconds(),
               problem));
     }
     return descriptions;

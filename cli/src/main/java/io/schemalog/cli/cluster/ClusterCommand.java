@@ -36,7 +36,8 @@ import picocli.CommandLine.Parameters;
     description = "Creates, starts, stops and repairs a cluster.",
     footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
     subcommands = {
-      ReplaceCommand.class, SpareCommand.class,
+      ReplaceCommand.class,
+      SpareCommand.class,
       ReissueCommand.class,
       ResyncCommand.class,
       TargetsCommand.class

@@ -54,9 +54,7 @@ record ReplacementConfig(ClusterConfig config, boolean arePeersNew) {
         config, replacements.stream().anyMatch(ReplacementConfig::arePeersNew));
   }
 
-  
-
-private static ReplacementConfig createForServer(
+  private static ReplacementConfig createForServer(
       ClusterDirectory directory,
       RpcClient<BackupRequest, BackupResponse> rpc,
       NodeName server,
@@ -79,8 +77,9 @@ private static ReplacementConfig createForServer(
         config = config.withNode(new NodeConfig(node.name(), current, generation));
       }
     }
-    int minimumGeneration = Math.toIntExact(Duration.between(GENERATION_EPOCH, Instant.now()).toSeconds());
-int generation = Math.max(config.getNode(server).generation() + 1, minimumGeneration);
+    int minimumGeneration =
+        Math.toIntExact(Duration.between(GENERATION_EPOCH, Instant.now()).toSeconds());
+    int generation = Math.max(config.getNode(server).generation() + 1, minimumGeneration);
     return new ReplacementConfig(
         config.withNode(new NodeConfig(server, address, generation)), arePeersNew);
   }

@@ -26,19 +26,30 @@ final class SpareCommand implements Runnable {
 
   @Mixin private ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--host", required = true, paramLabel = "HOST", description = "This machine's name, as the other machines reach it.")
+  @Option(
+      names = "--host",
+      required = true,
+      paramLabel = "HOST",
+      description = "This machine's name, as the other machines reach it.")
   private String host = "";
 
-  @Option(names = "--after", paramLabel = "DURATION", description = "How long a machine must have been silent (default: 10m).")
+  @Option(
+      names = "--after",
+      paramLabel = "DURATION",
+      description = "How long a machine must have been silent (default: 10m).")
   private Duration delay = Duration.ofMinutes(10);
 
-  @Option(names = "--max-rebuilds", paramLabel = "N", description = "How many servers copy their data at once (default: 8).")
+  @Option(
+      names = "--max-rebuilds",
+      paramLabel = "N",
+      description = "How many servers copy their data at once (default: 8).")
   private int maxRebuildCount = 8;
 
   @Override
   public void run() {
     if (delay.compareTo(MIN_DELAY) < 0 || maxRebuildCount < 1) {
-      throw new IllegalArgumentException("--after must be at least 10s, and --max-rebuilds at least 1");
+      throw new IllegalArgumentException(
+          "--after must be at least 10s, and --max-rebuilds at least 1");
     }
     if (!NodePorts.isLocal(host)) {
       throw new IllegalArgumentException("--host " + host + " is not an address of this machine");

@@ -33,8 +33,8 @@ import java.util.stream.Collectors;
 
 /**
  * Rebuilds the servers of dead machines on this one. Its state is in the cluster directory and the
- * shards, so it can stop at any point. A mistaken replacement loses nothing: the new server does not
- * vote until both survivors have elected a leader and it has that leader's log.
+ * shards, so it can stop at any point. A mistaken replacement loses nothing: the new server does
+ * not vote until both survivors have elected a leader and it has that leader's log.
  */
 final class SpareHost {
   private static final String CLAIM_KEY_PREFIX = "replacement/";
@@ -48,7 +48,12 @@ final class SpareHost {
   private final Duration delay;
   private final int maxRebuildCount;
 
-  SpareHost(ClusterOption cluster, NettyEventLoop loop, String host, Duration delay, int maxRebuildCount) {
+  SpareHost(
+      ClusterOption cluster,
+      NettyEventLoop loop,
+      String host,
+      Duration delay,
+      int maxRebuildCount) {
     this.cluster = cluster;
     this.loop = loop;
     this.control = new ControlClient(loop);
@@ -64,11 +69,13 @@ final class SpareHost {
   }
 
   void advance() {
-    List<NodeName> servers = loop.getDirectory().reloadConfig().servers().stream().map(NodeConfig::name).toList();
+    List<NodeName> servers =
+        loop.getDirectory().reloadConfig().servers().stream().map(NodeConfig::name).toList();
     Map<NodeName, ControlResponse.Status> statuses = control.getStatuses(servers);
     startRebuilds(statuses);
     Map<String, List<NodeName>> serversByHost =
-        servers.stream().collect(Collectors.groupingBy(this::getHost, TreeMap::new, Collectors.toList()));
+        servers.stream()
+            .collect(Collectors.groupingBy(this::getHost, TreeMap::new, Collectors.toList()));
     List<String> conflicts = new ArrayList<>();
     serversByHost.forEach((otherHost, hosted) -> {
       if (!otherHost.equals(host) && hosted.stream().noneMatch(statuses::containsKey)) {
@@ -86,9 +93,12 @@ final class SpareHost {
   }
 
   /** Once one is overdue, those that are nearly so are included, and share its packed process. */
-  private List<NodeName> findLostServers(List<NodeName> servers, Map<NodeName, ControlResponse.Status> statuses) {
-    List<NodeName> candidates = servers.stream().filter(server -> arePeersServing(server, statuses)).toList();
-    List<Long> silences = Futures.mapConcurrently(candidates, MAX_CONCURRENT_SHARDS, this::fetchSilenceMillis);
+  private List<NodeName> findLostServers(
+      List<NodeName> servers, Map<NodeName, ControlResponse.Status> statuses) {
+    List<NodeName> candidates =
+        servers.stream().filter(server -> arePeersServing(server, statuses)).toList();
+    List<Long> silences =
+        Futures.mapConcurrently(candidates, MAX_CONCURRENT_SHARDS, this::fetchSilenceMillis);
     List<NodeName> lost = new ArrayList<>();
     if (silences.stream().anyMatch(millis -> millis >= delay.toMillis())) {
       for (int index = 0; index < candidates.size(); index++) {
@@ -122,7 +132,9 @@ final class SpareHost {
       }
       Map<NodeName, Address> addresses = HostReplacement.assignAddresses(config, lostHost, host);
       addresses.keySet().retainAll(lost);
-      ClusterConfig next = HostReplacement.assignZones(config, ReplacementConfig.create(loop, addresses).config(), lost);
+      ClusterConfig next =
+          HostReplacement.assignZones(
+              config, ReplacementConfig.create(loop, addresses).config(), lost);
       if (next.usesTls() != directory.usesTls()) {
         throw new IllegalArgumentException("a cluster on loopback cannot move a server to " + host);
       }
@@ -133,14 +145,19 @@ final class SpareHost {
         return;
       }
       List<Boolean> outcomes =
-          Futures.mapConcurrently(replacements, MAX_CONCURRENT_SHARDS, node -> node.equals(replacements.getFirst()) || claimServer(node));
+          Futures.mapConcurrently(
+              replacements,
+              MAX_CONCURRENT_SHARDS,
+              node -> node.equals(replacements.getFirst()) || claimServer(node));
       for (int index = 0; index < replacements.size(); index++) {
         NodeConfig replacement = replacements.get(index);
         if (outcomes.get(index)) {
-          ReplaceCommand.moveDataAside(directory.getDataDirectory(replacement.name()), replacement.generation());
+          ReplaceCommand.moveDataAside(
+              directory.getDataDirectory(replacement.name()), replacement.generation());
           ClusterInitializer.writeNonVoterMarker(directory, replacement.name());
           config = config.withNode(replacement);
-          System.out.printf("%s moves from %s to %s.%n", replacement.name(), lostHost, replacement.address());
+          System.out.printf(
+              "%s moves from %s to %s.%n", replacement.name(), lostHost, replacement.address());
         }
       }
       var _ = ClusterInitializer.update(directory, config);
@@ -156,15 +173,19 @@ final class SpareHost {
     String key = CLAIM_KEY_PREFIX + replacement.name().member();
     long version = SystemRecord.ABSENT;
     for (SystemRecord claim :
-        control.callPrimary(shard, new ControlRequest.ReadRecords(key), ControlResponse.Records.class).records()) {
-      if (replacement.generation() < new ByteReader(claim.value()).readVarInt() + delay.toSeconds()) {
+        control
+            .callPrimary(shard, new ControlRequest.ReadRecords(key), ControlResponse.Records.class)
+            .records()) {
+      if (replacement.generation()
+          < new ByteReader(claim.value()).readVarInt() + delay.toSeconds()) {
         return false;
       }
       version = claim.version();
     }
     ByteWriter value = new ByteWriter();
     value.writeVarInt(replacement.generation());
-    return control.callPrimary(shard, new ControlRequest.WriteRecord(key, version, value.toByteArray()))
+    return control.callPrimary(
+            shard, new ControlRequest.WriteRecord(key, version, value.toByteArray()))
         instanceof ControlResponse.RecordWritten;
   }
 
@@ -177,7 +198,9 @@ final class SpareHost {
     startServers(
         rebuildsByRunning.getOrDefault(false, List.of()).stream()
             .filter(server -> arePeersServing(server, statuses))
-            .limit(Math.max(0, maxRebuildCount - rebuildsByRunning.getOrDefault(true, List.of()).size()))
+            .limit(
+                Math.max(
+                    0, maxRebuildCount - rebuildsByRunning.getOrDefault(true, List.of()).size()))
             .toList());
   }
 
@@ -206,9 +229,13 @@ final class SpareHost {
     return loop.getDirectory().locateNode(server).address().host();
   }
 
-  private static boolean arePeersServing(NodeName server, Map<NodeName, ControlResponse.Status> statuses) {
+  private static boolean arePeersServing(
+      NodeName server, Map<NodeName, ControlResponse.Status> statuses) {
     return ReplaceCommand.listPeers(server).stream()
         .map(statuses::get)
-        .allMatch(status -> status != null && status.role() != ServerRole.RECOVERING && status.primaryMember() >= 0);
+        .allMatch(status ->
+            status != null
+                && status.role() != ServerRole.RECOVERING
+                && status.primaryMember() >= 0);
   }
 }

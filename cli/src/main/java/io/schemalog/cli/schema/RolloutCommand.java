@@ -34,7 +34,8 @@ import picocli.CommandLine.Parameters;
  */
 @Command(
     name = "rollout",
-    description = "Changes the schema shard by shard.", subcommands = RolloutWaitCommand.class,
+    description = "Changes the schema shard by shard.",
+    subcommands = RolloutWaitCommand.class,
     footer =
         "%nExample:%n  schemalog rollout start --sql 'ALTER TABLE invoice ADD note TEXT' --duration 20m")
 public final class RolloutCommand {
@@ -105,7 +106,11 @@ public final class RolloutCommand {
           @Nullable String sql,
       @Option(names = "--file", paramLabel = "F", description = "A migration file.")
           @Nullable Path file,
-@Option(names = "--name", paramLabel = "NAME", description = "Names the migration, so that repeating the command has no effect.") @Nullable String name,
+      @Option(
+              names = "--name",
+              paramLabel = "NAME",
+              description = "Names the migration, so that repeating the command has no effect.")
+          @Nullable String name,
       @Option(names = "--duration", paramLabel = "DURATION", description = DURATION_HELP)
           @Nullable Duration duration,
       @Option(
@@ -156,7 +161,8 @@ public final class RolloutCommand {
                       keepOldNames,
                       maxReplicaLag,
                       shards)
-                  .withQueueing(evidence.unusedFor == null).withName(name));
+                  .withQueueing(evidence.unusedFor == null)
+                  .withName(name));
     }
   }
 

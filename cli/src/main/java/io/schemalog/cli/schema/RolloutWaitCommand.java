@@ -47,7 +47,10 @@ final class RolloutWaitCommand implements Runnable {
   @Parameters(paramLabel = "ID|NAME", description = "The rollout, such as r42, or its --name.")
   private String reference = "";
 
-  @Option(names = "--timeout", paramLabel = "DURATION", description = "When to give up (default: never).")
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description = "When to give up (default: never).")
   private @Nullable Duration timeout;
 
   /** By shard, what it had saved when the rollout was first seen to be done. */
@@ -73,7 +76,8 @@ final class RolloutWaitCommand implements Runnable {
           return;
         }
         if (timeout != null && deadline != null && deadline.hasPassed()) {
-          throw new CommandException(ExitStatus.FAILURE, "timeout after " + Durations.format(timeout) + ": " + obstacle);
+          throw new CommandException(
+              ExitStatus.FAILURE, "timeout after " + Durations.format(timeout) + ": " + obstacle);
         }
         progress.report("Waiting: " + obstacle);
         Futures.sleep(POLL_INTERVAL);
@@ -87,7 +91,9 @@ final class RolloutWaitCommand implements Runnable {
     RolloutReport report = RolloutReporter.findReport(control, reference).orElse(null);
     if (report != null) {
       RolloutStatus status = report.rollout().status();
-      if (report.isReverted() || status == RolloutStatus.FAILED || (status.isFinal() && status != RolloutStatus.DONE)) {
+      if (report.isReverted()
+          || status == RolloutStatus.FAILED
+          || (status.isFinal() && status != RolloutStatus.DONE)) {
         throw new CommandException(ExitStatus.FAILURE, RolloutOutput.formatReport(report));
       }
       if (status != RolloutStatus.DONE) {
@@ -99,14 +105,19 @@ final class RolloutWaitCommand implements Runnable {
         Futures.mapConcurrently(
                 shards,
                 MAX_CONCURRENT_SHARDS,
-                shard -> config.findMysql() == null ? listLaggingServers(control, shard) : listLaggingMysqlServers(control, shard))
+                shard ->
+                    config.findMysql() == null
+                        ? listLaggingServers(control, shard)
+                        : listLaggingMysqlServers(control, shard))
             .stream()
             .flatMap(List::stream)
             .toList();
     return lagging.isEmpty()
         ? null
         : "%d replica(s) have yet to apply it: %s"
-            .formatted(lagging.size(), String.join(", ", lagging.stream().limit(MAX_REPLICAS_SHOWN).toList()));
+            .formatted(
+                lagging.size(),
+                String.join(", ", lagging.stream().limit(MAX_REPLICAS_SHOWN).toList()));
   }
 
   /** A server that is down or recovering catches up before it serves. */
@@ -118,20 +129,27 @@ final class RolloutWaitCommand implements Runnable {
     }
     long requiredIndex = requiredIndexes.getOrDefault(shard, Long.MAX_VALUE);
     return control.getStatuses(NodeName.serversOf(shard)).entrySet().stream()
-        .filter(entry -> entry.getValue().role() != ServerRole.RECOVERING && entry.getValue().appliedPosition().index() < requiredIndex)
+        .filter(entry ->
+            entry.getValue().role() != ServerRole.RECOVERING
+                && entry.getValue().appliedPosition().index() < requiredIndex)
         .map(entry -> entry.getKey().toString())
         .toList();
   }
 
   private List<String> listLaggingMysqlServers(ControlClient control, int shard) {
     SourceStatus source =
-        control.callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class).status();
+        control
+            .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+            .status();
     if (source.state() != SourceStatus.State.FOLLOWING) {
       return List.of("those of shard " + shard + ", which is not following MySQL");
     }
-    GtidSet required = requiredGtids.computeIfAbsent(shard, _ -> GtidSet.parse(source.savedGtids()));
+    GtidSet required =
+        requiredGtids.computeIfAbsent(shard, _ -> GtidSet.parse(source.savedGtids()));
     return source.servers().stream()
-        .filter(server -> server.role().equals("replica") && !GtidSet.parse(server.executedGtids()).containsAll(required))
+        .filter(server ->
+            server.role().equals("replica")
+                && !GtidSet.parse(server.executedGtids()).containsAll(required))
         .map(SourceStatus.Server::address)
         .toList();
   }

@@ -47,17 +47,25 @@ public record SourceStatus(
    * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
    */
   public record Server(
-      String address, String role, String executedGtids, long missingCount, long lagSeconds, @Nullable String problem) {
+      String address,
+      String role,
+      String executedGtids,
+      long missingCount,
+      long lagSeconds,
+      @Nullable String problem) {
     private void encode(ByteWriter writer) {
       writer.writeString(address);
-      writer.writeString(role); writer.writeString(executedGtids);
+      writer.writeString(role);
+      writer.writeString(executedGtids);
       writer.writeVarLong(missingCount);
       writer.writeLong(lagSeconds);
       writer.writeNullableString(problem);
     }
 
     private static Server decode(ByteReader reader) {
-      return new Server( reader.readString(), reader.readString(),
+      return new Server(
+          reader.readString(),
+          reader.readString(),
           reader.readString(),
           reader.readVarLong(),
           reader.readLong(),

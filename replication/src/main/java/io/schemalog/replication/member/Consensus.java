@@ -100,7 +100,10 @@ final class Consensus implements RaftHost, Peers {
           raft.leaderCommitIndex() - config.settings().maxReplayEntryCount());
     }
     if (raft.commitIndex() > 0 && memberFile.hasCreationFlag()) {
-      fileOperations.submit(memberFile::deleteCreationFlag); } else if (!raft.isRecovering() && memberFile.hasNonVoterFlag()) { fileOperations.submit(memberFile::deleteNonVoterFlag); }
+      fileOperations.submit(memberFile::deleteCreationFlag);
+    } else if (!raft.isRecovering() && memberFile.hasNonVoterFlag()) {
+      fileOperations.submit(memberFile::deleteNonVoterFlag);
+    }
   }
 
   Role computeRole(Role currentRole, long appliedIndex, long appliedTerm) {
@@ -213,9 +216,12 @@ final class Consensus implements RaftHost, Peers {
             .anyMatch(member -> memberFile.generations().get(member) == 0);
   }
 
-  @Override public boolean isNonVoter() { return memberFile.hasNonVoterFlag(); }
+  @Override
+  public boolean isNonVoter() {
+    return memberFile.hasNonVoterFlag();
+  }
 
-void setRebuild(ReplicatedLog.Rebuild newRebuild) {
+  void setRebuild(ReplicatedLog.Rebuild newRebuild) {
     rebuild = newRebuild;
   }
 

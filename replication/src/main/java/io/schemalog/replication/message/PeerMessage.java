@@ -48,7 +48,7 @@ public sealed interface PeerMessage {
   /** Asks for a token. The sender has recovered, and will neither vote nor acknowledge again. */
   record StopRequest() implements RaftMessage {}
 
-  /** Has {@link #NO_TOKEN} if the sender is stopping too. */
+  /** Has {@link #NO_TOKEN} if the sender is stopping too, or would not answer a probe. */
   record StopReply(long recipientIncarnation, long stopToken) implements RaftMessage {}
 
   /** Asks a silent leader for a heartbeat. */

@@ -129,7 +129,10 @@ final class Election {
 
   void answerVoteRequest(int candidate, long incarnation, VoteRequest request) {
     int comparison = compareWithOwnLog(request);
-    boolean eligible = !context.mustAbstain() && comparison >= 0 && (request.lastIndex() > 0 || context.host.mayCreateLog());
+    boolean eligible =
+        !context.mustAbstain()
+            && comparison >= 0
+            && (request.lastIndex() > 0 || context.host.mayCreateLog());
     boolean granted =
         request.preVote()
             ? decidePreVote(candidate, request, eligible, comparison)

@@ -56,12 +56,14 @@ final class RaftContext {
   }
 
   /**
- * Returns whether this member must neither vote nor answer a probe. A peer with an old disk could
- * otherwise recover without the entries that only the replaced member has.
- */
-boolean mustAbstain() { return recovering && host.isNonVoter(); }
+   * Returns whether this member must neither vote nor answer a probe. A peer with an old disk could
+   * otherwise recover without the entries that only the replaced member has.
+   */
+  boolean mustAbstain() {
+    return recovering && host.isNonVoter();
+  }
 
-boolean hasCommittedInTerm() {
+  boolean hasCommittedInTerm() {
     return log.getTerm(commitIndex) == term;
   }
 

@@ -19,8 +19,8 @@ public interface RaftHost {
   /** Returns whether the creation flag permits this member to help start an empty log. */
   boolean mayCreateLog();
 
-/** Returns whether this member replaces one whose data no operator has given up. */
-boolean isNonVoter();
+  /** Returns whether this member replaces one whose data no operator has given up. */
+  boolean isNonVoter();
 
   /** Returns whether a durable checkpoint covers {@code index}, and begins to obtain one if not. */
   boolean requireCheckpoint(long index);

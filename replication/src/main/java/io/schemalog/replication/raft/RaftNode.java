@@ -218,7 +218,10 @@ public final class RaftNode {
   private void dispatch(int sender, long incarnation, RaftMessage message) {
     switch (message) {
       case StopRequest _ -> {
-        long token = stop == null ? issuedTokens.issueToken(sender, incarnation) : NO_TOKEN;
+        long token =
+            stop == null && !context.mustAbstain()
+                ? issuedTokens.issueToken(sender, incarnation)
+                : NO_TOKEN;
         context.host.send(sender, new StopReply(incarnation, token));
       }
       case StopReply reply -> {
@@ -228,7 +231,9 @@ public final class RaftNode {
       }
       case Probe(long token) -> {
         boolean acceptsToken = issuedTokens.redeemToken(sender, incarnation, token);
-        if (!context.mustAbstain()) { context.host.send(sender, new ProbeReply(incarnation, context.term, acceptsToken)); }
+        if (!context.mustAbstain()) {
+          context.host.send(sender, new ProbeReply(incarnation, context.term, acceptsToken));
+        }
         suspectIfLeader(sender);
       }
       case ProbeReply reply -> onProbeReply(sender, reply);

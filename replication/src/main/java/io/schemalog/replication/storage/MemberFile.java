@@ -17,9 +17,9 @@ public final class MemberFile {
   public static final String CREATION_FLAG_NAME = "new-log";
 
   /** An empty file of an automatic replacement. It exists until that member has recovered. */
-public static final String NON_VOTER_FLAG_NAME = "non-voter";
+  public static final String NON_VOTER_FLAG_NAME = "non-voter";
 
-static final String FILE_NAME = "member";
+  static final String FILE_NAME = "member";
 
   private static final Logger LOG = LoggerFactory.getLogger(MemberFile.class);
   private static final String TEMPORARY_NAME = "member.tmp";
@@ -32,7 +32,7 @@ static final String FILE_NAME = "member";
   private volatile long term;
   private volatile Generations generations;
   private volatile boolean creationFlag;
-private volatile boolean nonVoterFlag;
+  private volatile boolean nonVoterFlag;
 
   /**
    * Reads or creates the file.
@@ -46,7 +46,8 @@ private volatile boolean nonVoterFlag;
     generations = configuredGenerations;
     creationFlag = disk.listFiles().contains(CREATION_FLAG_NAME);
     nonVoterFlag = disk.listFiles().contains(NON_VOTER_FLAG_NAME);
-byte[] content = disk.readFile(FILE_NAME); ByteReader reader = Checksums.unseal(content);
+    byte[] content = disk.readFile(FILE_NAME);
+    ByteReader reader = Checksums.unseal(content);
     if (reader != null) {
       decode(reader);
     } else if (content != null) {
@@ -88,11 +89,17 @@ byte[] content = disk.readFile(FILE_NAME); ByteReader reader = Checksums.unseal(
     save();
   }
 
-  public boolean hasNonVoterFlag() { return nonVoterFlag; }
+  public boolean hasNonVoterFlag() {
+    return nonVoterFlag;
+  }
 
-public void deleteNonVoterFlag() { disk.delete(NON_VOTER_FLAG_NAME); disk.syncDirectory(); nonVoterFlag = false; }
+  public void deleteNonVoterFlag() {
+    disk.delete(NON_VOTER_FLAG_NAME);
+    disk.syncDirectory();
+    nonVoterFlag = false;
+  }
 
-public void deleteCreationFlag() {
+  public void deleteCreationFlag() {
     disk.delete(CREATION_FLAG_NAME);
     disk.syncDirectory();
     creationFlag = false;

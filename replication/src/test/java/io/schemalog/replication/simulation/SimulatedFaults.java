@@ -53,8 +53,8 @@ final class SimulatedFaults {
   private final int roleChangeFaultPercent;
   private boolean active = true;
   private boolean stopsCleanly;
-private @Nullable Consumer<SimulatedDisk> spareDiskSetUp;
-private int spareReplacementCount;
+  private @Nullable Consumer<SimulatedDisk> spareDiskSetUp;
+  private int spareReplacementCount;
   private @Nullable Machine damaged;
   private Predicate<SimulatedDisk> damageGone = _ -> true;
 
@@ -77,12 +77,14 @@ private int spareReplacementCount;
   }
 
   /**
- * Replaces one machine at a random fault, whether or not it runs or another disk is damaged. The
- * shard may then wait for an operator, but must lose nothing.
- */
-void enableAutomaticReplacement(Consumer<SimulatedDisk> diskSetUp) { spareDiskSetUp = diskSetUp; }
+   * Replaces one machine at a random fault, whether or not it runs or another disk is damaged. The
+   * shard may then wait for an operator, but must lose nothing.
+   */
+  void enableAutomaticReplacement(Consumer<SimulatedDisk> diskSetUp) {
+    spareDiskSetUp = diskSetUp;
+  }
 
-void start() {
+  void start() {
     machines.forEach(this::startProcess);
     scheduleNextFault();
   }
@@ -181,11 +183,15 @@ void start() {
     int index = machine.memberIndex;
     int peer = (index + 1 + random.nextInt(2)) % MEMBER_COUNT;
     simulation.trace(fault + " on member " + index + ", peer " + peer);
-    if (spareDiskSetUp != null && spareReplacementCount == 0 && simulation.committedIndex() > 0 && random.nextInt(5) == 0) {
-spareReplacementCount++;
-simulation.count("automatic replacement");
-replaceMachine(machines.get(random.nextInt(MEMBER_COUNT)), spareDiskSetUp); }
-if (stopsCleanly && random.nextBoolean()) {
+    if (spareDiskSetUp != null
+        && spareReplacementCount == 0
+        && simulation.committedIndex() > 0
+        && random.nextInt(5) == 0) {
+      spareReplacementCount++;
+      simulation.count("automatic replacement");
+      replaceMachine(machines.get(random.nextInt(MEMBER_COUNT)), spareDiskSetUp);
+    }
+    if (stopsCleanly && random.nextBoolean()) {
       stopCleanly(machines.get(random.nextInt(MEMBER_COUNT)));
     }
     switch (fault) {
@@ -295,7 +301,7 @@ if (stopsCleanly && random.nextBoolean()) {
     machine.process = null;
     machine.disk = new SimulatedDisk();
     diskSetUp.accept(machine.disk);
-machine.backup = null;
+    machine.backup = null;
     startProcess(machine);
   }
 

@@ -1,7 +1,5 @@
 package io.schemalog.replication.simulation;
 
-import io.schemalog.replication.storage.MemberFile;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.replication.message.PeerMessage;
@@ -9,7 +7,9 @@ import io.schemalog.replication.message.PeerMessage.Append;
 import io.schemalog.replication.message.PeerMessage.AppendAccepted;
 import io.schemalog.replication.message.PeerMessage.ProbeReply;
 import io.schemalog.replication.message.PeerMessage.VoteReply;
+import io.schemalog.replication.storage.MemberFile;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -146,26 +146,37 @@ final class SimulationTest {
   }
 
   /** Runs in which a survivor restarts during the rebuild end without progress, by design. */
-@Test
-void automaticReplacementLosesNothing() {
-List<String> failures = LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT).parallel()
-.mapToObj(seed -> findFailure(seed, SimulationTest::enableAutomaticReplacement)).flatMap(Optional::stream).toList();
-System.out.println(failures.size() + " of " + SEED_COUNT + " runs with a spare wait for an operator");
+  @Test
+  void automaticReplacementLosesNothing() {
+    List<String> failures =
+        LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+            .parallel()
+            .mapToObj(seed -> findFailure(seed, SimulationTest::enableAutomaticReplacement))
+            .flatMap(Optional::stream)
+            .toList();
+    System.out.println(
+        failures.size() + " of " + SEED_COUNT + " runs with a spare wait for an operator");
 
-assertThat(failures).allMatch(line -> line.contains("no progress"));
-assertThat((long) failures.size()).isLessThanOrEqualTo(SEED_COUNT * 3 / 4 + 1);
-}
+    assertThat(failures).allMatch(line -> line.contains("no progress"));
+    assertThat((long) failures.size()).isLessThanOrEqualTo(SEED_COUNT * 3 / 4 + 1);
+  }
 
-private static void enableAutomaticReplacement(Simulation simulation) {
-simulation.faults().enableAutomaticReplacement(disk -> { disk.createFile(MemberFile.NON_VOTER_FLAG_NAME).close(); disk.syncDirectory(); });
-}
+  private static void enableAutomaticReplacement(Simulation simulation) {
+    simulation
+        .faults()
+        .enableAutomaticReplacement(disk -> {
+          disk.createFile(MemberFile.NON_VOTER_FLAG_NAME).close();
+          disk.syncDirectory();
+        });
+  }
 
-@Test
-void automaticReplacementThatVotesIsCaught() {
-requireViolation("VOTING_SPARE", simulation -> simulation.faults().enableAutomaticReplacement(_ -> {}));
-}
+  @Test
+  void automaticReplacementThatVotesIsCaught() {
+    requireViolation(
+        "VOTING_SPARE", simulation -> simulation.faults().enableAutomaticReplacement(_ -> {}));
+  }
 
-/** The planted peer accepts the token of every disk that matches its own stop record. */
+  /** The planted peer accepts the token of every disk that matches its own stop record. */
   @Test
   void reusedTokenIsCaught() {
     requireViolation(
@@ -218,9 +229,13 @@ requireViolation("VOTING_SPARE", simulation -> simulation.faults().enableAutomat
   }
 
   /** A run that merely stops making progress does not show that the safety invariants work. */
-  private static Optional<String> findSafetyViolation(long seed, Consumer<Simulation> plantFault) { return findFailure(seed, plantFault).filter(line -> !line.contains("no progress")); }
+  private static Optional<String> findSafetyViolation(long seed, Consumer<Simulation> plantFault) {
+    return findFailure(seed, plantFault).filter(line -> !line.contains("no progress"));
+  }
 
-private static Optional<String> findFailure(long seed, Consumer<Simulation> plantFault) { try { runSeed(seed, plantFault);
+  private static Optional<String> findFailure(long seed, Consumer<Simulation> plantFault) {
+    try {
+      runSeed(seed, plantFault);
       return Optional.empty();
     } catch (AssertionError e) {
       return e.getMessage().lines().findFirst();
