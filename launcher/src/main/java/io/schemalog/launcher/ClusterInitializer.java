@@ -173,8 +173,16 @@ public final class ClusterInitializer {
     PrivateFiles.write(ClusterDirectory.getMysqlPasswordFile(directory), mysql.password());
     PrivateFiles.write(ClusterDirectory.getMysqlSslModeFile(directory), mysql.sslMode().name());
     for (Map.Entry<String, String> account : mysql.accountPasswords().entrySet()) {
+      Path formerFile = ClusterDirectory.getFormerPasswordFile(directory, account.getKey());
+      String former = mysql.formerPasswords().get(account.getKey());
+      if (former != null) {
+        PrivateFiles.write(formerFile, former);
+      }
       PrivateFiles.write(
           ClusterDirectory.getAccountPasswordFile(directory, account.getKey()), account.getValue());
+      if (former == null) {
+        Files.deleteIfExists(formerFile);
+      }
     }
     Path authorityFile = ClusterDirectory.getMysqlAuthorityFile(directory);
     if (mysql.authority() == null) {

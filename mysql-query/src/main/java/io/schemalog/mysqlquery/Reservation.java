@@ -9,9 +9,6 @@ import io.schemalog.mysqlquery.pool.PooledConnection;
 final class Reservation {
   final PooledConnection connection;
 
-  /** The connection's own {@code autocommit}. */
-  boolean isAutocommit = true;
-
   /** Whether a statement or a transaction uses the connection. */
   private boolean isBusy = true;
 

@@ -231,10 +231,8 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     open.connection.setHolder(() -> {});
     MysqlChannel channel = open.connection.getChannel();
     boolean needsAutocommit = exchange.mode() != SessionExchange.Mode.DIRECT_WITHOUT_AUTOCOMMIT;
-    if (reservation != null
-        && reservation.isAutocommit != needsAutocommit
-        && (beginsTransaction || !needsAutocommit)) {
-      reservation.isAutocommit = needsAutocommit;
+    if (reservation != null && (beginsTransaction || !needsAutocommit)) {
+      // Each time, since a procedure can change it.
       channel.sendRequiredQuery("SET autocommit = " + (needsAutocommit ? 1 : 0));
     }
     if (beginsTransaction && needsAutocommit && !(isDirect && isAutocommit)) {

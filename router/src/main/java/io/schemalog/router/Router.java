@@ -46,7 +46,6 @@ import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -269,13 +268,17 @@ final class Router {
   }
 
   private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
-    Map<String, String> passwords =
-        Map.of(ClusterDirectory.APPLICATION_USER, directory.getSecret(Credential.APPLICATION));
+    String applicationPassword = directory.getSecret(Credential.APPLICATION);
     MysqlSources sources = directory.config().findMysql();
     List<String> accounts = sources == null ? List.of() : sources.accounts();
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return new MysqlServer(
-        user -> accounts.contains(user) ? directory.findAccountPassword(user) : passwords.get(user),
+        user ->
+            accounts.contains(user)
+                ? directory.listAccountPasswords(user)
+                : user.equals(ClusterDirectory.APPLICATION_USER)
+                    ? List.of(applicationPassword)
+                    : List.of(),
         ssl == null ? null : () -> new TlsHandler(ssl),
         ServerLimits.DEFAULT,
         resultWorker);

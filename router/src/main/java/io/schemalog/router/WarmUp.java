@@ -86,7 +86,8 @@ final class WarmUp {
 
   private void readTables(List<String> tables) {
     String password = UUID.randomUUID().toString();
-    MysqlServer server = new MysqlServer(_ -> password, null, ServerLimits.DEFAULT, Runnable::run);
+    MysqlServer server =
+        new MysqlServer(_ -> List.of(password), null, ServerLimits.DEFAULT, Runnable::run);
     InetAddress host = InetAddress.getLoopbackAddress();
     List<ClientAcceptor.QueryLoop> unrecorded =
         loops.stream()

@@ -10,6 +10,7 @@ import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -23,8 +24,7 @@ final class SessionPair implements AutoCloseable {
     "useServerPrepStmts=true",
     "emulateUnsupportedPstmts=false",
     "jdbcCompliantTruncation=false",
-    "useLocalSessionState=true",
-    "allowPublicKeyRetrieval=true"
+    "useLocalSessionState=true"
   };
 
   final Connection routed;
@@ -34,12 +34,20 @@ final class SessionPair implements AutoCloseable {
   SessionPair(RoutedFleet fleet, String target) throws SQLException {
     routed = fleet.connect(target, OPTIONS);
     // Not shard 0, where the two would compete for named locks.
-    direct =
-        DriverManager.getConnection(
-            "jdbc:mysql://127.0.0.1:%d/twin?%s"
-                .formatted(fleet.shards.get(1).getPrimary().getPort(), String.join("&", OPTIONS)),
-            "shop",
-            RoutedFleet.PASSWORD);
+    direct = connectDirectly(fleet, 1, "twin", OPTIONS);
+  }
+
+  /** Connects to the primary of {@code shard} as the account {@code shop}. */
+  static Connection connectDirectly(
+      RoutedFleet fleet, int shard, String database, String... options) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:mysql://127.0.0.1:%d/%s?allowPublicKeyRetrieval=true&%s"
+            .formatted(
+                fleet.shards.get(shard).getPrimary().getPort(),
+                database,
+                String.join("&", options)),
+        "shop",
+        RoutedFleet.PASSWORD);
   }
 
   /** Starts {@code fleet} with the objects of {@code statements}, and creates them in the twin. */
@@ -72,7 +80,7 @@ final class SessionPair implements AutoCloseable {
 
   String comparePrepared(String sql, Object... arguments) {
     return compare(
-        "prepared " + sql + " " + List.of(arguments),
+        "prepared " + sql + " " + Arrays.toString(arguments),
         executePrepared(routed, sql, arguments),
         executePrepared(direct, sql, arguments));
   }

@@ -56,6 +56,7 @@ class SessionStateTest {
         CREATE PROCEDURE create_pick()
         BEGIN CREATE TEMPORARY TABLE pick (id INT); INSERT INTO pick VALUES (4); END\
         """,
+        "CREATE PROCEDURE hide_stock() CREATE TEMPORARY TABLE local_stock (hiding INT)",
         """
         CREATE PROCEDURE commit_and_fail(new_id INT)
         BEGIN
@@ -366,6 +367,30 @@ class SessionStateTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT * FROM", "TRUNCATE", "DROP TABLE", "DESCRIBE", "DELETE FROM"})
+  void proceduresTemporaryTableHidesTheSharedOne(String verb) throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0");
+        SessionPair other = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript(
+          "REPLACE INTO local_stock VALUES (2, 2)\nCALL hide_stock()\n" + verb + " local_stock");
+      assertThat(other.compare("SELECT n FROM local_stock WHERE id = 2")).isEqualTo("[n][2]");
+    }
+  }
+
+  @Test
+  void consistentSnapshotBeginsAtOnceOnEachShard() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders");
+        SessionPair other = new SessionPair(fleet, "orders")) {
+      pair.compareScript("START TRANSACTION READ ONLY, WITH CONSISTENT SNAPSHOT");
+      for (int seller : new int[] {120, 121}) {
+        other.compareScript("INSERT INTO item VALUES (%d, 1, 'a')".formatted(seller));
+        assertThat(pair.compare("SELECT id FROM item WHERE seller_id = " + seller))
+            .isEqualTo("[id]");
+      }
+    }
+  }
+
   @Test
   void namedStatementsAreRoutedByTheirArguments() throws Exception {
     try (SessionPair pair = new SessionPair(fleet, "orders");
@@ -440,7 +465,6 @@ class SessionStateTest {
           SELECT count_codes()                             | COUNT_CODES
           CALL create_pick()                               | create_pick
           LOCK TABLES item WRITE                           | LOCK TABLES
-          START TRANSACTION WITH CONSISTENT SNAPSHOT       | CONSISTENT SNAPSHOT
           SET sql_log_bin = 0                              | sql_log_bin
           SET insert_id = 5                                | insert_id
           SHOW STATUS                                      | GLOBAL

@@ -108,6 +108,11 @@ public final class ClusterDirectory {
     return directory.resolve("secrets/account-" + URLEncoder.encode(account, UTF_8) + ".secret");
   }
 
+  /** Returns the file that, if it exists, has a second password that routers accept. */
+  public static Path getFormerPasswordFile(Path directory, String account) {
+    return directory.resolve("secrets/former-" + URLEncoder.encode(account, UTF_8) + ".secret");
+  }
+
   /** Returns the file that, if it exists, has the authorities of MySQL's certificates. */
   public static Path getMysqlAuthorityFile(Path directory) {
     return directory.resolve("mysql-ca.pem");
@@ -258,6 +263,23 @@ public final class ClusterDirectory {
     } catch (IOException e) {
       throw new ClusterConfigException(
           "cannot read the password of account '" + account + "': " + e, e);
+    }
+  }
+
+  /** Reads the passwords that routers accept for {@code account}: two during a rotation. */
+  public List<String> listAccountPasswords(String account) {
+    // In this order, since a rotation writes the former password first.
+    String current = findAccountPassword(account);
+    if (current == null) {
+      return List.of();
+    }
+    try {
+      return List.of(current, Files.readString(getFormerPasswordFile(path, account)));
+    } catch (NoSuchFileException _) {
+      return List.of(current);
+    } catch (IOException e) {
+      throw new ClusterConfigException(
+          "cannot read the former password of account '" + account + "': " + e, e);
     }
   }
 

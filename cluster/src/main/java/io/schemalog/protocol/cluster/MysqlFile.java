@@ -33,17 +33,29 @@ public final class MysqlFile {
    *
    * @param authority the PEM certificates that have signed the servers', or null if there are none
    * @param accountPasswords by the names of {@link MysqlSources#accounts}
+   * @param formerPasswords those that routers accept too, during a rotation
    */
   public record Content(
       MysqlSources sources,
       String password,
       @Nullable String authority,
       MysqlSslMode sslMode,
-      Map<String, String> accountPasswords) {
+      Map<String, String> accountPasswords,
+      Map<String, String> formerPasswords) {
     /** Creates the content of a file without accounts. */
     public Content(
         MysqlSources sources, String password, @Nullable String authority, MysqlSslMode sslMode) {
       this(sources, password, authority, sslMode, Map.of());
+    }
+
+    /** Creates the content of a file whose accounts have one password each. */
+    public Content(
+        MysqlSources sources,
+        String password,
+        @Nullable String authority,
+        MysqlSslMode sslMode,
+        Map<String, String> accountPasswords) {
+      this(sources, password, authority, sslMode, accountPasswords, Map.of());
     }
 
     @Override
@@ -59,6 +71,7 @@ public final class MysqlFile {
 
   private final YamlDocument document;
   private final Map<String, Node> sections = new HashMap<>();
+  private final Map<String, String> formerPasswords = new HashMap<>();
   private final Map<String, String> accountPasswords = new LinkedHashMap<>();
   private final Map<String, String> values = new HashMap<>();
   private final List<List<Address>> shards = new ArrayList<>();
@@ -121,7 +134,8 @@ public final class MysqlFile {
         values.containsKey("ssl_mode")
             ? MysqlSslMode.parse(getValue("ssl_mode"))
             : MysqlSslMode.VERIFY_IDENTITY,
-        Map.copyOf(accountPasswords));
+        Map.copyOf(accountPasswords),
+        Map.copyOf(formerPasswords));
   }
 
   /** Spaces can be part of a password; an editor's byte order mark and line ending cannot. */
@@ -200,8 +214,12 @@ public final class MysqlFile {
     List<String> keys = file == null ? List.of("name") : List.of("name", "password_file");
     Map<String, String> fields = new HashMap<>();
     document.forEachEntry(account, (key, value) -> fields.put(key, getText(value)));
+    String formerFile = file == null ? null : fields.remove("former_password_file");
     if (!fields.keySet().equals(Set.copyOf(keys))) {
-      throw new IllegalArgumentException("an account has exactly the keys " + keys);
+      throw new IllegalArgumentException(
+          "an account has exactly the keys "
+              + keys
+              + (file == null ? "" : ", and may have former_password_file"));
     }
     String name = requireNonNull(fields.get("name"));
     if (name.isEmpty()
@@ -215,6 +233,14 @@ public final class MysqlFile {
         file == null ? "" : readPassword(file, requireNonNull(fields.get("password_file")));
     if (file != null && password.isEmpty()) {
       throw new IllegalArgumentException("the password_file of account '" + name + "' is empty");
+    }
+    if (file != null && formerFile != null) {
+      String former = readPassword(file, formerFile);
+      if (former.isEmpty()) {
+        throw new IllegalArgumentException(
+            "the former_password_file of account '" + name + "' is empty");
+      }
+      formerPasswords.put(name, former);
     }
     if (accountPasswords.put(name, password) != null) {
       throw new IllegalArgumentException("the account '" + name + "' appears twice");

@@ -127,6 +127,16 @@ public final class ClientConnection {
     return allowsMultiStatements;
   }
 
+  /** Answers {@code COM_STATISTICS}. */
+  void sendStatistics(long uptimeSeconds, int connectionCount) {
+    PacketWriter writer = beginReply();
+    writer
+        .beginPacket()
+        .writeString("Uptime: %d  Threads: %d".formatted(uptimeSeconds, connectionCount))
+        .endPacket();
+    finishReply(writer);
+  }
+
   /** Answers {@code COM_SET_OPTION}. */
   void setMultiStatements(boolean isAllowed) {
     allowsMultiStatements = isAllowed;

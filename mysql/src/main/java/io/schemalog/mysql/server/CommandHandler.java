@@ -346,6 +346,12 @@ final class CommandHandler extends ChannelInboundHandlerAdapter {
         }
         connection.setMultiStatements(packet.readInt2() == 0);
       }
+      case Command.STATISTICS -> {
+        if (!session.forwardsStatements()) {
+          throw createUnknownCommand(command);
+        }
+        connection.sendStatistics(server.getUptimeSeconds(), server.getConnectionCount());
+      }
       case Command.CHANGE_USER -> {
         if (!session.forwardsStatements()) {
           throw createUnknownCommand(command);

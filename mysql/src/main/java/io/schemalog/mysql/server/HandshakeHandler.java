@@ -244,9 +244,10 @@ final class HandshakeHandler extends ChannelInboundHandlerAdapter {
 
   private void authenticate(
       ChannelHandlerContext context, HandshakeResponse response, byte[] scramble) {
-    String password = server.findPassword(response.user());
-    byte[] expected = CachingSha2Password.computeScramble(password == null ? "" : password, nonce);
-    if (!MessageDigest.isEqual(expected, scramble) || password == null) {
+    if (server.listPasswords(response.user()).stream()
+        .noneMatch(password ->
+            MessageDigest.isEqual(
+                CachingSha2Password.computeScramble(password, nonce), scramble))) {
       throw new SqlException(
           SqlError.ACCESS_DENIED,
           "Access denied for user '%s' (using password: %s)"

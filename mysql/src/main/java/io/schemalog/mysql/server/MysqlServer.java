@@ -3,6 +3,8 @@ package io.schemalog.mysql.server;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.RecvByteBufAllocator;
+import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -21,7 +23,7 @@ public final class MysqlServer {
   /** Estimates what a connection holds in its handshake, with a partial TLS record. */
   private static final int HANDSHAKE_OVERHEAD_BYTES = 32 << 10;
 
-  private final Function<String, @Nullable String> passwordByUser;
+  private final Function<String, List<String>> passwordsByUser;
   private final @Nullable Supplier<ChannelHandler> tlsHandlers;
   private final ServerLimits limits;
   private final ConnectionBudget bufferBudget;
@@ -32,6 +34,7 @@ public final class MysqlServer {
   private final Executor encodingExecutor;
   private final Map<SessionHandler.Statement, SharedStatement> sharedStatements =
       new ConcurrentHashMap<>();
+  private final long startNanos = System.nanoTime();
   private final AtomicInteger connectionCount = new AtomicInteger();
 
   /** Starts at random, since a load balancer may pass a KILL QUERY to another router. */
@@ -41,17 +44,17 @@ public final class MysqlServer {
   /**
    * Creates a server.
    *
-   * @param passwordByUser returns null for an unknown user
+   * @param passwordsByUser returns the valid passwords, and none for an unknown user
    * @param tlsHandlers if present, every client must use TLS
    * @param encodingExecutor encodes large results, which would stall an event loop
    */
   public MysqlServer(
-      Function<String, @Nullable String> passwordByUser,
+      Function<String, List<String>> passwordsByUser,
       @Nullable Supplier<ChannelHandler> tlsHandlers,
       ServerLimits limits,
       Executor encodingExecutor) {
     this.encodingExecutor = encodingExecutor;
-    this.passwordByUser = passwordByUser;
+    this.passwordsByUser = passwordsByUser;
     this.tlsHandlers = tlsHandlers;
     this.limits = limits;
     int maxReadBytes =
@@ -80,6 +83,10 @@ public final class MysqlServer {
 
   public int getConnectionCount() {
     return connectionCount.get();
+  }
+
+  long getUptimeSeconds() {
+    return Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
   }
 
   ServerLimits getLimits() {
@@ -123,8 +130,8 @@ public final class MysqlServer {
     return handshakePermits;
   }
 
-  @Nullable String findPassword(String user) {
-    return passwordByUser.apply(user);
+  List<String> listPasswords(String user) {
+    return passwordsByUser.apply(user);
   }
 
   @Nullable Supplier<ChannelHandler> getTlsHandlers() {

@@ -5,6 +5,7 @@ public final class Command {
   public static final int QUIT = 0x01;
   public static final int INIT_DB = 0x02;
   public static final int QUERY = 0x03;
+  public static final int STATISTICS = 0x09;
   public static final int PING = 0x0E;
   public static final int CHANGE_USER = 0x11;
   public static final int STMT_PREPARE = 0x16;

@@ -14,7 +14,6 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import net.jqwik.api.ForAll;
@@ -61,7 +60,7 @@ class HandshakeTest {
     ScriptedClient tlsClient =
         new ScriptedClient(
             new MysqlServer(
-                Map.of("app", PASSWORD)::get, () -> tls, ScriptedClient.LIMITS, Runnable::run));
+                _ -> List.of(PASSWORD), () -> tls, ScriptedClient.LIMITS, Runnable::run));
     byte[] nonce = tlsClient.readNonce();
     tlsClient.send(packet -> packet.writeZeros(HandshakeResponse.SSL_REQUEST_LENGTH));
     tlsClient.channel.releaseOutbound();

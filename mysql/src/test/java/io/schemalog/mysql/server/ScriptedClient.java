@@ -21,7 +21,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** A client that exchanges raw packets with a server whose session records what it is given. */
@@ -73,7 +72,8 @@ final class ScriptedClient implements SessionHandler {
   }
 
   static MysqlServer createServer(ServerLimits limits) {
-    return new MysqlServer(Map.of("app", PASSWORD)::get, null, limits, Runnable::run);
+    return new MysqlServer(
+        user -> user.equals("app") ? List.of(PASSWORD) : List.of(), null, limits, Runnable::run);
   }
 
   static ScriptedClient logIn() {

@@ -123,7 +123,7 @@ public final class ForwardedSql implements ClientStatement {
     return requireNonNull(statement);
   }
 
-  boolean readsMetadata() {
+  public boolean readsMetadata() {
     return readsMetadata;
   }
 

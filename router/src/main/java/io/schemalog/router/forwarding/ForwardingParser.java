@@ -88,10 +88,15 @@ public record ForwardingParser(
 
   /** Returns null unless {@code sql} is DDL on one of a session's {@code temporaryTables}. */
   public @Nullable StatefulSql parseTemporaryChange(byte[] sql, Set<String> temporaryTables) {
+    return new StatefulParser(this, sql).parseChange(temporaryTables);
+  }
+
+  /** Returns the tables of {@code sql} that could be temporary ones, if it is DDL. */
+  public List<String> listChangedTables(byte[] sql) {
     Token first = dialect.createLexer(new String(sql, ISO_8859_1)).readToken();
     return Stream.of("ALTER", "CREATE", "DROP", "TRUNCATE").anyMatch(first::matches)
-        ? new StatefulParser(this, sql).parseChange(temporaryTables)
-        : null;
+        ? new StatefulParser(this, sql).listChangedTables()
+        : List.of();
   }
 
   /** Returns the tables and conditions of {@code sql}, which must be a query or a write. */

@@ -56,34 +56,53 @@ final class StatefulParser {
       return parseShowConditions();
     } else if (cursor.accept("START", "TRANSACTION")) {
       return parseSnapshot();
+    } else if (cursor.accept("GET")) {
+      throw ForwardingParser.createRefusal("GET DIAGNOSTICS, unlike SHOW WARNINGS,");
+    } else if (cursor.accept("ALTER", "TABLE")) {
+      return parseKeySwitch();
+    } else if (cursor.isAtAny("COMMIT", "ROLLBACK")) {
+      return parseCompletion();
     }
     return parseNamedStatement();
   }
 
-  /** Returns null unless the statement is DDL on one of the session's {@code temporaryTables}. */
-  @Nullable StatefulSql parseChange(Set<String> temporaryTables) {
+  /** Returns the tables that DDL would look for among a session's temporary ones first. */
+  List<String> listChangedTables() {
     List<String> tables = new ArrayList<>();
     if (cursor.accept("DROP", "TABLE") || cursor.accept("DROP", "TABLES")) {
       tables.addAll(readDroppedTables());
-      if (tables.stream().anyMatch(temporaryTables::contains)
-          && !temporaryTables.containsAll(tables)) {
-        throw ForwardingParser.createRefusal("Dropping temporary and other tables together");
+    } else if (cursor.accept("CREATE", "TABLE")) {
+      cursor.accept("IF", "NOT", "EXISTS");
+      cursor.readTableName();
+      if (cursor.accept("LIKE") || cursor.accept("(", "LIKE")) {
+        tables.add(readTable());
       }
     } else if (cursor.accept("ALTER", "TABLE")
         || cursor.accept("TRUNCATE", "TABLE")
         || cursor.accept("TRUNCATE")
         || acceptIndexPrefix()) {
       tables.add(readTable());
-      while (!cursor.isAtEnd()) {
-        if (cursor.readToken().matches("RENAME") && !cursor.isAtAny("COLUMN", "INDEX", "KEY")) {
-          cursor.acceptAny("TO", "AS");
-          tables.add(readTable());
-        }
+    }
+    return tables;
+  }
+
+  /** Returns null unless the statement is DDL on one of the session's {@code temporaryTables}. */
+  @Nullable StatefulSql parseChange(Set<String> temporaryTables) {
+    boolean createsTable = cursor.isAt("CREATE", "TABLE");
+    List<String> tables = listChangedTables();
+    if (tables.stream().noneMatch(temporaryTables::contains)) {
+      return null;
+    }
+    if (createsTable || !temporaryTables.containsAll(tables)) {
+      throw ForwardingParser.createRefusal("DDL on both temporary and other tables");
+    }
+    while (!cursor.isAtEnd()) {
+      if (cursor.readToken().matches("RENAME") && !cursor.isAtAny("COLUMN", "INDEX", "KEY")) {
+        cursor.acceptAny("TO", "AS");
+        tables.add(readTable());
       }
     }
-    return !tables.isEmpty() && temporaryTables.contains(tables.getFirst())
-        ? createChange(Kind.TEMPORARY_TABLE_CHANGE, tables)
-        : null;
+    return createChange(Kind.COMMITTING_CHANGE, tables);
   }
 
   private boolean acceptIndexPrefix() {
@@ -187,6 +206,28 @@ final class StatefulParser {
       }
     } while (cursor.accept(","));
     return hasSnapshot ? finish(new ClientStatement.BeginSnapshot(isReadOnly)) : null;
+  }
+
+  /** Dumps have it under LOCK TABLES. It does nothing to an InnoDB table. */
+  private @Nullable ClientStatement parseKeySwitch() {
+    TableName table = cursor.readTableName();
+    return table.database() == null
+            && (cursor.accept("DISABLE", "KEYS") || cursor.accept("ENABLE", "KEYS"))
+            && cursor.isAtEnd()
+        ? StatefulSql.of(
+            Kind.COMMITTING_CHANGE,
+            ForwardedSql.ofShow(parser.foldName(decodeName(table.name())), 0),
+            sql)
+        : null;
+  }
+
+  /** Returns null unless the statement only spells out the defaults of COMMIT or ROLLBACK. */
+  private @Nullable ClientStatement parseCompletion() {
+    String keyword = cursor.readToken().value();
+    cursor.accept("WORK");
+    cursor.accept("AND", "NO", "CHAIN");
+    cursor.accept("NO", "RELEASE");
+    return cursor.isAtEnd() ? new ClientStatement.Control(keyword) : null;
   }
 
   private @Nullable ClientStatement parseNamedStatement() {

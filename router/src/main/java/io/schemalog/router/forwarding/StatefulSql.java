@@ -31,8 +31,8 @@ public record StatefulSql(
     SHOW_VARIABLES,
     /** CREATE or DROP with the keyword TEMPORARY. */
     TEMPORARY_TABLE,
-    /** Other DDL on a temporary table, which commits first. */
-    TEMPORARY_TABLE_CHANGE
+    /** Other DDL that changes no shared structure, and commits first. */
+    COMMITTING_CHANGE
   }
 
   @Override

@@ -98,6 +98,21 @@ public final class TextTemplate {
     return new TextTemplate(text, dialect, edits);
   }
 
+  /** Replaces each string or quoted name in {@code sql} that equals {@code former}. */
+  public static byte[] replaceName(byte[] sql, SqlDialect dialect, String former, String name) {
+    StringBuilder text = new StringBuilder(new String(sql, ISO_8859_1));
+    List<Token> tokens = new ArrayList<>();
+    for (TokenCursor cursor = new TokenCursor(text.toString(), dialect); !cursor.isAtEnd(); ) {
+      tokens.add(cursor.readToken());
+    }
+    for (Token token : tokens.reversed()) {
+      if (token.value().equals(former) && token.end() - token.start() == former.length() + 2) {
+        text.replace(token.start() + 1, token.end() - 1, name);
+      }
+    }
+    return text.toString().getBytes(ISO_8859_1);
+  }
+
   public byte[] fill(Source source) {
     StringBuilder filled = new StringBuilder(text.length());
     int offset = 0;

@@ -1,6 +1,7 @@
 package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -14,6 +15,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.ReplayedSettings;
+import io.schemalog.router.forwarding.TextTemplate;
 import io.schemalog.router.routing.ForwardedQuery;
 import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
@@ -51,6 +53,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
   private SessionLink.Use use = SessionLink.Use.NONE;
   private @Nullable StateListener stateListener;
   private Runnable interruption = () -> {};
+  private @Nullable ForwardedSql started;
   private PlanKind kind = PlanKind.SELECT;
   private byte[] text = ResultPackets.NO_BYTES;
   private boolean usesTables;
@@ -158,6 +161,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
       Target selected,
       @Nullable Transaction transaction,
       boolean usesRows) {
+    started = sql;
     kind = isDescription ? PlanKind.SELECT : sql.getKind();
     text = sentText;
     usesTables = usesRows && !isDescription;
@@ -165,6 +169,13 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
         usesTables || transaction != null
             ? state.getTransactionSettings(target.replica() && !selected.replica())
             : state.getSettings();
+    if (sql.readsMetadata() && !target.equals(Target.DEFAULT)) {
+      // Tools ask about the database by the name that they have connected with.
+      String database = getRoutingSettings().database();
+      text =
+          TextTemplate.replaceName(
+              text, settings.getParser().dialect(), target.formatName(database), database);
+    }
     if (collector == null && connection.cachesTextColumnNames() && !sql.getTables().isEmpty()) {
       ForwardingParser parser = settings.getParser();
       reply.setColumnCheck(columns ->
@@ -295,10 +306,10 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
       state.onQueryFinished(/* hasFailed= */ errorNumber != 0);
     }
     SessionLink link = state.reserved.link;
+    boolean isComplete = stateListener == null || stateListener.onFinished(errorNumber == 0);
     if (!link.getReports().isEmpty()) {
       state.values.applyReports(link.getReports(), warningCount);
     }
-    boolean isComplete = stateListener == null || stateListener.onFinished(errorNumber == 0);
     session.queries.onQueryFinished(
         errorNumber == 0 ? kind.isWrite() : errorNumber == SqlError.CONFLICT.number());
     session.releaseIfClosed();
@@ -317,6 +328,14 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     if (stateListener != null) {
       var _ = stateListener.onFinished(/* isSuccess= */ false);
     }
+    if ((error.error() == SqlError.CROSS_SHARD_WRITE || error.error() == SqlError.NOT_SUPPORTED)
+        && usesTables
+        && collector == null
+        && !hasChunks
+        && stateListener == null) {
+      connection.runGuarded(() -> checkPrivileges(error));
+      return;
+    }
     boolean isLost = error.error() == SqlError.CONNECTION_ABORTED;
     connection.runGuarded(
         () -> reply.sendError(isLost ? ForwardingSession.createLoss(error.getMessage()) : error));
@@ -326,5 +345,12 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
       // The session's state is lost or unknown, and a client must not continue without it.
       connection.close();
     }
+  }
+
+  /** {@code refusal} may name columns, so it is only for an account that may run the statement. */
+  private void checkPrivileges(SqlException refusal) {
+    ForwardedExecution step = createStep(session, target, _ -> connection.sendError(refusal));
+    step.markAsDescription();
+    step.start(requireNonNull(started), text, target, null, /* usesRows= */ false);
   }
 }

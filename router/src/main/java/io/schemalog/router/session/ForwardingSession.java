@@ -31,6 +31,7 @@ import io.schemalog.router.routing.Savepoints;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -156,9 +157,14 @@ final class ForwardingSession implements SessionHandler {
   }
 
   private void executeText(byte[] sql) {
-    if (tryChangeTemporaryTable(sql, target)) {
-      return;
+    if (state.reserved.isEmpty()) {
+      parseAndExecute(sql);
+    } else {
+      changeTemporaryTableOr(sql, target, () -> parseAndExecute(sql));
     }
+  }
+
+  private void parseAndExecute(byte[] sql) {
     parseStatement(
         sql,
         parsed -> {
@@ -174,21 +180,35 @@ final class ForwardingSession implements SessionHandler {
   public void execute(SessionHandler.Statement statement, @Nullable Object[] arguments) {
     Prepared prepared = (Prepared) statement;
     checkSameSyntax(prepared.parser, state.getSettings().getParser());
-    if (prepared.parsed instanceof ForwardedSql
-        || !tryChangeTemporaryTable(prepared.sql, prepared.target)) {
+    if (state.reserved.isEmpty() || prepared.parsed instanceof ForwardedSql) {
       executeParsed(prepared.parsed, prepared.sql, arguments, prepared.target);
+    } else {
+      changeTemporaryTableOr(
+          prepared.sql,
+          prepared.target,
+          () -> executeParsed(prepared.parsed, prepared.sql, arguments, prepared.target));
     }
   }
 
   /** Runs {@code sql} if it is DDL on a temporary table, which its text alone does not show. */
-  private boolean tryChangeTemporaryTable(byte[] sql, Target selected) {
-    Set<String> tables = state.reserved.temporaryTables.keySet();
-    StatefulSql change =
-        tables.isEmpty() ? null : state.getSettings().getParser().parseTemporaryChange(sql, tables);
-    if (change != null) {
-      executeParsed(change, sql, ForwardedExecution.NO_ARGUMENTS, selected);
-    }
-    return change != null;
+  private void changeTemporaryTableOr(byte[] sql, Target selected, Runnable alternative) {
+    ForwardingParser parser = state.getSettings().getParser();
+    List<String> tables = parser.listChangedTables(sql);
+    TableLookup.findHiddenTables(
+        this,
+        selected,
+        tables,
+        () -> {
+          StatefulSql change =
+              tables.isEmpty()
+                  ? null
+                  : parser.parseTemporaryChange(sql, state.reserved.temporaryTables.keySet());
+          if (change == null) {
+            alternative.run();
+          } else {
+            executeParsed(change, sql, ForwardedExecution.NO_ARGUMENTS, selected);
+          }
+        });
   }
 
   static void checkSameSyntax(ForwardingParser atPrepare, ForwardingParser current) {
@@ -498,21 +518,22 @@ final class ForwardingSession implements SessionHandler {
   }
 
   private void beginSnapshot(ClientStatement.BeginSnapshot begin) {
-    int shard = routing.settings().shardCount() == 1 ? 0 : target.shard();
-    if (shard < 0 || target.replica()) {
-      throw ForwardingParser.createRefusal(
-          "WITH CONSISTENT SNAPSHOT, unless the session names one shard's primary as in '%s:0',"
-              .formatted(routing.settings().database()));
+    if (target.replica()) {
+      throw ForwardingParser.createRefusal("WITH CONSISTENT SNAPSHOT on replicas");
     }
     if (!rollbackGuard.tryRefuseStatement(new SessionStatement.Begin(begin.isReadOnly()))) {
-      beginTransaction(
-          begin.isReadOnly(),
-          () ->
-              new ForwardedExecution(this, target, ForwardedExecution.NO_ARGUMENTS, null)
-                  .startControl(
-                      "START TRANSACTION WITH CONSISTENT SNAPSHOT",
-                      shard,
-                      state.findTransaction()));
+      List<Integer> shards = target.listShards(routing.settings().shardCount());
+      beginTransaction(begin.isReadOnly(), () -> takeSnapshots(shards.iterator()));
+    }
+  }
+
+  private void takeSnapshots(Iterator<Integer> shards) {
+    if (shards.hasNext()) {
+      ForwardedExecution.createStep(this, target, _ -> takeSnapshots(shards))
+          .startControl(
+              "START TRANSACTION WITH CONSISTENT SNAPSHOT", shards.next(), state.findTransaction());
+    } else {
+      connection.sendOk(0, 0);
     }
   }
 
@@ -597,7 +618,7 @@ final class ForwardingSession implements SessionHandler {
           commitAndForward(statement, started);
         }
       }
-      case LOCK_TABLES, TEMPORARY_TABLE_CHANGE -> commitAndForward(statement, started);
+      case LOCK_TABLES, COMMITTING_CHANGE -> commitAndForward(statement, started);
       default -> forward(started, statement);
     }
   }

@@ -35,6 +35,7 @@ final class ReservedState {
   static final int NAMED_LOCK_SHARD = 0;
 
   private static final int MAX_TEMPORARY_TABLE_COUNT = 256;
+  private static final int MAX_EXAMINED_NAME_COUNT = 1024;
   private static final int MAX_TRACKED_LOCK_COUNT = 64;
   private static final int MAX_LOCK_NAME_BYTES = 256;
   private static final String TEMPORARY_PREFIX = "CREATE TEMPORARY ";
@@ -50,6 +51,9 @@ final class ReservedState {
 
   /** The shards on which a stored routine may have left any state. */
   private final Set<Integer> routineShards = new HashSet<>(0);
+
+  /** The names that no temporary table has had since the latest routine, each after its shard. */
+  private final Set<String> examinedNames = new HashSet<>(0);
 
   private int latestRoutineShard = -1;
   private int tableLockShard = -1;
@@ -74,6 +78,20 @@ final class ReservedState {
   void addRoutineShard(int shard) {
     routineShards.add(shard);
     latestRoutineShard = shard;
+    examinedNames.clear();
+  }
+
+  boolean hasRunRoutineOn(int shard) {
+    return routineShards.contains(shard);
+  }
+
+  /**
+   * Returns whether a routine on {@code shard} may have created the temporary table {@code name}.
+   */
+  boolean mayHaveHiddenTable(int shard, String name) {
+    return hasRunRoutineOn(shard)
+        && !temporaryTables.containsKey(name)
+        && !examinedNames.contains(shard + ":" + name);
   }
 
   /** Returns the shard on which {@code LOCK TABLES} is in effect, or -1. */
@@ -143,6 +161,10 @@ final class ReservedState {
       temporaryTables.put(table, new TemporaryTable(shard, findDefinition(sql)));
     } else {
       temporaryTables.remove(table);
+      if (examinedNames.size() >= MAX_EXAMINED_NAME_COUNT) {
+        examinedNames.clear();
+      }
+      examinedNames.add(shard + ":" + table);
     }
   }
 

@@ -76,7 +76,7 @@ final class StatefulRun {
   void start(@Nullable String view) {
     requireTemporaryTables();
     requireReservations(view);
-    byte[] text = addValues();
+    byte[] text = addValues(view);
     boolean usesTables =
         !sql.getTables().isEmpty() || callsRoutine() || statement.kind() == Kind.LOCK_TABLES;
     boolean isDirect =
@@ -184,10 +184,9 @@ final class StatefulRun {
       require(Need.EXISTING, lockShard, "LOCK TABLES");
     } else if (need == Need.NONE
         && !sql.getTables().isEmpty()
-        && reserved.getRoutineShard() >= 0
-        && reserved.getRoutineShard() == execution.findOnlyShard()) {
-      // A routine may have hidden a table behind a temporary one.
-      require(Need.EXISTING, reserved.getRoutineShard(), "its database name");
+        && reserved.hasRunRoutineOn(execution.findOnlyShard())) {
+      // Triggers and views can use what a routine has left.
+      require(Need.EXISTING, execution.findOnlyShard(), "its database name");
     }
     if (need != Need.NONE && !sql.getTables().isEmpty() && execution.findOnlyShard() >= 0) {
       confine(execution.findOnlyShard(), "its database name");
@@ -195,10 +194,13 @@ final class StatefulRun {
   }
 
   /** Decides which values travel with the statement, and returns its text. */
-  private byte[] addValues() {
+  private byte[] addValues(@Nullable String view) {
     UserVariables variables = values.variables;
-    // Triggers and routines can use any variable.
-    boolean usesAll = callsRoutine() || (sql.getKind().isWrite() && !isDescription);
+    // Triggers and routines, also those in views, can use any variable.
+    boolean usesAll =
+        callsRoutine()
+            || (view != null && !isDescription)
+            || (sql.getKind().isWrite() && !isDescription);
     List<String> unknownNames =
         reserved.getRoutineShard() < 0
             ? List.of()
@@ -293,7 +295,8 @@ final class StatefulRun {
     SessionLink link = reserved.link;
     boolean isComplete = true;
     if (!link.getReports().isEmpty() && !isDescription) {
-      SessionReport report = link.getReports().getFirst();
+      // A savepoint may have been created first.
+      SessionReport report = link.getReports().getLast();
       if (callsRoutine() && report.isReserved()) {
         reserved.addRoutineShard(shard);
       } else if (statement.kind() == Kind.LOCK_TABLES && isSuccess) {

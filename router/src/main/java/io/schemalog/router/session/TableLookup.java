@@ -8,12 +8,13 @@ import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.StateUse;
 import io.schemalog.router.forwarding.StatefulSql;
 import io.schemalog.router.routing.Target;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Asks MySQL about the names that no shard's history has: views, and a routine's tables. */
+/** Asks MySQL about the names that no history explains: views, and routines' temporary tables. */
 final class TableLookup {
   private static final byte[] NO_OPERATION = "DO 0".getBytes(UTF_8);
 
@@ -35,10 +36,23 @@ final class TableLookup {
   }
 
   void start() {
-    int routineShard = session.getState().reserved.getRoutineShard();
-    List<String> names = listUnknownNames();
-    if (routineShard < 0 || names.isEmpty() || findKnownView(names) != null) {
-      findView();
+    List<String> names = new ArrayList<>(sql.getTables());
+    if (sql.findDescribedTable() != null) {
+      names.add(sql.findDescribedTable());
+    }
+    findHiddenTables(session, target, names, this::findView);
+  }
+
+  /** Continues once the session knows which of {@code tables} its routines have hidden. */
+  static void findHiddenTables(
+      ForwardingSession session, Target target, List<String> tables, Runnable continuation) {
+    ReservedState reserved = session.getState().reserved;
+    int shard =
+        reserved.hasRunRoutineOn(target.shard()) ? target.shard() : reserved.getRoutineShard();
+    List<String> names =
+        tables.stream().filter(name -> reserved.mayHaveHiddenTable(shard, name)).toList();
+    if (names.isEmpty()) {
+      continuation.run();
       return;
     }
     StatefulSql probe =
@@ -51,7 +65,7 @@ final class TableLookup {
             names);
     new StatefulRun(
             ForwardedExecution.createStep(
-                session, new Target(routineShard, false), _ -> findView()),
+                session, new Target(shard, false), _ -> continuation.run()),
             probe,
             _ -> {})
         .start(null);
