@@ -13,14 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Signals processes, which need not be children of this one, and waits for their exit. */
-final class Processes {
+public final class Processes {
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(15);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
 
   private Processes() {}
 
   /** Returns whether all {@code processes} received {@code signal}, a name such as STOP. */
-  static boolean sendSignal(List<ProcessHandle> processes, String signal) {
+  public static boolean sendSignal(List<ProcessHandle> processes, String signal) {
     List<String> command =
         new ArrayList<>(List.of("sh", "-c", "kill -" + signal + " \"$@\"", "sh"));
     processes.forEach(process -> command.add(Long.toString(process.pid())));

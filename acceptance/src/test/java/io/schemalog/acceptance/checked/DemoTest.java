@@ -57,7 +57,18 @@ final class DemoTest {
             InjectedFaults.createClassPath(directory, InjectedFaults.CurrentDefinitions.class),
             "--mysql");
     assertThat(result.exitStatus()).isOne();
-    assertThat(result.output()).containsPattern("shard \\d: ").doesNotContain("No violation");
+    assertThat(result.output()).containsPattern("WRONG_EVENT: [1-9]");
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.MYSQL_SERVER)
+  void failsOnMysqlWithoutQueryGuard() throws IOException {
+    CommandResult result =
+        runDemo(
+            InjectedFaults.createClassPath(directory, InjectedFaults.MissingQueryGuard.class),
+            "--mysql");
+    assertThat(result.exitStatus()).isOne();
+    assertThat(result.output()).containsPattern("(WRONG_COLUMN|WRONG_STRUCTURE): [1-9]");
   }
 
   /** The demo's nodes inherit its class path. */

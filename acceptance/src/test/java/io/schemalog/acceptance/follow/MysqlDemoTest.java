@@ -14,10 +14,11 @@ final class MysqlDemoTest {
   void demoLosesAPendingChangeAndFindsNoViolation() {
     CommandResult result = CommandResult.runSchemalog("demo", "--mysql", "--duration", "12s");
     assertThat(result.requireSuccess())
-        .containsPattern("schema changes checked +5\n")
+        .containsPattern("answers checked +[1-9]\\d{3}")
+        .containsPattern("changes compared with MySQL's binary log +38\n")
+        .containsPattern("faults: MYSQL_LOSSY_FAILOVER +1\n")
         .containsPattern("row events checked +[1-9]\\d{3}")
-        .containsPattern("mirrors compared with MySQL +6\n")
-        .contains("No violation.");
+        .containsPattern("violations +0\n");
     assertThat(result.errors()).containsPattern("lost: [-0-9a-f]{36}:\\d+");
   }
 }

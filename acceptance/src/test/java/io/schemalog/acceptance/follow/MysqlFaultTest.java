@@ -14,7 +14,6 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.workload.mysql.MysqlRun;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
 import java.sql.SQLException;

@@ -62,6 +62,7 @@ final class ChangesCommand implements Callable<Integer> {
             System.nanoTime());
     return DemoCommand.runOnTemporaryCluster(
         SHARD_COUNT,
+        /* mysqlOptions= */ null,
         Settings.DEFAULTS,
         /* partitionable= */ false,
         /* jvmOptions= */ List.of(),

@@ -56,7 +56,19 @@ final class FaultsCommand implements Callable<Integer> {
       paramLabel = "KIND",
       split = ",",
       description = "Injects only these of ${COMPLETION-CANDIDATES}.")
-  private List<FaultKind> faultKinds = FaultHarness.DEFAULT_FAULT_KINDS;
+  private List<FaultKind> selectedKinds = List.of();
+
+  @Option(
+      names = "--mysql",
+      description =
+          "Runs on temporary mysqld processes from PATH, which get faults and direct DDL too.")
+  private boolean isMysql;
+
+  @Option(
+      names = "--mysqld-option",
+      paramLabel = "NAME=VALUE",
+      description = "With --mysql, a further option of every mysqld, such as sync-relay-log=1.")
+  private List<String> mysqlOptions = List.of();
 
   @Option(
       names = "--set",
@@ -76,7 +88,20 @@ final class FaultsCommand implements Callable<Integer> {
     if (externalCluster != null) {
       FaultHarness.Options options = new FaultHarness.Options(duration, rate, 0, List.of(), seed);
       return ReportCommand.printReport(
-          new FaultHarness(ClusterDirectory.open(externalCluster), null, options, progress).run());
+          new FaultHarness(ClusterDirectory.open(externalCluster), null, null, options, progress)
+              .run());
+    }
+    if (!isMysql && !mysqlOptions.isEmpty()) {
+      throw new IllegalArgumentException("--mysqld-option needs --mysql");
+    }
+    List<FaultKind> defaultKinds =
+        isMysql ? FaultHarness.DEFAULT_MYSQL_FAULT_KINDS : FaultHarness.DEFAULT_FAULT_KINDS;
+    List<FaultKind> faultKinds = selectedKinds.isEmpty() ? defaultKinds : selectedKinds;
+    for (FaultKind kind : faultKinds) {
+      if (!defaultKinds.contains(kind)) {
+        throw new IllegalArgumentException(
+            "--kinds " + kind + (isMysql ? " excludes" : " needs") + " --mysql");
+      }
     }
     Settings settings = Settings.DEFAULTS;
     for (Map.Entry<String, String> override : settingOverrides.entrySet()) {
@@ -86,6 +111,7 @@ final class FaultsCommand implements Callable<Integer> {
         new FaultHarness.Options(duration, rate, concurrentFaultCount, faultKinds, seed);
     return DemoCommand.runOnTemporaryCluster(
         shardCount,
+        isMysql ? mysqlOptions.stream().map(option -> "--" + option).toList() : null,
         settings,
         faultKinds.stream().anyMatch(FaultKind::isPartition),
         /* jvmOptions= */ List.of(),
@@ -95,6 +121,7 @@ final class FaultsCommand implements Callable<Integer> {
                 new FaultHarness(
                         cluster.getProcesses().getDirectory(),
                         cluster.getNetwork(),
+                        cluster.getFleet(),
                         options,
                         progress)
                     .run()));

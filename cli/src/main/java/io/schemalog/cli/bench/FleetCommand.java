@@ -70,6 +70,7 @@ final class FleetCommand implements Callable<Integer> {
       throw new IllegalArgumentException(directory + " exists and is not an empty directory");
     }
     List<String> options = new ArrayList<>(MysqlFleet.BENCHMARK_OPTIONS);
+
     serverOptions.forEach(option -> options.add("--" + option));
     try (MysqlFleet fleet =
         new MysqlFleet(

@@ -1,7 +1,12 @@
 package io.schemalog.workload.faults;
 
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.client.BlockingSession;
+import io.schemalog.client.ParallelTasks;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -16,6 +21,7 @@ import io.schemalog.workload.consume.RecordingReader;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.dataset.DatasetLoader;
 import io.schemalog.workload.dataset.Table;
+import io.schemalog.workload.history.BinaryLogChecker;
 import io.schemalog.workload.history.FinalState;
 import io.schemalog.workload.history.History;
 import io.schemalog.workload.history.HistoryChecker;
@@ -33,6 +39,7 @@ import io.schemalog.workload.result.Report;
 import io.schemalog.workload.result.ViolationKind;
 import io.schemalog.workload.result.Violations;
 import io.schemalog.workload.route.LoadTarget;
+import io.schemalog.workload.route.Route;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -40,6 +47,7 @@ import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Load on a small dataset, with everything that clients, routers and readers see recorded in a
@@ -62,7 +70,13 @@ public final class CheckedRun implements AutoCloseable {
   private final Dataset dataset;
   private final DatasetLoader loader;
   private final LoadSettings settings;
-  private final History history = new History();
+  private final History history;
+  private final @Nullable MysqlPrimaries primaries;
+
+  /** On MySQL, what each shard had executed before the run. */
+  private final List<GtidSet> initialGtids = new ArrayList<>();
+
+  private final LongAdder probeAnswerCount = new LongAdder();
   private final LongAdder rowEventCount = new LongAdder();
   private final List<LogPosition> startPositions;
   private final LoadGenerator generator;
@@ -83,8 +97,22 @@ public final class CheckedRun implements AutoCloseable {
       throw new IllegalStateException(
           "the history is checked from its start, so the cluster must have no tables");
     }
+    history = new History(target.isMysql());
+    primaries = target.isMysql() ? new MysqlPrimaries(cluster, control) : null;
+    if (primaries != null) {
+      waitUntilSaved();
+      for (int shard = 0; shard < dataset.getShardCount(); shard++) {
+        initialGtids.add(primaries.runOnPrimary(shard, MysqlSession::queryExecutedSet));
+      }
+      NameSwapProbe.createTable(primaries, dataset);
+    }
     loader = new DatasetLoader(loop.getThread(), target, dataset);
-    loader.loadShards(IntStream.range(0, dataset.getShardCount()).boxed().toList(), 2);
+    (primaries == null
+            ? loader
+            : new DatasetLoader(
+                loop.getThread(), target.bypassRouters(cluster, loop.getThread(), 0), dataset))
+        .loadShards(IntStream.range(0, dataset.getShardCount()).boxed().toList(), 2);
+    waitUntilSaved();
     settings =
         new LoadSettings(
             workload,
@@ -163,13 +191,52 @@ public final class CheckedRun implements AutoCloseable {
     generator.stopArrivals();
     Measurements measurements = generator.awaitMeasurements();
     runActivity(() -> {
+      waitUntilSaved();
       FinalState state =
           new FinalStateReader(this).readState(readToEnd("full-stream", startPositions));
       resumeAroundPrunedPositions(state.fullStream(), measurements);
       HistoryChecker.check(history, state, dataset, settings, faultsRecorded, measurements);
+      for (int shard = 0; primaries != null && shard < dataset.getShardCount(); shard++) {
+        BinaryLogChecker.check(
+            state.getHistory(shard),
+            primaries.readLoggedStatements(shard, initialGtids.get(shard)),
+            measurements);
+      }
     });
     measurements.addToCounter(Metric.EVENTS, rowEventCount.sum());
+    if (primaries != null) {
+      measurements.addToCounter("reads checked for swapped column names", probeAnswerCount.sum());
+    }
     return new Report(measurements);
+  }
+
+  /**
+   * Runs a {@link NameSwapProbe} on primaries and one on replicas until {@code stopCondition}
+   * holds.
+   */
+  void probeNameSwaps(BooleanSupplier stopCondition) {
+    List<Route> routes =
+        List.of(target.primaryRoutes().getFirst(), target.replicaRoutes().getFirst());
+    ParallelTasks.runInParallel(
+        routes.size(),
+        index -> {
+          try (BlockingSession session = routes.get(index).openSession(loop.getThread(), index)) {
+            probeAnswerCount.add(
+                NameSwapProbe.readUntil(
+                    session, dataset.getShardCount(), getViolations(), stopCondition));
+          }
+        });
+  }
+
+  private void waitUntilSaved() {
+    for (int shard = 0; primaries != null && shard < dataset.getShardCount(); shard++) {
+      primaries.waitUntilSaved(shard);
+    }
+  }
+
+  /** Only a run on MySQL has them. */
+  MysqlPrimaries getPrimaries() {
+    return requireNonNull(primaries);
   }
 
   /** A reader at the prune floor must work; one before it must be right or be refused as pruned. */

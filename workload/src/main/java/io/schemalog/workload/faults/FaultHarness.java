@@ -14,6 +14,7 @@ import io.schemalog.workload.dataset.SchemaChangeKind;
 import io.schemalog.workload.dataset.Table;
 import io.schemalog.workload.history.FaultKind;
 import io.schemalog.workload.load.Workload;
+import io.schemalog.workload.mysql.MysqlFleet;
 import io.schemalog.workload.result.Report;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -49,11 +50,19 @@ public final class FaultHarness {
   /** Primary losses are listed several times, since they are the likeliest to break a guarantee. */
   public static final List<FaultKind> DEFAULT_FAULT_KINDS =
       Stream.concat(
-              Stream.of(FaultKind.values()),
+              Stream.of(FaultKind.values()).filter(kind -> !kind.strikesMysql()),
               Stream.of(FaultKind.KILL_PRIMARY, FaultKind.KILL_PRIMARY, FaultKind.PAUSE_PRIMARY))
           .toList();
 
+  /** Each fault of MySQL is listed twice, so that about half of all strike there. */
+  public static final List<FaultKind> DEFAULT_MYSQL_FAULT_KINDS =
+      Stream.concat(
+              Stream.of(FaultKind.values()).filter(kind -> kind != FaultKind.DELAY_REPLICAS),
+              Stream.of(FaultKind.values()).filter(FaultKind::strikesMysql))
+          .toList();
+
   private final ClusterDirectory cluster;
+  private final @Nullable MysqlFleet fleet;
   private final @Nullable PartitionableNetwork network;
   private final Options options;
   private final Consumer<String> progress;
@@ -83,14 +92,17 @@ public final class FaultHarness {
    * Creates a harness.
    *
    * @param network null unless the fault kinds include a partition
+   * @param fleet null for stand-ins, and if faults come from outside
    * @param progress is called from several threads
    */
   public FaultHarness(
       ClusterDirectory cluster,
       @Nullable PartitionableNetwork network,
+      @Nullable MysqlFleet fleet,
       Options options,
       Consumer<String> progress) {
     this.network = network;
+    this.fleet = fleet;
     this.cluster = cluster;
     this.options = options;
     this.progress = progress;
@@ -102,10 +114,13 @@ public final class FaultHarness {
       progress.accept("load started with seed " + options.seed);
       Deadline end = Deadline.after(options.duration);
       List<Consumer<SplittableRandom>> activities = new ArrayList<>();
-      activities.add(random -> changeSchemas(run, random, end));
+      boolean isMysql = cluster.config().findMysql() != null;
+      keepMysqlReplicaDelayed(run, DELAYED_SHARD);
+      activities.add(random -> changeSchemas(run, isMysql, random, end));
       activities.add(_ -> reportProgress(run, end));
       activities.add(random -> takeSnapshots(run, random, end));
-      activities.add(_ -> keepShardDelayed(run, end));
+      activities.add(
+          isMysql ? _ -> run.probeNameSwaps(end::hasPassed) : _ -> keepShardDelayed(run, end));
       IntStream.range(0, READER_COUNT)
           .forEach(index ->
               activities.add(random -> restartReaders(run, "reader" + index, random, end)));
@@ -129,10 +144,12 @@ public final class FaultHarness {
     }
   }
 
-  private void changeSchemas(CheckedRun run, SplittableRandom random, Deadline end) {
+  private void changeSchemas(
+      CheckedRun run, boolean isMysql, SplittableRandom random, Deadline end) {
     SchemaDriver driver = new SchemaDriver(run);
     List<Table> tables = run.getChangingTables();
     SellerRename rename = new SellerRename(run, driver);
+    DirectChanges direct = isMysql ? new DirectChanges(run) : null;
     for (int round = 1; !end.hasPassed(); round++) {
       int currentRound = round;
       Function<SchemaChangeKind, Runnable> rollOut =
@@ -144,7 +161,12 @@ public final class FaultHarness {
                       _ -> {});
       List<Runnable> steps = new ArrayList<>();
       steps.add(rollOut.apply(SchemaChangeKind.EXPAND_REORDER));
-      steps.add(() -> rename.advance(drawDuration(random, 0, 3)));
+      if (direct == null) {
+        steps.add(() -> rename.advance(drawDuration(random, 0, 3)));
+      } else {
+        steps.add(() -> direct.swapColumnNames(drawDuration(random, 0, 2)));
+        steps.add(() -> direct.moveColumn(currentRound, drawDuration(random, 0, 2)));
+      }
       steps.add(() ->
           driver.cutOver(
               run.getReadOnlyTable(),
@@ -152,6 +174,9 @@ public final class FaultHarness {
               random.nextBoolean(),
               drawDuration(random, 0, 2)));
       steps.add(() -> widenShardByShard(run, driver, currentRound, random));
+      if (direct != null) {
+        steps.add(() -> direct.swapWithShadow(run.getReadOnlyTable(), drawDuration(random, 0, 2)));
+      }
       if (round % 2 == 1) {
         steps.add(rollOut.apply(SchemaChangeKind.RENAME));
       }
@@ -222,7 +247,11 @@ public final class FaultHarness {
                   + " for "
                   + duration.toMillis()
                   + " ms");
-          if (kind.isPartition()) {
+          if (kind.strikesMysql()) {
+            new MysqlFaultInjector(requireNonNull(fleet), run, progress)
+                .inject(kind, number, duration, random);
+            keepMysqlReplicaDelayed(run, number);
+          } else if (kind.isPartition()) {
             injector.injectPartition(requireNonNull(network), kind, number, duration, random);
           } else {
             injector.inject(kind, number, duration, random);
@@ -233,6 +262,12 @@ public final class FaultHarness {
         busyTargets.remove(target);
       }
       Futures.sleep(drawDuration(random, 1, 5));
+    }
+  }
+
+  private void keepMysqlReplicaDelayed(CheckedRun run, int shard) {
+    if (fleet != null && shard == DELAYED_SHARD) {
+      new MysqlFaultInjector(fleet, run, progress).delayReplica(shard, APPLY_DELAY);
     }
   }
 

@@ -154,12 +154,8 @@ public final class FaultInjector {
       case KILL_ALL_SERVERS -> pickServers(number, 0, 1, 2);
       case DELAY_REPLICAS ->
           random.nextBoolean() ? pickServers(number, replica) : pickServers(number, 1, 2);
-      case PARTITION_PRIMARY,
-          PARTITION_ROUTER,
-          PARTITION_READERS,
-          PARTITION_RANDOM_LINKS,
-          DATAGRAM_FAULTS ->
-          throw new IllegalArgumentException(kind + " needs a partitionable network");
+      default ->
+          throw new IllegalArgumentException(kind + " needs a partitionable network or MySQL");
     };
   }
 
@@ -176,11 +172,6 @@ public final class FaultInjector {
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.pause(node);
       case STOP_PRIMARY -> cluster.stop(node);
       case KILL_PROCESS -> cluster.kill(node);
-      case PARTITION_PRIMARY,
-          PARTITION_ROUTER,
-          PARTITION_READERS,
-          PARTITION_RANDOM_LINKS,
-          DATAGRAM_FAULTS -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, REPLICA_DELAY);
       case EMPTY_DISK -> {
         cluster.abort(node);
@@ -213,6 +204,7 @@ public final class FaultInjector {
         FileTrees.delete(data);
         FileTrees.copy(copy, data);
       }
+      default -> throw new IllegalArgumentException(kind + " does not strike a node");
     }
   }
 
@@ -251,13 +243,7 @@ public final class FaultInjector {
   private void repairFault(FaultKind kind, NodeName node) {
     switch (kind) {
       case PAUSE_PRIMARY, PAUSE_REPLICA, PAUSE_TWO_SERVERS, PAUSE_ROUTER -> cluster.resume(node);
-      case PROMOTE_REPLICA,
-          KILL_DURING_REBUILD,
-          PARTITION_PRIMARY,
-          PARTITION_ROUTER,
-          PARTITION_READERS,
-          PARTITION_RANDOM_LINKS,
-          DATAGRAM_FAULTS -> {}
+      case PROMOTE_REPLICA, KILL_DURING_REBUILD -> {}
       case DELAY_REPLICAS -> setApplyDelay(node, Duration.ZERO);
       case KILL_PRIMARY,
           STOP_PRIMARY,
@@ -271,6 +257,7 @@ public final class FaultInjector {
           EMPTY_DISK_WITHOUT_PRIMARY,
           DAMAGED_FILE ->
           cluster.start(node);
+      default -> throw new IllegalArgumentException(kind + " does not strike a node");
     }
   }
 

@@ -135,10 +135,12 @@ public final class SchemaDriver {
   }
 
   void swapWithShadow(Table table, Duration duration) {
-    String script =
-        "RENAME TABLE %1$s TO hold, %2$s TO %1$s, hold TO %2$s"
-            .formatted(table.name(), table.toShadow().name());
-    rollOut(script, duration, _ -> {});
+    rollOut(buildSwap(table), duration, _ -> {});
+  }
+
+  static String buildSwap(Table table) {
+    return "RENAME TABLE %1$s TO hold, %2$s TO %1$s, hold TO %2$s"
+        .formatted(table.name(), table.toShadow().name());
   }
 
   private String startRollout(String script, Duration duration, boolean keepOldNames) {

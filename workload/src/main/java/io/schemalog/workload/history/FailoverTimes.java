@@ -12,7 +12,13 @@ import java.util.Set;
 /** Measures how long a shard took no writes after it lost its primary, and what clients saw. */
 final class FailoverTimes {
   private static final Set<FaultKind> PRIMARY_LOSSES =
-      EnumSet.of(FaultKind.KILL_PRIMARY, FaultKind.PAUSE_PRIMARY, FaultKind.STOP_PRIMARY);
+      EnumSet.of(
+          FaultKind.KILL_PRIMARY,
+          FaultKind.PAUSE_PRIMARY,
+          FaultKind.STOP_PRIMARY,
+          FaultKind.MYSQL_FAILOVER,
+          FaultKind.MYSQL_SWITCHOVER,
+          FaultKind.MYSQL_PAUSED_FAILOVER);
 
   /** A signal takes this long to arrive, and a write that is sent sooner may still be served. */
   private static final long SIGNAL_DELAY_NANOS = Duration.ofMillis(50).toNanos();

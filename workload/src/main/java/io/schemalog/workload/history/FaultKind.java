@@ -2,6 +2,23 @@ package io.schemalog.workload.history;
 
 /** The faults that the harness injects. */
 public enum FaultKind {
+  /** MySQL's primary is killed, and the most advanced replica is promoted. */
+  MYSQL_FAILOVER,
+  /** The same, after the primary has committed writes and DDL that no replica receives. */
+  MYSQL_LOSSY_FAILOVER,
+  /** A replica is promoted while the primary keeps running, writable and asynchronous. */
+  MYSQL_DEPOSE_PRIMARY,
+  /** MySQL's primary is paused, and continues after a replica has been promoted. */
+  MYSQL_PAUSED_FAILOVER,
+  /** A planned move of MySQL's primary. */
+  MYSQL_SWITCHOVER,
+  MYSQL_RESTART_PRIMARY,
+  MYSQL_PAUSE_PRIMARY,
+  MYSQL_KILL_REPLICA,
+  MYSQL_PAUSE_REPLICA,
+  /** MySQL's servers end the connections of Schemalog's servers. */
+  MYSQL_KILL_CONNECTIONS,
+  /** This and the further kinds strike Schemalog's nodes, whose Raft leader is their primary. */
   KILL_PRIMARY,
   PAUSE_PRIMARY,
   /** SIGTERM, which hands leadership over first. */
@@ -40,6 +57,16 @@ public enum FaultKind {
   PARTITION_RANDOM_LINKS,
   /** The links to a shard's servers each lose, duplicate and delay datagrams, or block them. */
   DATAGRAM_FAULTS;
+
+  /** Returns whether the fault strikes MySQL, and no node of the cluster. */
+  public boolean strikesMysql() {
+    return compareTo(KILL_PRIMARY) < 0;
+  }
+
+  /** Returns whether a primary can show writes that are not acknowledged, and are then lost. */
+  public boolean losesCommits() {
+    return this == MYSQL_LOSSY_FAILOVER || this == MYSQL_DEPOSE_PRIMARY;
+  }
 
   /** Returns whether the fault sends a signal, which reaches every server of a packed process. */
   public boolean signalsServerProcess() {

@@ -3,6 +3,7 @@ package io.schemalog.workload.history;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.workload.dataset.Dataset;
 import java.util.List;
 import java.util.Map;
 
@@ -20,7 +21,7 @@ public record FinalState(
     ReaderSession fullStream,
     long[] revisions) {
 
-  List<HistoryItem> getHistory(int shard) {
+  public List<HistoryItem> getHistory(int shard) {
     return histories.getOrDefault(NodeName.server(shard, 0), List.of());
   }
 }

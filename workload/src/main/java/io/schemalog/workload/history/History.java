@@ -22,6 +22,20 @@ public final class History {
   final Queue<Fault> faults = new ConcurrentLinkedQueue<>();
   final Map<String, Long> shadowRevisionsByRolloutId = new ConcurrentHashMap<>();
 
+  /** Statements that MySQL itself has acknowledged, which are saved only later. */
+  final Queue<Acknowledgement> directChanges = new ConcurrentLinkedQueue<>();
+
+  final boolean isMysql;
+
+  /** Creates the history of a run on stand-ins. */
+  public History() {
+    this(/* isMysql= */ false);
+  }
+
+  public History(boolean isMysql) {
+    this.isMysql = isMysql;
+  }
+
   /**
    * A report that a change is saved on a shard.
    *
@@ -45,6 +59,27 @@ public final class History {
 
   public void addAcknowledgement(Acknowledgement acknowledgement) {
     acknowledgements.add(acknowledgement);
+  }
+
+  public void addDirectChange(Acknowledgement acknowledgement) {
+    directChanges.add(acknowledgement);
+  }
+
+  /**
+   * Returns whether every later primary read must show what {@code read} has shown. MySQL's
+   * replicas can apply a transaction before their primary shows it, and an asynchronous primary
+   * shows transactions that a failover loses.
+   */
+  boolean showsCommittedState(CompletedOperation read) {
+    return !isMysql
+        || read.kind().isWrite()
+        || (!read.onReplica()
+            && faults.stream()
+                .noneMatch(fault ->
+                    fault.kind().losesCommits()
+                        && fault.affectsShard(read.shard())
+                        && fault.startNanos() <= read.completedNanos()
+                        && read.sentNanos() <= fault.repairNanos()));
   }
 
   public void addReaderSession(ReaderSession session) {

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -25,7 +26,8 @@ import java.util.stream.Stream;
  * if and only if those windows can be matched with increments whose own intervals intersect them,
  * and matching by earliest completion finds such a matching if there is one. An increment with an
  * unknown outcome never completes and may stay unmatched. A replica read may be stale, so it gives
- * only the second bound.
+ * only the second bound. A read of a state that is not known to be committed gives only the first,
+ * and must not exceed the increments that were sent before it completed.
  */
 final class LinearizabilityChecker {
   private LinearizabilityChecker() {}
@@ -39,7 +41,7 @@ final class LinearizabilityChecker {
             .filter(operation -> operation.outcome().mayHaveTakenEffect())
             .collect(Collectors.groupingBy(CompletedOperation::rowIndex));
     operationsByRow.forEach((rowIndex, operations) -> {
-      findViolation(operations, state.revisions()[rowIndex])
+      findViolation(operations, state.revisions()[rowIndex], history::showsCommittedState)
           .ifPresent(
               evidence -> target.getViolations().add(ViolationKind.NOT_LINEARIZABLE, evidence));
       target.addToCounter("operations checked for linearizability", operations.size());
@@ -48,6 +50,13 @@ final class LinearizabilityChecker {
 
   /** The row starts at revision 0, and has {@code finalRevision} after all {@code operations}. */
   static Optional<String> findViolation(List<CompletedOperation> operations, long finalRevision) {
+    return findViolation(operations, finalRevision, _ -> true);
+  }
+
+  static Optional<String> findViolation(
+      List<CompletedOperation> operations,
+      long finalRevision,
+      Predicate<CompletedOperation> showsCommittedState) {
     List<CompletedOperation> increments =
         operations.stream()
             .filter(operation -> operation.kind().isIncrement())
@@ -72,6 +81,21 @@ final class LinearizabilityChecker {
     for (CompletedOperation operation : operations) {
       if (operation.kind() == OperationKind.UPDATE
           || operation.outcome() != RequestOutcome.SUCCEEDED) {
+        continue;
+      }
+      if (!showsCommittedState.test(operation)) {
+        long revision = operation.revision();
+        if (revision < 0
+            || revision > (operation.onReplica() ? finalRevision : increments.size())
+            || (revision > 0
+                && increments.get((int) revision - 1).sentNanos() > operation.completedNanos())) {
+          return Optional.of(
+              "no increments that were sent, and kept on replicas, explain " + operation);
+        }
+        if (!operation.onReplica()) {
+          int next = (int) Math.min(revision, finalRevision);
+          earliestNanos[next] = Math.max(earliestNanos[next], operation.sentNanos());
+        }
         continue;
       }
       boolean transaction = operation.kind() == OperationKind.TRANSACTION;

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -61,14 +62,17 @@ final class SavedChangeChecker {
     IndexFloor floor = new IndexFloor();
     for (History.Acknowledgement acknowledgement : history.acknowledgements) {
       if (acknowledgement.shard() == shard) {
-        items.stream()
-            .filter(item -> isAcknowledgedBy(item, acknowledgement))
-            .findFirst()
+        findItem(items, acknowledgement)
             .ifPresentOrElse(
                 item -> floor.addObservation(acknowledgement.nanos(), item.position().index()),
                 () ->
                     violations.add(
                         ViolationKind.FORKED_HISTORY, "the history lacks " + acknowledgement));
+      }
+    }
+    for (History.Acknowledgement change : history.directChanges) {
+      if (change.shard() == shard && findItem(items, change).isEmpty()) {
+        violations.add(ViolationKind.FORKED_HISTORY, "the history lacks the direct " + change);
       }
     }
     Map<Long, String> catalogHashes = new HashMap<>();
@@ -102,6 +106,11 @@ final class SavedChangeChecker {
       });
     }
     return floor;
+  }
+
+  static Optional<HistoryItem> findItem(
+      List<HistoryItem> items, History.Acknowledgement acknowledgement) {
+    return items.stream().filter(item -> isAcknowledgedBy(item, acknowledgement)).findFirst();
   }
 
   private static boolean isAcknowledgedBy(

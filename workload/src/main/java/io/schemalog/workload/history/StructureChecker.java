@@ -27,6 +27,10 @@ import java.util.stream.IntStream;
  * <p>A structure is the list of column names and, for a table that is swapped with its shadow, the
  * revision that all its rows carry. Structures recur, so a read is matched with the earliest
  * version that fits, which is the most lenient choice for later reads.
+ *
+ * <p>On MySQL, a primary has a change before it is saved, so only a router's view supersedes a
+ * version for its replica reads. Those may also return the rows of any earlier table with the same
+ * columns.
  */
 final class StructureChecker {
   private record Version(long index, long columnsHash, long revision) {}
@@ -37,6 +41,7 @@ final class StructureChecker {
   private final Dataset dataset;
   private final int writableTableCount;
   private final List<IndexFloor> savedFloors;
+  private final List<List<HistoryItem>> histories;
   private final Map<RouterShard, IndexFloor> routerFloors = new HashMap<>();
   private final List<Map<String, NavigableMap<Long, Version>>> versionsByShard;
 
@@ -51,6 +56,8 @@ final class StructureChecker {
     this.dataset = dataset;
     this.writableTableCount = dataset.getTables().size() - readOnlyTableCount;
     this.savedFloors = savedFloors;
+    this.histories =
+        IntStream.range(0, dataset.getShardCount()).mapToObj(state::getHistory).toList();
     this.versionsByShard =
         IntStream.range(0, dataset.getShardCount())
             .mapToObj(shard -> listVersions(state, shard))
@@ -61,6 +68,13 @@ final class StructureChecker {
     for (ShardViewSample sample : history.viewSamples) {
       getRouterFloor(sample.routerIndex(), sample.shard())
           .addObservation(sample.receivedNanos(), sample.schemaIndex());
+    }
+    for (History.Acknowledgement change : history.directChanges) {
+      SavedChangeChecker.findItem(histories.get(change.shard()), change)
+          .ifPresent(item ->
+              savedFloors
+                  .get(change.shard())
+                  .addObservation(change.nanos(), item.position().index()));
     }
     List<CompletedOperation> reads =
         history.operations.stream()
@@ -90,15 +104,28 @@ final class StructureChecker {
             .tailMap(Objects.requireNonNullElse(versions.floorKey(floorIndex), 0L), true)
             .values()) {
       if ((!read.kind().selectsAllColumns() || version.columnsHash == read.columnsHash())
-          && (read.tableIndex() < writableTableCount || version.revision == read.revision())) {
-        savedFloor.addObservation(read.completedNanos(), version.index);
-        routerFloor.addObservation(read.completedNanos(), version.index);
+          && (read.tableIndex() < writableTableCount || hasRows(version, versions, read))) {
+        if (history.showsCommittedState(read)) {
+          savedFloor.addObservation(read.completedNanos(), version.index);
+        }
+        if (!history.isMysql) {
+          routerFloor.addObservation(read.completedNanos(), version.index);
+        }
         return;
       }
     }
     violations.add(
         ViolationKind.WRONG_STRUCTURE,
         "no version of " + table + " in effect at or after index " + floorIndex + " fits " + read);
+  }
+
+  private boolean hasRows(
+      Version version, NavigableMap<Long, Version> versions, CompletedOperation read) {
+    return (history.isMysql && read.onReplica())
+        ? versions.headMap(version.index, true).values().stream()
+            .anyMatch(other ->
+                other.columnsHash == version.columnsHash && other.revision == read.revision())
+        : version.revision == read.revision();
   }
 
   private IndexFloor getRouterFloor(int routerIndex, int shard) {

@@ -75,10 +75,7 @@ public final class MysqlFleet implements AutoCloseable {
 
   /** Starts nothing. {@code directory} must be empty. */
   public MysqlFleet(Path directory, Layout layout) {
-    if (Stream.of(Objects.requireNonNullElse(System.getenv("PATH"), "").split(File.pathSeparator))
-        .noneMatch(entry -> Files.isExecutable(Path.of(entry, "mysqld")))) {
-      throw new LaunchException("MySQL 8.4's mysqld is not on PATH");
-    }
+    requireServerProgram();
     this.directory = directory.toAbsolutePath();
     this.layout = layout;
     List<String> options =
@@ -89,6 +86,14 @@ public final class MysqlFleet implements AutoCloseable {
             .limit(layout.shardCount)
             .toList();
     Runtime.getRuntime().addShutdownHook(shutdownHook);
+  }
+
+  /** Throws {@link LaunchException} unless {@code mysqld} is on {@code PATH}. */
+  public static void requireServerProgram() {
+    if (Stream.of(Objects.requireNonNullElse(System.getenv("PATH"), "").split(File.pathSeparator))
+        .noneMatch(entry -> Files.isExecutable(Path.of(entry, "mysqld")))) {
+      throw new LaunchException("temporary MySQL shards need MySQL 8.4's mysqld on PATH");
+    }
   }
 
   /** Returns the file for {@code cluster up --mysql}, once every shard replicates. */
@@ -142,8 +147,11 @@ public final class MysqlFleet implements AutoCloseable {
     killServers();
   }
 
-  /** Also finds the servers that are still starting, by the directory in their command line. */
-  private void killServers() {
+  /**
+   * Thread-safe. Also finds the servers that are still starting, by the directory in their command
+   * line.
+   */
+  public void killServers() {
     String option = "--datadir=" + directory + File.separator;
     List<ProcessHandle> servers =
         ProcessHandle.current()

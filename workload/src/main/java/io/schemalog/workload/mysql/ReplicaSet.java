@@ -7,6 +7,7 @@ import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.rpc.Deadline;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -27,12 +28,15 @@ public final class ReplicaSet implements AutoCloseable {
   public static final String PASSWORD = "temporary";
 
   static final int SERVER_COUNT = 3;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration CATCH_UP_TIMEOUT = Duration.ofMinutes(3);
 
   private static final List<String> SEMI_SYNCHRONOUS_OPTIONS =
       List.of(
           "--plugin-load-add=semisync_source.so;semisync_replica.so",
           "--rpl-semi-sync-replica-enabled=ON",
+          // Otherwise STOP REPLICA waits this long for a paused primary.
+          "--replica-net-timeout=4",
           // After this timeout, a primary would commit without any replica.
           "--rpl-semi-sync-source-timeout=4000000000");
 
@@ -113,6 +117,26 @@ public final class ReplicaSet implements AutoCloseable {
     GtidSet executed = queryExecutedSet(getPrimary());
     for (LocalMysql replica : getReplicas()) {
       waitUntilExecuted(replica, executed);
+    }
+  }
+
+  /**
+   * Waits until each replica has received, but not yet applied, all that the primary has by now.
+   */
+  public void waitUntilReceiving() throws InterruptedException, SQLException {
+    GtidSet executed = queryExecutedSet(getPrimary());
+    Deadline deadline = Deadline.after(CATCH_UP_TIMEOUT);
+    for (LocalMysql replica : getReplicas()) {
+      while (!queryExecutedSet(replica)
+          .containsAll(
+              executed.subtract(
+                  GtidSet.parse(queryReplicaStatus(replica, "Retrieved_Gtid_Set"))))) {
+        if (deadline.hasPassed()) {
+          throw new SQLException(
+              "mysqld on port " + replica.getPort() + " has not received " + executed);
+        }
+        Thread.sleep(POLL_INTERVAL);
+      }
     }
   }
 

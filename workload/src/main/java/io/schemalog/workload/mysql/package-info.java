@@ -1,4 +1,4 @@
-/** Runs a cluster beside real MySQL processes, and checks it against their binary logs. */
+/** Temporary MySQL shards, with the failover procedures that a cluster expects of its user. */
 @NullMarked
 package io.schemalog.workload.mysql;
 

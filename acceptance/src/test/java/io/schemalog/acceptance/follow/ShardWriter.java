@@ -1,8 +1,9 @@
-package io.schemalog.workload.mysql;
+package io.schemalog.acceptance.follow;
 
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -1,4 +1,4 @@
-package io.schemalog.workload.mysql;
+package io.schemalog.acceptance.follow;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

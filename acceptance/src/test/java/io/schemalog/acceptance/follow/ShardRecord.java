@@ -1,4 +1,4 @@
-package io.schemalog.workload.mysql;
+package io.schemalog.acceptance.follow;
 
 import io.schemalog.protocol.control.HistoryItem;
 import io.schemalog.workload.load.ShardViewSample;
@@ -18,7 +18,7 @@ import java.util.function.Consumer;
  * @param views the routers' samples of this shard, each router's in order
  * @param epochNanos the value of {@link System#nanoTime} at the epoch
  */
-public record ShardRecord(
+record ShardRecord(
     List<LoggedTransaction> logged,
     List<HistoryItem> history,
     List<ShardViewSample> views,

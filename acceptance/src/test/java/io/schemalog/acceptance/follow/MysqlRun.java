@@ -1,4 +1,4 @@
-package io.schemalog.workload.mysql;
+package io.schemalog.acceptance.follow;
 
 import static java.util.Objects.requireNonNull;
 
@@ -27,6 +27,7 @@ import io.schemalog.stream.ReaderOptions;
 import io.schemalog.stream.StartPoint;
 import io.schemalog.workload.load.ShardViewSample;
 import io.schemalog.workload.load.ViewPoller;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -51,7 +52,7 @@ import org.jspecify.annotations.Nullable;
  * Temporary MySQL shards under load, and a cluster that follows them. It records what consumers and
  * routers see, and at the end compares that with MySQL. Its processes end with it or with the JVM.
  */
-public final class MysqlRun implements AutoCloseable {
+final class MysqlRun implements AutoCloseable {
   private static final int ROUTER_COUNT = 2;
   private static final Duration TIMEOUT = Duration.ofMinutes(3);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

@@ -1,4 +1,4 @@
-package io.schemalog.workload.mysql;
+package io.schemalog.acceptance.follow;
 
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
@@ -11,7 +11,7 @@ import java.util.List;
  *
  * @param columns the table's column names in and after it, separated by commas
  */
-public record LoggedTransaction(String gtid, boolean isDdl, String columns) {
+record LoggedTransaction(String gtid, boolean isDdl, String columns) {
   /** Lists a server's binary log as MySQL itself prints it, so that no code of ours decodes it. */
   static List<LoggedTransaction> readBinaryLog(MysqlConnector server) throws SQLException {
     List<LoggedTransaction> transactions = new ArrayList<>();

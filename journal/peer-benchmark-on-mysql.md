@@ -1,0 +1,18 @@
+# Comparing routers with direct MySQL and other proxies
+
+**Problem.** The load generator spoke only to stand-ins, and the one comparison with a peer used sysbench's closed loop on another backend.
+
+| Option | Verdict |
+|---|---|
+| sysbench for all subjects | No. It is a closed loop, checks no answer, and cannot send each key to its own server. |
+| `bench run` with other routes | **Chosen.** Every subject gets the same arrivals, statements and checks. A route is a list of endpoints for all shards, or one for each. |
+
+- **A direct read of four shards is four concurrent statements.** In sequence they would have raised the baseline's tail, in the routers' favour.
+- **The cluster follows MySQL during every subject's run,** and makes the rollouts of the direct and HAProxy runs too. Stopping it would discard its compiled code between alternating runs. The baseline
+  therefore includes MySQL's cost of the binary log connections; point selects have none.
+- **The audit reads each shard by name and adds the sums itself,** so that it does not depend on the merge that it checks.
+- **Tables are created once,** in the data directory that every server copies, instead of 5,000 times on each of 48 servers.
+- **The locked table has a generator of its own.** Its 9,000 waiting requests would otherwise take every connection of the client, and the other tables would stall there.
+
+**Wrong guesses.** ShardingSphere-Proxy 5.5.3 first seemed to answer wrongly in 6,385 cases. It lacks `CLIENT_DEPRECATE_EOF`, which our client assumed, and it labels a prepared result's `DATETIME` as `TIMESTAMP`.
+The client now reads both.
