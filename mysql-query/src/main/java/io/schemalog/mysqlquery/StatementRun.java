@@ -96,8 +96,13 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   @Override
   public void start(@Nullable Transaction open) {
     if (open == null) {
+      long schemaIndex = 0;
+      for (PlannedTable table : request.tables()) {
+        schemaIndex = Math.max(schemaIndex, table.minimumSchemaIndex());
+      }
+      monitor.recordChange(schemaIndex);
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
-        replicas.addAll(monitor.listReplicas());
+        replicas.addAll(monitor.listReplicas(schemaIndex));
         replicas.removeIf(replica -> executor.expectsMismatch(replica.uuid(), request.tables()));
       }
       tryNextServer();

@@ -8,12 +8,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -155,6 +158,41 @@ final class MergedReadTest {
           replica.execute("START REPLICA SQL_THREAD");
         }
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          columns | ALTER TABLE columns_a CHANGE y x INT AFTER seller_id, CHANGE x y INT
+          tables  | RENAME TABLE tables_a TO spare, tables_b TO tables_a, spare TO tables_b
+          """)
+  void replicaThatLacksASavedSwapServesNoRead(String prefix, String swap) throws SQLException {
+    createTable(prefix + "_a", "x INT, y INT", "1, 2", "1, 2");
+    createTable(prefix + "_b", "x INT, y INT", "2, 1", "2, 1");
+    String read = "SELECT x, @@port FROM " + prefix + "_a WHERE seller_id = 0";
+    List<LocalMysql> replicas = fleet.shards.getFirst().getReplicas();
+    try (Connection connection = fleet.connect("orders@replica")) {
+      fleet.shards.getFirst().waitForReplicas();
+      waitForRow(connection, read, "1|" + replicas.getFirst().getPort());
+      replicas.getFirst().execute("STOP REPLICA SQL_THREAD");
+      try {
+        fleet.executeOnShard(0, swap, "ALTER TABLE " + prefix + "_b ADD saved INT");
+        // The view has the swap once it has the change after it.
+        waitForRow(
+            connection,
+            "SELECT COUNT(saved), @@port FROM " + prefix + "_b WHERE seller_id = 0",
+            "0|" + replicas.getLast().getPort());
+        waitForRow(connection, read, "2|" + replicas.getLast().getPort());
+        for (int attempt = 0; attempt < 20; attempt++) {
+          assertThat(queryRows(connection, read).getFirst()).startsWith("2|");
+        }
+      } finally {
+        replicas.getFirst().execute("START REPLICA SQL_THREAD");
+      }
+      waitForRow(connection, read, "2|" + replicas.getFirst().getPort());
     }
   }
 
@@ -310,6 +348,22 @@ final class MergedReadTest {
           "INSERT INTO %s VALUES (%d, %s)".formatted(name, shard, values[shard]));
     }
     return name;
+  }
+
+  /** A replica that lacks a column answers with an error. */
+  private static void waitForRow(Connection connection, String sql, String expected)
+      throws SQLException {
+    for (Deadline deadline = Deadline.after(Duration.ofMinutes(2)); ; ) {
+      try {
+        if (queryRows(connection, sql).equals(List.of(expected))) {
+          return;
+        }
+      } catch (SQLException error) {
+        assertThat(error.getErrorCode()).as(error.getMessage()).isEqualTo(1054);
+      }
+      assertThat(deadline.hasPassed()).as("timed out: " + sql).isFalse();
+      Futures.sleep(Duration.ofMillis(7));
+    }
   }
 
   private static ResultSet openStream(Connection connection, String sql) throws SQLException {

@@ -461,26 +461,32 @@ class RoutedMysqlTest {
 
   @Test
   @RequiresTool(ExternalTool.MYSQL_CLIENT)
-  void servesTheMysqlClient() {
+  void servesTheMysqlClient() throws Exception {
     String statements =
         "INSERT INTO item SET seller_id = 81, id = 1, name = 'client'; SELECT name FROM item WHERE seller_id = 81; SHOW TABLES LIKE 'item';"
-            + " USE orders@replica; SELECT code, @@read_only FROM currency;"
+            + " USE orders@replica; SELECT code FROM currency;"
             + " SELECT COUNT(*) FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'item'";
-    assertThat(
-            CommandResult.run(
-                    List.of(
-                        "mysql",
-                        "--no-defaults",
-                        "-h127.0.0.1",
-                        "-P" + fleet.getRouterPort(),
-                        "-ushop",
-                        "-p" + RoutedFleet.PASSWORD,
-                        "-N",
-                        "-e",
-                        statements,
-                        "orders"))
-                .requireSuccess())
-        .isEqualTo("client\nitem\nEUR\t1\n5\n");
+    assertThat(runMysqlClient(statements)).isEqualTo("client\nitem\nEUR\n5\n");
+    // The primary answers until the executor has polled the replicas.
+    waitUntil(() ->
+        runMysqlClient("USE orders@replica; SELECT code, @@read_only FROM currency")
+            .equals("EUR\t1\n"));
+  }
+
+  private static String runMysqlClient(String statements) {
+    return CommandResult.run(
+            List.of(
+                "mysql",
+                "--no-defaults",
+                "-h127.0.0.1",
+                "-P" + fleet.getRouterPort(),
+                "-ushop",
+                "-p" + RoutedFleet.PASSWORD,
+                "-N",
+                "-e",
+                statements,
+                "orders"))
+        .requireSuccess();
   }
 
   @Test

@@ -42,6 +42,8 @@ final class ServerProbe {
   private boolean isPolling;
   private boolean isClosed;
   private long reportNumber;
+  private long variablesNumber;
+  private long reportVariablesNumber;
   private long pollStartNanos;
   private boolean needsVariables;
 
@@ -121,6 +123,11 @@ final class ServerProbe {
     return reportNumber;
   }
 
+  /** Returns the same for the poll that has read the latest report's variables. */
+  long getVariablesNumber() {
+    return reportVariablesNumber;
+  }
+
   String getProblem() {
     return problem;
   }
@@ -196,6 +203,7 @@ final class ServerProbe {
           reply -> {
             if (reply.findFailure() == null) {
               variables = reply.decodeRows(ServerReport.VARIABLE_NAMES).getFirst();
+              variablesNumber = number;
             } else {
               target.close(reply.findFailure());
             }
@@ -218,6 +226,7 @@ final class ServerProbe {
     ServerReport former = report;
     report = new ServerReport(variables, reply.decodeRows(statusColumns));
     reportNumber = number;
+    reportVariablesNumber = variablesNumber;
     endPoll(former == null || !report.hasSameRole(former));
   }
 

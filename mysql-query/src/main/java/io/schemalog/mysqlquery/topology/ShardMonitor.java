@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class ShardMonitor {
   private final BiConsumer<Address, IOException> onServerSilent;
   private final Duration maxReplicaLag;
   private final Confirmations confirmations;
+  private final SchemaBarriers barriers;
 
   /** Within the last {@code maxReplicaLag}, oldest first. */
   private final Deque<Progress> primaryProgress = new ArrayDeque<>();
@@ -62,6 +64,7 @@ public final class ShardMonitor {
     this.maxReplicaLag = maxReplicaLag;
     this.onServerSilent = onServerSilent;
     this.confirmations = new Confirmations(loop, timeout);
+    this.barriers = new SchemaBarriers(confirmations::createNumber);
   }
 
   /** Polls {@code servers}, and ends overdue polls and confirmations. Called periodically. */
@@ -89,6 +92,7 @@ public final class ShardMonitor {
     primary = selectPrimary();
     recordProgress();
     replicas = selectReplicas();
+    recordSchemaProgress();
     confirmations.settleChecks(findPrimaryReport());
   }
 
@@ -97,9 +101,18 @@ public final class ShardMonitor {
     return primary;
   }
 
-  /** Returns the replicas that may serve reads, beginning with another each time. */
-  public List<Server> listReplicas() {
+  /** Records a saved change. The earlier that is, the sooner a replica is known to have it. */
+  public void recordChange(long schemaIndex) {
+    barriers.recordChange(schemaIndex);
+  }
+
+  /**
+   * Returns the replicas that may serve reads and have executed the saved changes through {@code
+   * schemaIndex}, beginning with another each time.
+   */
+  public List<Server> listReplicas(long schemaIndex) {
     List<Server> rotated = new ArrayList<>(replicas);
+    rotated.removeIf(replica -> !barriers.hasExecuted(replica.uuid(), schemaIndex));
     Collections.rotate(rotated, replicaRotation++);
     return rotated;
   }
@@ -215,6 +228,20 @@ public final class ShardMonitor {
       }
     }
     return selected;
+  }
+
+  private void recordSchemaProgress() {
+    List<ServerReport> reports = new ArrayList<>();
+    for (ServerProbe probe : probes) {
+      ServerReport report = probe.findFreshReport();
+      Server server = report == null ? null : new Server(probe.address, report.getUuid());
+      if (report != null && Objects.equals(server, primary)) {
+        barriers.recordPrimary(report, probe.getVariablesNumber());
+      } else if (report != null && replicas.contains(server)) {
+        reports.add(report);
+      }
+    }
+    barriers.recordReplicas(reports);
   }
 
   private long countReplicas(String uuid) {

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint identifies the definition, by the function that the executor's guard uses
  * @param minimumSchemaIndex the schema index that a server which checks its history must have
- *     applied; 0 on MySQL
+ *     applied. On MySQL, the saved change that a replica must have executed.
  * @param version null if any table with {@code fingerprint} will do. Otherwise MySQL's table must
  *     also be the version of {@link TableProvenance#computeVersion}, since equal definitions do not
  *     show that two columns or tables were not swapped.

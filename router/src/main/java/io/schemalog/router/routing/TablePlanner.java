@@ -12,6 +12,7 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.TableProvenance;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.sql.routing.Destination;
+import io.schemalog.tracker.ShardView;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +99,8 @@ final class TablePlanner {
 
   private PlannedTable planTable(int index, boolean isForReplica) {
     String table = tables.get(index);
-    TableDefinition saved = shard.getContext().findTable(shard.getNumber(), table);
+    ShardView view = shard.getContext().view().getShardView(shard.getNumber());
+    TableDefinition saved = view == null ? null : view.findTable(table);
     FoundVersions.Entry entry = shard.getFoundVersions().findEntry(shard.getNumber(), table, saved);
     TableDefinition definition = entry != null && !isForReplica ? entry.definition() : saved;
     if (definition == null && route != null) {
@@ -110,7 +112,11 @@ final class TablePlanner {
       return new PlannedTable(table, PlannedTable.ABSENT, 0);
     }
     if (!requiresVersions && (definition.equals(saved) || !isPlacedByColumn(table))) {
-      return new PlannedTable(table, getFingerprint(definition), 0);
+      // Equal definitions do not show that a replica has executed a swap. Any other request
+      // announces the latest change, so that the executor is ready for the next replica read.
+      long schemaIndex =
+          view == null ? 0 : isForReplica ? view.getLastChangedIndex(table) : view.schemaIndex();
+      return new PlannedTable(table, getFingerprint(definition), schemaIndex);
     }
     TableProvenance provenance =
         entry == null ? shard.getFoundVersions().findUsualProvenance(table) : entry.provenance();
