@@ -1,5 +1,6 @@
 package io.schemalog.acceptance;
 
+import io.schemalog.replication.storage.SharedLogs;
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.launcher.ClusterInitializer;
@@ -75,7 +76,7 @@ public final class ReplicationBenchmark implements StateMachine {
             loop,
             directory.config(),
             name,
-            new LocalDisk(directory.getDataDirectory(name)),
+            new LocalDisk(directory.getDataDirectory(name)), SharedLogs.NONE,
             Executors.newSingleThreadExecutor(),
             Executors.newSingleThreadExecutor());
     ReplicationBenchmark benchmark =

@@ -52,9 +52,11 @@ public final class AgentProcess {
         new NettyEventLoop(new IoThread("event-loop"), directory, Credential.NODE, name.toString());
     ServerExecutors executors =
         new ServerExecutors(name, new ServerExecutors.Limits(1), AgentProcess::halt);
+    SharedLogDirectories sharedLogs = new SharedLogDirectories(directory, 1);
     ShardMember server =
         new ShardMember(
-            name, loop, executors, backends, HeapLimiter::getUsedBytes, AgentProcess::halt);
+            name, loop, executors, sharedLogs.getLogs(name), backends, HeapLimiter::getUsedBytes, AgentProcess::halt);
+    sharedLogs.finishStart();
     loop.listen(name, server.start());
     new HeapLimiter(loop, server::getStoredBytes, server::announcePause).start();
     YoungGenerationSizer.start(loop);

@@ -20,6 +20,7 @@ final class PackedProcess {
 
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<PackedServer> servers = new ArrayList<>();
+  private final SharedLogDirectories sharedLogs;
 
   /**
    * Creates the loops, and starts nothing.
@@ -39,6 +40,7 @@ final class PackedProcess {
             .get(Settings.SERVER_THREADS)
             .orElse(Math.min(Math.ceilDiv(names.size(), SERVERS_PER_LOOP), halfOfCores));
     ServerExecutors.Limits limits = new ServerExecutors.Limits(Math.max(2, halfOfCores));
+    sharedLogs = new SharedLogDirectories(directory, names.size());
     // A process without another server exits, so that its supervisor notices.
     Consumer<Throwable> serverFailureListener = names.size() == 1 ? failureHandler : _ -> {};
     for (int index = 0; index < names.size(); index++) {
@@ -57,6 +59,7 @@ final class PackedProcess {
               names.get(index),
               loops.get(index % loopCount),
               limits,
+              sharedLogs.getLogs(names.get(index)),
               backends,
               serverFailureListener));
     }
@@ -65,12 +68,13 @@ final class PackedProcess {
   /** Listens only once every server has started or failed, which the launcher relies on. */
   void start() {
     applyToAll(PackedServer::startUnlessMarked).join();
+    sharedLogs.finishStart();
     servers.forEach(PackedServer::listen);
     SoftHeapLimit.start(loops.getFirst());
   }
 
   CompletableFuture<Void> stop() {
-    return applyToAll(PackedServer::stopForExit);
+    return applyToAll(PackedServer::stopForExit).thenRun(sharedLogs::close);
   }
 
   private CompletableFuture<Void> applyToAll(Function<PackedServer, CompletableFuture<?>> action) {

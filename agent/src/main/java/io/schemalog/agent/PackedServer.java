@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.replication.storage.SharedLogs;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
@@ -37,6 +38,7 @@ final class PackedServer {
   private final NodeName name;
   private final NettyEventLoop processLoop;
   private final ServerExecutors.Limits limits;
+  private final SharedLogs sharedLogs;
   private final ShardBackend.Factory backends;
   private final Consumer<Throwable> failureListener;
   private final HostedNode node;
@@ -63,6 +65,7 @@ final class PackedServer {
       NodeName name,
       NettyEventLoop processLoop,
       ServerExecutors.Limits limits,
+      SharedLogs sharedLogs,
       ShardBackend.Factory backends,
       Consumer<Throwable> failureListener) {
     this.backends = backends;
@@ -70,6 +73,7 @@ final class PackedServer {
     this.name = name;
     this.processLoop = processLoop;
     this.limits = limits;
+    this.sharedLogs = sharedLogs;
     this.node = new HostedNode(processLoop.getDirectory().config().getNode(name));
     this.stopMarker = processLoop.getDirectory().getStopMarker(name);
   }
@@ -173,7 +177,7 @@ final class PackedServer {
       loop.getDirectory().reloadConfig();
       loop.getDirectory().reloadCredentials();
       // A concurrent collector does not pause queries, so maintenance need not limit allocation.
-      server = new ShardMember(name, loop, executors, backends, () -> 0, this::onFailure);
+      server = new ShardMember(name, loop, executors, sharedLogs, backends, () -> 0, this::onFailure);
       node.offerServices(loop, server.start());
     }
 

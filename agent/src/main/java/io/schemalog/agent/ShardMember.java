@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.replication.storage.SharedLogs;
 import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
@@ -65,6 +66,7 @@ final class ShardMember {
       NodeName name,
       NettyEventLoop loop,
       ServerExecutors executors,
+      SharedLogs sharedLogs,
       ShardBackend.Factory backends,
       LongSupplier usedHeapBytes,
       Consumer<Throwable> failureHandler) {
@@ -82,7 +84,7 @@ final class ShardMember {
     RestoreIdMarker.checkId(disk, directory.config().restoreIds().current());
     this.replica =
         new ReplicaHost(
-            loop, directory.config(), name, disk, executors.getSyncExecutor(), background);
+            loop, directory.config(), name, disk, sharedLogs, executors.getSyncExecutor(), background);
     replica.setAgreementListener(() -> background.execute(marker::recordShardCount));
     this.context =
         AgentContext.create(

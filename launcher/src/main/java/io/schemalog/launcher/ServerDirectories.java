@@ -17,12 +17,21 @@ public final class ServerDirectories {
   private ServerDirectories() {}
 
   public static List<Path> listDirectories(Path data) throws IOException {
+    return listWithPrefixes(data, "shard");
+  }
+
+  /** Includes the write-ahead logs, which after a crash hold the servers' last entries. */
+  public static List<Path> listDirectoriesAndSharedLogs(Path data) throws IOException {
+    return listWithPrefixes(data, "shard", ClusterDirectory.SHARED_LOG_PREFIX);
+  }
+
+  private static List<Path> listWithPrefixes(Path data, String... prefixes) throws IOException {
     if (Files.notExists(data)) {
       return List.of();
     }
     try (Stream<Path> entries = Files.list(data)) {
       return entries
-          .filter(entry -> entry.getFileName().toString().startsWith("shard"))
+          .filter(entry -> Stream.of(prefixes).anyMatch(entry.getFileName().toString()::startsWith))
           .sorted()
           .toList();
     }

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.recovery;
 
+import io.schemalog.replication.storage.SharedLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.agent.replica.ReplicaHost;
@@ -46,7 +47,7 @@ final class SlowReplicationTest {
               loop,
               directory.config(),
               name,
-              addDirectorySyncDelay(new LocalDisk(directory.getDataDirectory(name))),
+              addDirectorySyncDelay(new LocalDisk(directory.getDataDirectory(name))), SharedLogs.NONE,
               sync -> runSync(name, sync),
               loop));
     }

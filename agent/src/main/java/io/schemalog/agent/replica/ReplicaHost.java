@@ -1,5 +1,6 @@
 package io.schemalog.agent.replica;
 
+import io.schemalog.replication.storage.SharedLogs;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.agent.fault.FaultHooks;
@@ -46,6 +47,7 @@ public final class ReplicaHost {
   private final Executor syncExecutor;
   private final Executor backgroundExecutor;
   private final Disk disk;
+  private final SharedLogs sharedLogs;
   private final Member member;
   private final PeerConnections connections;
   private final ShardClock clock =
@@ -66,6 +68,7 @@ public final class ReplicaHost {
       ClusterConfig cluster,
       NodeName name,
       Disk disk,
+      SharedLogs sharedLogs,
       Executor syncExecutor,
       Executor backgroundExecutor) {
     this.loop = loop;
@@ -73,6 +76,7 @@ public final class ReplicaHost {
     this.backgroundExecutor = backgroundExecutor;
     MemberConfig config = createMemberConfig(cluster, name);
     this.disk = disk;
+    this.sharedLogs = sharedLogs;
     try {
       member = new Member(config, disk, new Environment());
     } catch (RuntimeException e) {
@@ -214,6 +218,11 @@ public final class ReplicaHost {
     @Override
     public Executor backgroundExecutor() {
       return backgroundExecutor;
+    }
+
+    @Override
+    public SharedLogs sharedLogs() {
+      return sharedLogs;
     }
 
     @Override

@@ -109,7 +109,7 @@ record DataRestore(Path backup, Manifest manifest, ClusterDirectory target) {
 
   private static void moveServerDirectories(Path source, Path destination, List<NodeName> retained)
       throws IOException {
-    for (Path server : ServerDirectories.listDirectories(source)) {
+    for (Path server : ServerDirectories.listDirectoriesAndSharedLogs(source)) {
       if (retained.stream().noneMatch(name -> server.endsWith(name.toString()))) {
         Files.move(
             server, destination.resolve(server.getFileName()), StandardCopyOption.ATOMIC_MOVE);

@@ -33,6 +33,9 @@ public final class ClusterDirectory {
   public static final String APPLICATION_USER = "app";
   public static final String CREATION_MARKER_NAME = "new-log";
 
+  /** With its id, names the directory of a packed process's write-ahead log in the data root. */
+  public static final String SHARED_LOG_PREFIX = "wal-";
+
   /** With the shard count, names an empty file in each server's data directory. */
   public static final String SHARD_COUNT_PREFIX = "shards-";
 
@@ -198,6 +201,10 @@ public final class ClusterDirectory {
   }
 
   /** Returns the directory that holds a server's log and checkpoints, and nothing else. */
+  public Path getDataRoot() {
+    return path.resolve("data");
+  }
+
   public Path getDataDirectory(NodeName node) {
     return getDataDirectory(path, node);
   }

@@ -78,7 +78,7 @@ public final class Member implements ReplicatedLog {
     runtime = new MemberRuntime(environment, this::runStep, this::onFailure);
     MemberFile memberFile =
         new MemberFile(disk, config.logId(), config.member(), config.generations());
-    log = new SegmentLog(disk, settings, environment.syncExecutor(), runtime, this::onDamageFound);
+    log = new SegmentLog(disk, settings, environment.syncExecutor(), runtime, environment.sharedLogs(), environment.random(), this::onDamageFound);
     applier = new Applier(runtime, log, settings.batchBytes());
     checkpointer =
         new Checkpointer(
@@ -445,10 +445,7 @@ public final class Member implements ReplicatedLog {
    * A leader's sync usually ends before a follower answers, and then needs no wake-up of its own.
    */
   private void startSync(@Nullable Leader raftLeader) {
-    SegmentLog.Sync sync = log.beginSync();
-    if (sync != null) {
-      runtime.submit(runtime.environment.syncExecutor(), () -> sync.perform() ? () -> {} : null);
-    }
+    log.startSync(runtime);
     if (!log.requestWakeUp(raftLeader == null || raftLeader.isAwaitingOwnSync())) {
       runtime.requestStep();
     }

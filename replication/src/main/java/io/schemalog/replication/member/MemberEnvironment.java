@@ -1,5 +1,6 @@
 package io.schemalog.replication.member;
 
+import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.replication.message.Envelope;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
@@ -35,6 +36,8 @@ public interface MemberEnvironment {
 
   /** Returns the single thread for checkpoints, scrubbing and deleting files. */
   Executor backgroundExecutor();
+
+  SharedLogs sharedLogs();
 
   /** Sends a message, or drops it if {@code member} is not reachable. */
   void send(int member, Envelope envelope);

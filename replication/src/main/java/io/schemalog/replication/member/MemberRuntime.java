@@ -1,5 +1,6 @@
 package io.schemalog.replication.member;
 
+import io.schemalog.replication.storage.SegmentLog;
 import io.schemalog.replication.storage.FileOperations;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * one step then writes, sends and applies for all of them. After a failed write or sync nothing is
  * known about the file, so the first exception stops the member. Owned by the event loop.
  */
-final class MemberRuntime implements FileOperations {
+final class MemberRuntime implements FileOperations, SegmentLog.SyncListener {
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
   private static final int NEAR_TIMER_MILLIS = 100;
@@ -117,6 +118,16 @@ final class MemberRuntime implements FileOperations {
         environment.execute(() -> fail(new IllegalStateException("out of memory", e)));
       }
     });
+  }
+
+  @Override
+  public void submitSync(SegmentLog.Sync sync) {
+    submit(environment.syncExecutor(), () -> sync.perform() ? () -> {} : null);
+  }
+
+  @Override
+  public void wakeUp() {
+    environment.execute(this::requestStep);
   }
 
   void submitToBackground(Callable<@Nullable Runnable> task) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Disk} in the local file system, locked against other processes until closed. */
 public final class LocalDisk implements Disk {
-  private static final String LOCK_FILE_NAME = "replica.lock";
+  public static final String LOCK_FILE_NAME = "replica.lock";
 
   /** The JDK copies through a per-thread direct buffer as large as the largest transfer. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;

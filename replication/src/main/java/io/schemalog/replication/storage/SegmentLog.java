@@ -1,5 +1,6 @@
 package io.schemalog.replication.storage;
 
+import java.util.random.RandomGenerator;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
@@ -37,17 +38,19 @@ public final class SegmentLog implements RaftLog {
   private final SegmentReader reader;
   private final SyncSequence syncs = new SyncSequence();
   private final EntryCache cache = new EntryCache();
+  private final @Nullable SharedLogStream stream;
   private SegmentWriter writer;
+  private SegmentSyncer syncer;
   private long durableIndex;
   private @Nullable Sync runningSync;
 
   /** Opens a log whose caller may wait for the disk. */
   public SegmentLog(Disk disk, ReplicationSettings settings, LongConsumer damageListener) {
-    this(disk, settings, Runnable::run, FileOperations.INLINE, damageListener);
+    this(disk, settings, Runnable::run, FileOperations.INLINE, SharedLogs.NONE, RandomGenerator.getDefault(), damageListener);
   }
 
   /**
-   * Opens or creates the log and discards a torn tail.
+   * Opens or creates the log, replays what the shared logs hold of it, and discards a torn tail.
    *
    * @param syncExecutor the single thread that performs syncs; files are closed on it too
    * @param damageListener receives, on any thread, the index of each entry that fails to be read
@@ -57,6 +60,8 @@ public final class SegmentLog implements RaftLog {
       ReplicationSettings settings,
       Executor syncExecutor,
       FileOperations fileOperations,
+      SharedLogs sharedLogs,
+      RandomGenerator random,
       LongConsumer damageListener) {
     this.disk = disk;
     this.settings = settings;
@@ -65,7 +70,10 @@ public final class SegmentLog implements RaftLog {
     this.damageListener = damageListener;
     SegmentList segments = SegmentList.load(disk);
     reader = new SegmentReader(disk, segments, settings.indexIntervalBytes(), damageListener);
+    List<SharedLogMarker> replayedMarkers =
+        SharedLogStream.replay(sharedLogs, disk, segments.segments().getLast());
     writer = openWriter(segments.segments().getLast(), Long.MAX_VALUE);
+    syncer = new SegmentSyncer(writer, syncs, syncExecutor);
     if (writer.hasInvalidTail()) {
       LOGGER.warn(
           "Discarding a torn or damaged tail after entry {} in {}; the peers will supply it",
@@ -73,7 +81,9 @@ public final class SegmentLog implements RaftLog {
           writer.segment.fileName);
     }
     writer.rewriteRecords();
+    stream = SharedLogStream.open(sharedLogs, disk, random);
     makeLogEndDurable(writer);
+    replayedMarkers.forEach(marker -> disk.delete(marker.getFileName()));
     durableIndex = writer.lastIndex();
     cache.reset(durableIndex);
   }
@@ -189,8 +199,29 @@ public final class SegmentLog implements RaftLog {
     if (runningSync != null || durableIndex == writer.lastIndex()) {
       return null;
     }
-    runningSync = new Sync(writer.getFile(), writer.lastIndex());
+    runningSync = new Sync(syncer, writer.lastIndex());
     return runningSync;
+  }
+
+  /**
+   * Starts a sync of all written entries, if one is needed and none is running: in the shared log
+   * if that accepts it, and otherwise through {@link SyncListener#submitSync}.
+   */
+  public void startSync(SyncListener listener) {
+    Sync sync = beginSync();
+    if (sync == null) {
+      return;
+    }
+    ByteWriter bytes = writer.findUnsyncedBytes();
+    boolean isShared = false;
+    if (stream != null && bytes != null && !syncs.hasFailed()) {
+      syncer.markUsesSharedLog();
+      isShared = stream.log().tryCommit(stream.marker().streamId(), writer.segment, writer.getUnsyncedOffset(), bytes, new SharedCommit(sync, listener));
+    }
+    writer.clearUnsyncedBytes();
+    if (!isShared) {
+      listener.submitSync(sync);
+    }
   }
 
   /** Advances the durable index if the running sync has been performed. */
@@ -300,9 +331,17 @@ public final class SegmentLog implements RaftLog {
     disk.syncDirectory();
   }
 
-  /** Closes the active segment once the running sync has ended. */
+  /** Closes the active segment once the running sync has ended, and leaves the shared log. */
   public void close() {
-    syncExecutor.execute(writer::close);
+    syncExecutor.execute(syncer::close);
+    if (stream != null) {
+      String markerName = stream.marker().getFileName();
+      syncExecutor.execute(() -> {
+        if (!syncs.hasFailed()) {
+          disk.delete(markerName);
+        }
+      });
+    }
   }
 
   /** Starts a segment with {@code entry}. */
@@ -379,24 +418,57 @@ public final class SegmentLog implements RaftLog {
   }
 
   private void replaceWriter(SegmentWriter replacement) {
-    close();
+    syncExecutor.execute(syncer::close);
     writer = replacement;
+    syncer = new SegmentSyncer(replacement, syncs, syncExecutor);
+  }
+
+  /** The owner of a log's syncs. Its methods are called on any thread. */
+  public interface SyncListener {
+    /** Runs {@link Sync#perform} on the sync thread. */
+    void submitSync(Sync sync);
+
+    /** Makes the event loop call {@link #collectSync}. */
+    void wakeUp();
+  }
+
+  private record SharedCommit(Sync sync, SyncListener listener) implements SharedLog.Commit {
+    @Override
+    public SharedLog.Source getSource() {
+      return sync.syncer;
+    }
+
+    @Override
+    public void onDurable() {
+      if (sync.complete()) {
+        listener.wakeUp();
+      }
+    }
+
+    @Override
+    public void onDeclined() {
+      listener.submitSync(sync);
+    }
   }
 
   /** One {@code fdatasync}, shared by all entries written before it began. */
-  public final class Sync {
+  public static final class Sync {
     private final AtomicReference<SyncState> state = new AtomicReference<>(SyncState.RUNNING);
-    private final DiskFile file;
+    private final SegmentSyncer syncer;
     private long lastIndex;
 
-    private Sync(DiskFile file, long lastIndex) {
-      this.file = file;
+    private Sync(SegmentSyncer syncer, long lastIndex) {
+      this.syncer = syncer;
       this.lastIndex = lastIndex;
     }
 
     /** Syncs, on the sync thread, and returns whether the event loop has asked to be woken. */
     public boolean perform() {
-      syncs.sync(file);
+      syncer.sync();
+      return complete();
+    }
+
+    private boolean complete() {
       return state.getAndSet(SyncState.PERFORMED) == SyncState.AWAITED;
     }
   }

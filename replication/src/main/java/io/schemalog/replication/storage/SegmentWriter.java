@@ -14,6 +14,9 @@ final class SegmentWriter {
   private static final byte[] ZEROS = new byte[64 << 10];
   private static final int MAX_PREALLOCATION_INTERVALS = 16;
 
+  /** More bytes are worth a sync of their own, and would delay the other members' commits. */
+  private static final int MAX_UNSYNCED_COPY_BYTES = 32 << 10;
+
   final Segment segment;
 
   private final Supplier<DiskFile> opener;
@@ -22,6 +25,10 @@ final class SegmentWriter {
   private @Nullable DiskFile openFile;
   private SparseIndex index = SparseIndex.EMPTY;
   private final ByteWriter buffer = new ByteWriter();
+  /** The bytes from {@link #unsyncedOffset} on, unless they are too many. */
+  private final ByteWriter unsyncedCopy = new ByteWriter();
+
+  private long unsyncedOffset;
   private long writtenBytes;
   private long allocatedBytes;
   private long lastIndex;
@@ -51,6 +58,21 @@ final class SegmentWriter {
       }
     }
     allocatedBytes = writtenBytes;
+    unsyncedOffset = writtenBytes;
+  }
+
+  /** Returns the bytes that were written since {@link #clearUnsyncedBytes}, unless they are many. */
+  @Nullable ByteWriter findUnsyncedBytes() {
+    return unsyncedOffset + unsyncedCopy.size() == writtenBytes ? unsyncedCopy : null;
+  }
+
+  long getUnsyncedOffset() {
+    return unsyncedOffset;
+  }
+
+  void clearUnsyncedBytes() {
+    unsyncedCopy.clear();
+    unsyncedOffset = writtenBytes;
   }
 
   synchronized DiskFile getFile() {
@@ -142,6 +164,9 @@ final class SegmentWriter {
   }
 
   private void writeBuffer() {
+    if (writtenBytes + buffer.size() - unsyncedOffset <= MAX_UNSYNCED_COPY_BYTES) {
+      unsyncedCopy.writeRaw(buffer.array(), 0, buffer.size());
+    }
     getFile().write(writtenBytes, buffer.array(), 0, buffer.size());
     writtenBytes += buffer.size();
     buffer.clear();

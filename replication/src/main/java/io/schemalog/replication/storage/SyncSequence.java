@@ -10,7 +10,11 @@ import org.jspecify.annotations.Nullable;
  * the same file, through any descriptor, could therefore succeed without having saved them.
  */
 final class SyncSequence {
-  private @Nullable UncheckedIOException failure;
+  private volatile @Nullable UncheckedIOException failure;
+
+  boolean hasFailed() {
+    return failure != null;
+  }
 
   synchronized void requireNoFailure() {
     if (failure != null) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 final class Machine {
   final int memberIndex;
   SimulatedDisk disk = new SimulatedDisk();
+  SimulatedSharedLogs sharedLogs = new SimulatedSharedLogs();
   @Nullable SimulatedProcess process;
 
   /** An earlier state of the disk, as a backup or a volume snapshot would keep it. */

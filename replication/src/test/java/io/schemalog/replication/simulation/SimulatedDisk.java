@@ -28,11 +28,17 @@ public final class SimulatedDisk implements Disk {
 
   private long changesUntilFailure = Long.MAX_VALUE;
   private boolean failsNextSync;
+  private BooleanSupplier skipsFileSync = () -> false;
   private Runnable syncListener = () -> {};
 
   /** Runs {@code listener} at each sync of a file or of the directory. */
   void setSyncListener(Runnable listener) {
     syncListener = listener;
+  }
+
+  /** Plants a missing sync: syncs of files do nothing while {@code condition} holds. */
+  public void skipFileSyncs(BooleanSupplier condition) {
+    skipsFileSync = condition;
   }
 
   /** Fails reads of one byte until it is written, and returns a test of whether that is over. */
@@ -180,7 +186,9 @@ public final class SimulatedDisk implements Disk {
         throw new UncheckedIOException(INJECTED_FAILURE, new IOException(INJECTED_FAILURE));
       }
       countChange();
-      getOpenFile().sync();
+      if (!skipsFileSync.getAsBoolean()) {
+        getOpenFile().sync();
+      }
     }
 
     @Override

@@ -198,7 +198,7 @@ final class SimulatedFaults {
       case KILL -> crash(machine, false);
       case POWER_LOSS -> crash(machine, true);
       case POWER_LOSS_OF_ALL -> machines.forEach(each -> crash(each, true));
-      case DISK_FAILURE -> machine.disk.failAfter(random.nextInt(30));
+      case DISK_FAILURE -> injectDiskFailure(machine);
       case PAUSE ->
           runOn(
               machine, process -> process.pause(random.nextInt(4 * TIMEOUT), random.nextBoolean()));
@@ -239,6 +239,21 @@ final class SimulatedFaults {
     }
   }
 
+  private void injectDiskFailure(Machine machine) {
+    if (!simulation.usesSharedLogs()) {
+      machine.disk.failAfter(random.nextInt(30));
+      return;
+    }
+    for (SimulatedDisk disk : machine.sharedLogs.getDisks()) {
+      if (random.nextBoolean()) {
+        disk.failAfter(random.nextInt(30));
+      }
+    }
+    if (random.nextBoolean()) {
+      machine.disk.failAfter(random.nextInt(30));
+    }
+  }
+
   private void stopCleanly(Machine machine) {
     simulation.trace("clean stop of member " + machine.memberIndex);
     runOn(
@@ -267,7 +282,11 @@ final class SimulatedFaults {
       return;
     }
     crash(machine, true);
-    if (fault == Fault.FLIP_BIT) {
+    if (fault == Fault.FLIP_BIT && simulation.usesSharedLogs() && random.nextBoolean()) {
+      machine.sharedLogs.getDisks().forEach(this::flipRandomBit);
+      // The log is deleted after its replay.
+      damageGone = _ -> true;
+    } else if (fault == Fault.FLIP_BIT) {
       flipRandomBit(machine.disk);
     } else {
       machine.disk =
@@ -301,6 +320,7 @@ final class SimulatedFaults {
     machine.process = null;
     machine.disk = new SimulatedDisk();
     diskSetUp.accept(machine.disk);
+    machine.sharedLogs = new SimulatedSharedLogs();
     machine.backup = null;
     startProcess(machine);
   }
@@ -325,6 +345,7 @@ final class SimulatedFaults {
     machine.disk.failAfter(Long.MAX_VALUE);
     if (losesPower) {
       machine.disk = machine.disk.losePower(random);
+      machine.sharedLogs.losePower(random);
     }
     simulation
         .scheduler()

@@ -1,11 +1,14 @@
 package io.schemalog.replication.simulation;
 
+import io.schemalog.replication.storage.SharedLogContent;
+import io.schemalog.replication.storage.SharedLogs;
+import io.schemalog.replication.storage.SharedLog;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
-import io.schemalog.replication.storage.Disk;
+
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -14,7 +17,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** One run of one member, from its start to its crash, with four threads and its own clocks. */
-public final class SimulatedProcess implements MemberEnvironment {
+public final class SimulatedProcess implements MemberEnvironment, SharedLogs {
   private static final long WALL_CLOCK_ORIGIN_MILLIS = 1_000_000;
 
   private final Simulation simulation;
@@ -25,6 +28,8 @@ public final class SimulatedProcess implements MemberEnvironment {
   private final SimulatedThread fileThread;
   private final SimulatedThread backgroundThread;
   private final long clockSkewMillis;
+  private final SimulatedSharedLogs sharedLogDisks;
+  private final @Nullable SharedLog sharedLog;
   private final Member member;
   private boolean alive = true;
   private boolean replaced;
@@ -38,7 +43,7 @@ public final class SimulatedProcess implements MemberEnvironment {
   /** How long the syncs of the running file operation have taken. */
   private long fileOperationMillis;
 
-  SimulatedProcess(Simulation simulation, MemberConfig config, Disk disk) {
+  SimulatedProcess(Simulation simulation, MemberConfig config, Machine machine) {
     this.simulation = simulation;
     memberIndex = config.member();
     syncThread =
@@ -54,7 +59,43 @@ public final class SimulatedProcess implements MemberEnvironment {
             extraBackgroundMillis
                 + random().nextInt(simulation.conditions().maxBackgroundMillis() + 1));
     clockSkewMillis = random().nextInt(200);
-    member = new Member(config, disk, this);
+    sharedLogDisks = machine.sharedLogs;
+    // Now and then a server starts alone in its process, as after repacking.
+    sharedLog = simulation.usesSharedLogs() && random().nextInt(8) > 0 ? createSharedLog() : null;
+    machine.disk.skipFileSyncs(() -> simulation.lacksSync(Simulation.MissingSync.SEGMENT) && sharedLog != null && syncThread.equals(runningThread) && isRecyclingSync());
+    member = new Member(config, machine.disk, this);
+    sharedLogDisks.deleteUnusedLogs(machine.disk);
+  }
+
+  private SharedLog createSharedLog() {
+    long logId = random().nextLong();
+    SimulatedDisk disk = sharedLogDisks.createDisk(logId);
+    SimulatedThread commitThread = new SimulatedThread(syncThread.latencyMillis);
+    disk.skipFileSyncs(() -> simulation.lacksSync(Simulation.MissingSync.SHARED_LOG) && commitThread.equals(runningThread));
+    disk.setSyncListener(() -> simulation.count("shared sync"));
+    return new SharedLog(logId, disk, Conditions.drawOne(random(), 250, 600, 5000), commitThread, new SimulatedThread(backgroundThread.latencyMillis));
+  }
+
+  /** Returns whether the running sync is one that lets the shared log overwrite a file. */
+  private static boolean isRecyclingSync() {
+    return StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("syncForListeners")));
+  }
+
+  @Override
+  public SharedLogs sharedLogs() {
+    return this;
+  }
+
+  @Override
+  public @Nullable SharedLog getActiveLog() {
+    return sharedLog;
+  }
+
+  @Override
+  public @Nullable SharedLogContent readLog(long logId) {
+    SharedLogContent content = sharedLogDisks.readLog(logId);
+    simulation.count(content == null ? "shared log missing" : "shared log replayed");
+    return content;
   }
 
   /** Delays the syncs of appended entries. */

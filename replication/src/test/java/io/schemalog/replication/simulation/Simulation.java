@@ -1,5 +1,6 @@
 package io.schemalog.replication.simulation;
 
+import org.jspecify.annotations.Nullable;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.replication.ReplicationSettings;
@@ -31,6 +32,12 @@ public final class Simulation {
   private static final int TRACE_LINE_COUNT = 40;
   static final long LOG_ID = 42;
 
+  /** A sync that the shared log needs, and that a test leaves out. */
+  enum MissingSync {
+    SHARED_LOG,
+    SEGMENT
+  }
+
   private final long seed;
   private final RandomGenerator random;
   private final Scheduler scheduler = new Scheduler();
@@ -48,6 +55,8 @@ public final class Simulation {
   private Conditions conditions;
   private Application application;
   private boolean proposing = true;
+  private boolean usesSharedLogs;
+  private @Nullable MissingSync missingSync;
 
   public Simulation(long seed) {
     this.seed = seed;
@@ -169,6 +178,20 @@ public final class Simulation {
     runUntil("the first commits", () -> committedIndex() > 5 && hasConverged());
   }
 
+  /** Makes most processes commit their entries through a write-ahead log. */
+  void enableSharedLogs(@Nullable MissingSync plantedFault) {
+    usesSharedLogs = true;
+    missingSync = plantedFault;
+  }
+
+  boolean usesSharedLogs() {
+    return usesSharedLogs;
+  }
+
+  boolean lacksSync(MissingSync sync) {
+    return missingSync == sync;
+  }
+
   long getCommittedTerm(long index) {
     return history.getEntry(index).term();
   }
@@ -215,7 +238,7 @@ public final class Simulation {
         new SimulatedProcess(
             this,
             new MemberConfig(LOG_ID, machine.memberIndex, machine.generations, memberSettings),
-            machine.disk);
+            machine);
     machine.disk.setSyncListener(() -> {
       if (process.isOnEventLoop()) {
         throw new AssertionError("member " + machine.memberIndex + " syncs on its event loop");

@@ -135,6 +135,31 @@ final class SimulationTest {
     }
   }
 
+  @Test
+  void invariantsHoldWithSharedLogs() {
+    Map<String, Long> totals = new ConcurrentHashMap<>();
+    LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
+        .parallel()
+        .forEach(seed ->
+            runSeed(seed, simulation -> {
+              simulation.enableSharedLogs(null);
+              if (seed % 2 == 0) {
+                enableCleanStops(simulation);
+              }
+            }).forEach((event, count) -> totals.merge(event, count, Long::sum)));
+    System.out.println(SEED_COUNT + " seeds with shared logs: " + new TreeMap<>(totals));
+    if (SEED_COUNT >= 100) {
+      assertThat(totals)
+          .containsKeys("shared sync", "shared log replayed", "shared log missing", "token accepted", "OLD_DISK", "EMPTY_DISK", "FLIP_BIT", "REPLACE", "fail-stop");
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void missingSyncIsCaught(Simulation.MissingSync sync) {
+    requireViolation(sync.name(), simulation -> simulation.enableSharedLogs(sync));
+  }
+
   private static void enableCleanStops(Simulation simulation) {
     simulation.faults().enableCleanStops();
     simulation.rewriteMessages(message -> {

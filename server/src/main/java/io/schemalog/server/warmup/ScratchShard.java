@@ -1,5 +1,6 @@
 package io.schemalog.server.warmup;
 
+import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.agent.ShardStateMachine;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.AgentOptions;
@@ -83,7 +84,7 @@ final class ScratchShard extends SteppedLoop {
   private Server startServer(NodeName name) {
     Disk disk = new MemoryDisk();
     disk.createFile(MemberFile.CREATION_FLAG_NAME).close();
-    ReplicaHost replica = new ReplicaHost(this, config, name, disk, this, this);
+    ReplicaHost replica = new ReplicaHost(this, config, name, disk, SharedLogs.NONE, this, this);
     AgentContext agent =
         AgentContext.create(0, this, this, replica.log(), AgentOptions.of(config.settings()));
     StandInBackend backend =
