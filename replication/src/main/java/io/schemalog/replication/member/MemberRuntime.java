@@ -159,7 +159,7 @@ final class MemberRuntime implements FileOperations, SegmentLog.SyncListener {
     }
     long deadlineMillis = step.getAsLong();
     if (deadlineMillis < timerDeadlineMillis
-        || (deadlineMillis > timerDeadlineMillis
+        || (deadlineMillis > timerDeadlineMillis && deadlineMillis != NO_DEADLINE
             && timerDeadlineMillis - nowMillis() < NEAR_TIMER_MILLIS)) {
       timerDeadlineMillis = deadlineMillis;
       environment.setTimer(Math.max(0, deadlineMillis - nowMillis()), this::onTimer);

@@ -1,5 +1,6 @@
 package io.schemalog.replication.simulation;
 
+import java.util.concurrent.TimeUnit;
 import io.schemalog.replication.storage.SharedLogContent;
 import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.replication.storage.SharedLog;
@@ -195,6 +196,9 @@ public final class SimulatedProcess implements MemberEnvironment, SharedLogs {
 
   @Override
   public void setTimer(long delayMillis, Runnable task) {
+    if (delayMillis > TimeUnit.NANOSECONDS.toMillis(Long.MAX_VALUE)) {
+      throw new AssertionError("an event loop cannot schedule a delay of " + delayMillis + " ms");
+    }
     long timer = ++timerCount;
     schedule(
         delayMillis,
