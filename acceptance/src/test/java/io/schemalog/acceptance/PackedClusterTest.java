@@ -12,6 +12,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
+import java.io.IOException;
 import java.net.DatagramSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,7 +22,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -88,6 +91,48 @@ final class PackedClusterTest {
     assertThat(run("status --json").output()).contains("\"open_rollouts\":null");
     run("cluster up --servers-per-process 1").requireSuccess();
     addAndCountRows();
+  }
+
+  @Test
+  void writesSurviveAPowerLossAndRepacking() throws Exception {
+    run("cluster up --shards 2 --routers 1 --servers-per-process 2 --base-port " + basePort)
+        .requireSuccess();
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE t (id INT PRIMARY KEY)");
+    }
+    // A process allocates its second file once it has committed to the first.
+    Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+    while (findDataFiles("1.v1.wal").size() < 3) {
+      assertThat(deadline.hasPassed()).as("a process does not use its write-ahead log").isFalse();
+      addAndCountRows();
+    }
+    Map<Path, byte[]> syncedContents = new HashMap<>();
+    for (Path segment : findDataFiles(".log")) {
+      syncedContents.put(segment, Files.readAllBytes(segment));
+    }
+    addAndCountRows();
+
+    getNodes().killAll();
+    for (Map.Entry<Path, byte[]> segment : syncedContents.entrySet()) {
+      // A segment with an index has been sealed, and so synced.
+      if (Files.exists(segment.getKey()) && Files.notExists(Path.of(segment.getKey() + ".index"))) {
+        Files.write(segment.getKey(), segment.getValue());
+      }
+    }
+    run("cluster up --servers-per-process 1").requireSuccess();
+
+    addAndCountRows();
+    run("cluster down").requireSuccess();
+    run("cluster up --servers-per-process 2").requireSuccess();
+    addAndCountRows();
+    assertThat(findDataFiles("0.v1.wal")).hasSize(3);
+  }
+
+  private List<Path> findDataFiles(String suffix) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory.resolve("data"))) {
+      return paths.filter(path -> path.toString().endsWith(suffix)).toList();
+    }
   }
 
   /** A new term makes the running server create a file in its directory, which is gone. */

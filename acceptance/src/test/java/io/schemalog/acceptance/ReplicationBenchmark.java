@@ -1,6 +1,5 @@
 package io.schemalog.acceptance;
 
-import io.schemalog.replication.storage.SharedLogs;
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.launcher.ClusterInitializer;
@@ -19,6 +18,7 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.storage.LocalDisk;
+import io.schemalog.replication.storage.SharedLogs;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -76,7 +76,8 @@ public final class ReplicationBenchmark implements StateMachine {
             loop,
             directory.config(),
             name,
-            new LocalDisk(directory.getDataDirectory(name)), SharedLogs.NONE,
+            new LocalDisk(directory.getDataDirectory(name)),
+            SharedLogs.NONE,
             Executors.newSingleThreadExecutor(),
             Executors.newSingleThreadExecutor());
     ReplicationBenchmark benchmark =

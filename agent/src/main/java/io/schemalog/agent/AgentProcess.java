@@ -55,7 +55,13 @@ public final class AgentProcess {
     SharedLogDirectories sharedLogs = new SharedLogDirectories(directory, 1);
     ShardMember server =
         new ShardMember(
-            name, loop, executors, sharedLogs.getLogs(name), backends, HeapLimiter::getUsedBytes, AgentProcess::halt);
+            name,
+            loop,
+            executors,
+            sharedLogs.getLogs(name),
+            backends,
+            HeapLimiter::getUsedBytes,
+            AgentProcess::halt);
     sharedLogs.finishStart();
     loop.listen(name, server.start());
     new HeapLimiter(loop, server::getStoredBytes, server::announcePause).start();

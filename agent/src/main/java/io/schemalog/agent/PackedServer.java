@@ -1,6 +1,5 @@
 package io.schemalog.agent;
 
-import io.schemalog.replication.storage.SharedLogs;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
@@ -12,6 +11,7 @@ import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.HostedNode;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.replication.storage.SharedLogs;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -177,7 +177,8 @@ final class PackedServer {
       loop.getDirectory().reloadConfig();
       loop.getDirectory().reloadCredentials();
       // A concurrent collector does not pause queries, so maintenance need not limit allocation.
-      server = new ShardMember(name, loop, executors, sharedLogs, backends, () -> 0, this::onFailure);
+      server =
+          new ShardMember(name, loop, executors, sharedLogs, backends, () -> 0, this::onFailure);
       node.offerServices(loop, server.start());
     }
 

@@ -1,6 +1,5 @@
 package io.schemalog.agent;
 
-import io.schemalog.replication.storage.SharedLogs;
 import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
@@ -27,6 +26,7 @@ import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
+import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.tracker.SchemaTimestamps;
 import io.schemalog.tracker.TrackerMessage;
 import java.nio.file.Files;
@@ -84,7 +84,13 @@ final class ShardMember {
     RestoreIdMarker.checkId(disk, directory.config().restoreIds().current());
     this.replica =
         new ReplicaHost(
-            loop, directory.config(), name, disk, sharedLogs, executors.getSyncExecutor(), background);
+            loop,
+            directory.config(),
+            name,
+            disk,
+            sharedLogs,
+            executors.getSyncExecutor(),
+            background);
     replica.setAgreementListener(() -> background.execute(marker::recordShardCount));
     this.context =
         AgentContext.create(

@@ -9,11 +9,11 @@ import io.schemalog.replication.storage.SharedLogMarker;
 import io.schemalog.replication.storage.SharedLogs;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.security.SecureRandom;
 import java.util.HashSet;
 import java.util.List;
@@ -77,7 +77,9 @@ final class SharedLogDirectories {
         if (Files.notExists(getPath(logId))) {
           return null;
         }
-        return cache == null ? readContent(logId) : cache.computeIfAbsent(logId, id -> readContent(id));
+        return cache == null
+            ? readContent(logId)
+            : cache.computeIfAbsent(logId, id -> readContent(id));
       }
     };
   }
@@ -97,12 +99,15 @@ final class SharedLogDirectories {
   }
 
   private Path getPath(long logId) {
-    return directory.getDataRoot().resolve(ClusterDirectory.SHARED_LOG_PREFIX + "%016x".formatted(logId));
+    return directory
+        .getDataRoot()
+        .resolve(ClusterDirectory.SHARED_LOG_PREFIX + "%016x".formatted(logId));
   }
 
   private boolean isOnSameDevice(Path dataDirectory) {
     try {
-      return Files.getAttribute(dataDirectory, "unix:dev").equals(Files.getAttribute(getPath(ownId), "unix:dev"))
+      return Files.getAttribute(dataDirectory, "unix:dev")
+              .equals(Files.getAttribute(getPath(ownId), "unix:dev"))
           && !Files.isSymbolicLink(dataDirectory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the attributes of " + dataDirectory, e);
@@ -140,7 +145,8 @@ final class SharedLogDirectories {
 
   private void deleteIfUnused(Path path) throws IOException {
     // A process locks its directory before it creates a log file, and only it creates markers.
-    try (FileChannel lock = FileChannel.open(path.resolve(LocalDisk.LOCK_FILE_NAME), StandardOpenOption.WRITE)) {
+    try (FileChannel lock =
+        FileChannel.open(path.resolve(LocalDisk.LOCK_FILE_NAME), StandardOpenOption.WRITE)) {
       if (listNames(path).stream().anyMatch(SharedLogContent::isLogFile)
           && lock.tryLock() != null
           && !findNamedLogs().contains(path)) {
@@ -159,7 +165,8 @@ final class SharedLogDirectories {
     for (String name : listNames(directory.getDataRoot())) {
       Path path = directory.getDataRoot().resolve(name);
       if (name.startsWith("shard") && Files.isDirectory(path)) {
-        SharedLogMarker.findMarkers(listNames(path)).forEach(marker -> paths.add(getPath(marker.logId())));
+        SharedLogMarker.findMarkers(listNames(path))
+            .forEach(marker -> paths.add(getPath(marker.logId())));
       }
     }
     return paths;

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.recovery;
 
-import io.schemalog.replication.storage.SharedLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.agent.replica.ReplicaHost;
@@ -15,6 +14,7 @@ import io.schemalog.replication.Role;
 import io.schemalog.replication.StateMachine;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.LocalDisk;
+import io.schemalog.replication.storage.SharedLogs;
 import java.io.InputStream;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -47,7 +47,8 @@ final class SlowReplicationTest {
               loop,
               directory.config(),
               name,
-              addDirectorySyncDelay(new LocalDisk(directory.getDataDirectory(name))), SharedLogs.NONE,
+              addDirectorySyncDelay(new LocalDisk(directory.getDataDirectory(name))),
+              SharedLogs.NONE,
               sync -> runSync(name, sync),
               loop));
     }

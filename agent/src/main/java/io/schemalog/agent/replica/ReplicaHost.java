@@ -1,6 +1,5 @@
 package io.schemalog.agent.replica;
 
-import io.schemalog.replication.storage.SharedLogs;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.agent.fault.FaultHooks;
@@ -24,6 +23,7 @@ import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.Generations;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.SharedLogs;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Arrays;

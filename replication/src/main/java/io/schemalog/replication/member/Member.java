@@ -78,7 +78,15 @@ public final class Member implements ReplicatedLog {
     runtime = new MemberRuntime(environment, this::runStep, this::onFailure);
     MemberFile memberFile =
         new MemberFile(disk, config.logId(), config.member(), config.generations());
-    log = new SegmentLog(disk, settings, environment.syncExecutor(), runtime, environment.sharedLogs(), environment.random(), this::onDamageFound);
+    log =
+        new SegmentLog(
+            disk,
+            settings,
+            environment.syncExecutor(),
+            runtime,
+            environment.sharedLogs(),
+            environment.random(),
+            this::onDamageFound);
     applier = new Applier(runtime, log, settings.batchBytes());
     checkpointer =
         new Checkpointer(

@@ -1,7 +1,7 @@
 package io.schemalog.replication.member;
 
-import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.replication.message.Envelope;
+import io.schemalog.replication.storage.SharedLogs;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 

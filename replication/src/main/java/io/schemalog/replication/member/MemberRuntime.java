@@ -1,7 +1,7 @@
 package io.schemalog.replication.member;
 
-import io.schemalog.replication.storage.SegmentLog;
 import io.schemalog.replication.storage.FileOperations;
+import io.schemalog.replication.storage.SegmentLog;
 import java.util.ArrayDeque;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
@@ -159,7 +159,8 @@ final class MemberRuntime implements FileOperations, SegmentLog.SyncListener {
     }
     long deadlineMillis = step.getAsLong();
     if (deadlineMillis < timerDeadlineMillis
-        || (deadlineMillis > timerDeadlineMillis && deadlineMillis != NO_DEADLINE
+        || (deadlineMillis > timerDeadlineMillis
+            && deadlineMillis != NO_DEADLINE
             && timerDeadlineMillis - nowMillis() < NEAR_TIMER_MILLIS)) {
       timerDeadlineMillis = deadlineMillis;
       environment.setTimer(Math.max(0, deadlineMillis - nowMillis()), this::onTimer);

@@ -1,6 +1,5 @@
 package io.schemalog.replication.storage;
 
-import java.util.random.RandomGenerator;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.LogReadException;
@@ -13,6 +12,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,7 +46,14 @@ public final class SegmentLog implements RaftLog {
 
   /** Opens a log whose caller may wait for the disk. */
   public SegmentLog(Disk disk, ReplicationSettings settings, LongConsumer damageListener) {
-    this(disk, settings, Runnable::run, FileOperations.INLINE, SharedLogs.NONE, RandomGenerator.getDefault(), damageListener);
+    this(
+        disk,
+        settings,
+        Runnable::run,
+        FileOperations.INLINE,
+        SharedLogs.NONE,
+        RandomGenerator.getDefault(),
+        damageListener);
   }
 
   /**
@@ -216,7 +223,15 @@ public final class SegmentLog implements RaftLog {
     boolean isShared = false;
     if (stream != null && bytes != null && !syncs.hasFailed()) {
       syncer.markUsesSharedLog();
-      isShared = stream.log().tryCommit(stream.marker().streamId(), writer.segment, writer.getUnsyncedOffset(), bytes, new SharedCommit(sync, listener));
+      isShared =
+          stream
+              .log()
+              .tryCommit(
+                  stream.marker().streamId(),
+                  writer.segment,
+                  writer.getUnsyncedOffset(),
+                  bytes,
+                  new SharedCommit(sync, listener));
     }
     writer.clearUnsyncedBytes();
     if (!isShared) {

@@ -25,6 +25,7 @@ final class SegmentWriter {
   private @Nullable DiskFile openFile;
   private SparseIndex index = SparseIndex.EMPTY;
   private final ByteWriter buffer = new ByteWriter();
+
   /** The bytes from {@link #unsyncedOffset} on, unless they are too many. */
   private final ByteWriter unsyncedCopy = new ByteWriter();
 
@@ -61,7 +62,9 @@ final class SegmentWriter {
     unsyncedOffset = writtenBytes;
   }
 
-  /** Returns the bytes that were written since {@link #clearUnsyncedBytes}, unless they are many. */
+  /**
+   * Returns the bytes that were written since {@link #clearUnsyncedBytes}, unless they are many.
+   */
   @Nullable ByteWriter findUnsyncedBytes() {
     return unsyncedOffset + unsyncedCopy.size() == writtenBytes ? unsyncedCopy : null;
   }

@@ -19,8 +19,9 @@ import org.slf4j.LoggerFactory;
  * Thread-safe. See journal/shared-log.md.
  *
  * <p>Members write their own segments as before, and this log holds a copy of the bytes that they
- * have not synced. It alternates between two files, and overwrites one only after every segment with
- * bytes in it has been synced. It may decline any commit, and the member then syncs its segment.
+ * have not synced. It alternates between two files, and overwrites one only after every segment
+ * with bytes in it has been synced. It may decline any commit, and the member then syncs its
+ * segment.
  */
 public final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
@@ -198,7 +199,9 @@ public final class SharedLog {
 
   private synchronized void fail(UncheckedIOException cause) {
     hasFailed = true;
-    LOG.warn("The write-ahead log has failed; each server syncs its own log until the process restarts", cause);
+    LOG.warn(
+        "The write-ahead log has failed; each server syncs its own log until the process restarts",
+        cause);
   }
 
   private static final class LogFile {

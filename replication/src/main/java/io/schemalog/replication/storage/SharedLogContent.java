@@ -45,7 +45,8 @@ public final class SharedLogContent {
       int length = header.readInt();
       if (length <= 0
           || length > content.length - position - BATCH_HEADER_BYTES
-          || checksum != Checksums.compute(content, position + Integer.BYTES, Integer.BYTES + length)) {
+          || checksum
+              != Checksums.compute(content, position + Integer.BYTES, Integer.BYTES + length)) {
         return;
       }
       addBatch(new ByteReader(content, position + BATCH_HEADER_BYTES, length));
@@ -95,7 +96,12 @@ public final class SharedLogContent {
     while (batch.remaining() > 0) {
       writesByStream
           .computeIfAbsent(batch.readLong(), _ -> new ArrayList<>())
-          .add(new Write(batch.readVarLong(), batch.readVarLong(), batch.readVarLong(), batch.readBytes()));
+          .add(
+              new Write(
+                  batch.readVarLong(),
+                  batch.readVarLong(),
+                  batch.readVarLong(),
+                  batch.readBytes()));
     }
   }
 }

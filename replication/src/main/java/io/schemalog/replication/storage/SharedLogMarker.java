@@ -16,7 +16,10 @@ public record SharedLogMarker(long logId, long streamId) {
     return fileNames.stream()
         .map(NAME_PATTERN::matcher)
         .filter(Matcher::matches)
-        .map(name -> new SharedLogMarker(Long.parseUnsignedLong(name.group(1), 16), Long.parseUnsignedLong(name.group(2), 16)))
+        .map(name ->
+            new SharedLogMarker(
+                Long.parseUnsignedLong(name.group(1), 16),
+                Long.parseUnsignedLong(name.group(2), 16)))
         .toList();
   }
 

@@ -1,15 +1,14 @@
 package io.schemalog.replication.simulation;
 
-import java.util.concurrent.TimeUnit;
-import io.schemalog.replication.storage.SharedLogContent;
-import io.schemalog.replication.storage.SharedLogs;
-import io.schemalog.replication.storage.SharedLog;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.member.MemberConfig;
 import io.schemalog.replication.member.MemberEnvironment;
 import io.schemalog.replication.message.Envelope;
 import io.schemalog.replication.message.PeerMessage;
-
+import io.schemalog.replication.storage.SharedLog;
+import io.schemalog.replication.storage.SharedLogContent;
+import io.schemalog.replication.storage.SharedLogs;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -63,7 +62,11 @@ public final class SimulatedProcess implements MemberEnvironment, SharedLogs {
     sharedLogDisks = machine.sharedLogs;
     // Now and then a server starts alone in its process, as after repacking.
     sharedLog = simulation.usesSharedLogs() && random().nextInt(8) > 0 ? createSharedLog() : null;
-    machine.disk.skipFileSyncs(() -> simulation.lacksSync(Simulation.MissingSync.SEGMENT) && sharedLog != null && syncThread.equals(runningThread) && isRecyclingSync());
+    machine.disk.skipFileSyncs(() ->
+        simulation.lacksSync(Simulation.MissingSync.SEGMENT)
+            && sharedLog != null
+            && syncThread.equals(runningThread)
+            && isRecyclingSync());
     member = new Member(config, machine.disk, this);
     sharedLogDisks.deleteUnusedLogs(machine.disk);
   }
@@ -72,14 +75,22 @@ public final class SimulatedProcess implements MemberEnvironment, SharedLogs {
     long logId = random().nextLong();
     SimulatedDisk disk = sharedLogDisks.createDisk(logId);
     SimulatedThread commitThread = new SimulatedThread(syncThread.latencyMillis);
-    disk.skipFileSyncs(() -> simulation.lacksSync(Simulation.MissingSync.SHARED_LOG) && commitThread.equals(runningThread));
+    disk.skipFileSyncs(() ->
+        simulation.lacksSync(Simulation.MissingSync.SHARED_LOG)
+            && commitThread.equals(runningThread));
     disk.setSyncListener(() -> simulation.count("shared sync"));
-    return new SharedLog(logId, disk, Conditions.drawOne(random(), 250, 600, 5000), commitThread, new SimulatedThread(backgroundThread.latencyMillis));
+    return new SharedLog(
+        logId,
+        disk,
+        Conditions.drawOne(random(), 250, 600, 5000),
+        commitThread,
+        new SimulatedThread(backgroundThread.latencyMillis));
   }
 
   /** Returns whether the running sync is one that lets the shared log overwrite a file. */
   private static boolean isRecyclingSync() {
-    return StackWalker.getInstance().walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("syncForListeners")));
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(frame -> frame.getMethodName().equals("syncForListeners")));
   }
 
   @Override
@@ -196,7 +207,7 @@ public final class SimulatedProcess implements MemberEnvironment, SharedLogs {
 
   @Override
   public void setTimer(long delayMillis, Runnable task) {
-    if (delayMillis > TimeUnit.NANOSECONDS.toMillis(Long.MAX_VALUE)) {
+    if (delayMillis > Duration.ofNanos(Long.MAX_VALUE).toMillis()) {
       throw new AssertionError("an event loop cannot schedule a delay of " + delayMillis + " ms");
     }
     long timer = ++timerCount;

@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The directories of one machine's write-ahead logs, which outlast a change of its data directory. */
+/**
+ * The directories of one machine's write-ahead logs, which outlast a change of its data directory.
+ */
 public final class SimulatedSharedLogs {
   private final Map<Long, SimulatedDisk> disks = new TreeMap<>();
 
@@ -25,7 +27,8 @@ public final class SimulatedSharedLogs {
       return null;
     }
     SharedLogContent content = new SharedLogContent();
-    disk.listFiles().forEach(name -> content.addFile(name, Objects.requireNonNull(disk.readFile(name))));
+    disk.listFiles()
+        .forEach(name -> content.addFile(name, Objects.requireNonNull(disk.readFile(name))));
     return content;
   }
 
@@ -39,7 +42,9 @@ public final class SimulatedSharedLogs {
 
   void deleteUnusedLogs(Disk dataDirectory) {
     List<Long> usedIds =
-        SharedLogMarker.findMarkers(dataDirectory.listFiles()).stream().map(SharedLogMarker::logId).toList();
+        SharedLogMarker.findMarkers(dataDirectory.listFiles()).stream()
+            .map(SharedLogMarker::logId)
+            .toList();
     disks.keySet().retainAll(usedIds);
   }
 }

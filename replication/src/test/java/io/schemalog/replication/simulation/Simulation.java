@@ -1,6 +1,5 @@
 package io.schemalog.replication.simulation;
 
-import org.jspecify.annotations.Nullable;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.replication.ReplicationSettings;
@@ -18,6 +17,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One seeded run: random faults under load, then no faults until the members converge. Everything

@@ -141,16 +141,28 @@ final class SimulationTest {
     LongStream.range(FIRST_SEED, FIRST_SEED + SEED_COUNT)
         .parallel()
         .forEach(seed ->
-            runSeed(seed, simulation -> {
-              simulation.enableSharedLogs(null);
-              if (seed % 2 == 0) {
-                enableCleanStops(simulation);
-              }
-            }).forEach((event, count) -> totals.merge(event, count, Long::sum)));
+            runSeed(
+                    seed,
+                    simulation -> {
+                      simulation.enableSharedLogs(null);
+                      if (seed % 2 == 0) {
+                        enableCleanStops(simulation);
+                      }
+                    })
+                .forEach((event, count) -> totals.merge(event, count, Long::sum)));
     System.out.println(SEED_COUNT + " seeds with shared logs: " + new TreeMap<>(totals));
     if (SEED_COUNT >= 100) {
       assertThat(totals)
-          .containsKeys("shared sync", "shared log replayed", "shared log missing", "token accepted", "OLD_DISK", "EMPTY_DISK", "FLIP_BIT", "REPLACE", "fail-stop");
+          .containsKeys(
+              "shared sync",
+              "shared log replayed",
+              "shared log missing",
+              "token accepted",
+              "OLD_DISK",
+              "EMPTY_DISK",
+              "FLIP_BIT",
+              "REPLACE",
+              "fail-stop");
     }
   }
 

@@ -37,7 +37,9 @@ final class SharedLogTest {
           case 1 -> server.close();
           case 2 -> host.logDisk.failAfter(steps.nextInt(100));
           default -> {
-            runOneTask(List.of(host.commitTasks, host.allocationTasks, server.syncTasks).get(steps.nextInt(3)));
+            runOneTask(
+                List.of(host.commitTasks, host.allocationTasks, server.syncTasks)
+                    .get(steps.nextInt(3)));
             server.appendEntries(steps.nextInt(2));
           }
         }
@@ -45,9 +47,12 @@ final class SharedLogTest {
       host.logs.losePower(steps);
       for (Server server : host.servers) {
         SegmentLog recovered = host.reopen(server.disk.losePower(steps));
-        assertThat(recovered.lastIndex()).as("seed %d", seed).isBetween(server.log.durableIndex(), server.log.lastIndex());
+        assertThat(recovered.lastIndex())
+            .as("seed %d", seed)
+            .isBetween(server.log.durableIndex(), server.log.lastIndex());
         for (long index = 1; index <= recovered.lastIndex(); index++) {
-          assertThat(recovered.readEntries(index, 1).getFirst().payload()).isEqualTo(server.createPayload(index));
+          assertThat(recovered.readEntries(index, 1).getFirst().payload())
+              .isEqualTo(server.createPayload(index));
         }
       }
     }
@@ -75,7 +80,8 @@ final class SharedLogTest {
     server.disk.writeBack();
     SimulatedDisk volumeSnapshot = server.disk.losePower(random);
     SimulatedDisk restored = server.disk.losePower(random);
-    SharedLogMarker.findMarkers(restored.listFiles()).forEach(marker -> restored.delete(marker.getFileName()));
+    SharedLogMarker.findMarkers(restored.listFiles())
+        .forEach(marker -> restored.delete(marker.getFileName()));
     server.commitEntries(3);
 
     assertThat(host.reopen(new SimulatedDisk()).lastIndex()).isZero();
@@ -94,7 +100,8 @@ final class SharedLogTest {
 
     assertThat(SharedLogMarker.findMarkers(server.disk.listFiles())).isEmpty();
     for (int attempt = 0; attempt < 20; attempt++) {
-      assertThat(new SegmentLog(server.disk.losePower(random), SETTINGS, _ -> {}).lastIndex()).isEqualTo(5);
+      assertThat(new SegmentLog(server.disk.losePower(random), SETTINGS, _ -> {}).lastIndex())
+          .isEqualTo(5);
     }
   }
 
@@ -152,7 +159,8 @@ final class SharedLogTest {
     }
 
     SegmentLog reopen(Disk disk) {
-      return new SegmentLog(disk, SETTINGS, Runnable::run, FileOperations.INLINE, this, random, _ -> {});
+      return new SegmentLog(
+          disk, SETTINGS, Runnable::run, FileOperations.INLINE, this, random, _ -> {});
     }
 
     @Override
@@ -178,7 +186,9 @@ final class SharedLogTest {
     Server(Host host, int number) {
       this.host = host;
       this.number = number;
-      log = new SegmentLog(disk, SETTINGS, syncTasks::add, FileOperations.INLINE, host, random, _ -> {});
+      log =
+          new SegmentLog(
+              disk, SETTINGS, syncTasks::add, FileOperations.INLINE, host, random, _ -> {});
     }
 
     byte[] createPayload(long index) {
@@ -201,7 +211,8 @@ final class SharedLogTest {
 
     void commitEntries(int count) {
       appendEntries(count);
-      List.of(host.commitTasks, syncTasks, host.allocationTasks).forEach(SharedLogTest::runAllTasks);
+      List.of(host.commitTasks, syncTasks, host.allocationTasks)
+          .forEach(SharedLogTest::runAllTasks);
       log.collectSync();
     }
 

@@ -1,6 +1,5 @@
 package io.schemalog.server.warmup;
 
-import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.agent.ShardStateMachine;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.AgentOptions;
@@ -17,6 +16,7 @@ import io.schemalog.protocol.transport.SteppedLoop;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.storage.Disk;
 import io.schemalog.replication.storage.MemberFile;
+import io.schemalog.replication.storage.SharedLogs;
 import io.schemalog.server.backend.StandInBackend;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
