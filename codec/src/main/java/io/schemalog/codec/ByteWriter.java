@@ -52,6 +52,16 @@ public final class ByteWriter {
     return writer;
   }
 
+  /**
+   * Returns a writer that throws {@link BufferOverflowException}, cheaply and without a stack trace,
+   * instead of exceeding {@code capacity} bytes.
+   */
+  public static ByteWriter createFixed(int capacity) {
+    ByteWriter writer = new ByteWriter(capacity);
+    writer.growthLimit = -1;
+    return writer;
+  }
+
   public void writeByte(int value) {
     ensureWritable(1);
     array[size++] = (byte) value;
@@ -211,10 +221,19 @@ public final class ByteWriter {
     return size == array.length ? array : toByteArray();
   }
 
+  private static final class Overflow extends BufferOverflowException {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+      return this;
+    }
+  }
+
   private void ensureWritable(int length) {
     if (length > array.length - size) {
       if (size > growthLimit) {
-        throw new BufferOverflowException();
+        throw new Overflow();
       }
       array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
     }

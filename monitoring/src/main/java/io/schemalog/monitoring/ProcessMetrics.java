@@ -45,7 +45,7 @@ public final class ProcessMetrics {
         () -> sumByService(traffic, TrafficCounters::getSentBytes));
     registry.addCounter(
         "sent_datagrams",
-        "Datagrams sent with queries, responses and probes.",
+        "Datagrams sent whose first message was of this node.",
         () -> traffic.stream().mapToLong(TrafficCounters::getSentDatagramCount).sum());
     registry.addCounter(
         "received_bytes",

@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a connection's datagrams. A datagram is the association's id, a sequence number that
- * counts from 1 in each direction, and the content. With a key, the content is encrypted and a tag
+ * One end of a path's datagrams. A datagram is the association's id, a sequence number that
+ * rises in each direction, and the content. With a key, the content is encrypted and a tag
  * follows it. Owned by the event loop.
  */
 final class Association {
@@ -26,6 +26,12 @@ final class Association {
 
   /** {@code key} is empty in a cluster without TLS, whose nodes are all on loopback. */
   Association(long id, byte[] key, boolean isClient) {
+    this(id, key, isClient, 0);
+  }
+
+  /** The first datagram of this end gets the number after {@code sentSequence}. */
+  Association(long id, byte[] key, boolean isClient, long sentSequence) {
+    this.sentSequence = sentSequence;
     this.id = id;
     this.isClient = isClient;
     this.cipher = key.length == 0 ? null : new DatagramCipher(key);

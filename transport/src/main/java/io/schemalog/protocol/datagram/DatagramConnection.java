@@ -8,43 +8,55 @@ import io.schemalog.codec.Codec;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.Service;
+import java.net.InetSocketAddress;
 import java.net.SocketAddress;
-import java.nio.ByteBuffer;
+import java.nio.BufferOverflowException;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A reliable connection with an association for datagrams beside it. The association is negotiated
- * on the connection at its first use and ends with it, so a datagram is never delivered after the
- * connection has closed, nor on a later one. Owned by the event loop.
+ * A TCP connection with a share of a {@link DatagramPath}. The share is negotiated on the connection
+ * and ends with it, so a datagram is never delivered after the connection has closed, nor on a
+ * later one. Owned by the event loop.
  *
- * <p>A datagram's content is a kind byte, followed by the messages of one loop iteration.
+ * <p>Between packed servers and their peers, the small messages of {@link #send} use the path too.
+ * Each is delivered once and in order: a message follows all unacknowledged ones on TCP, so the
+ * receiver can count it, and a datagram's message waits until its number is the next.
  */
 final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Frame<M>> {
   private static final Logger LOG = LoggerFactory.getLogger(DatagramConnection.class);
-  private static final byte MESSAGES = 0;
-  private static final byte PING = 1;
-  private static final byte PONG = 2;
 
   private final DatagramEndpoint endpoint;
   private final Codec<M> codec;
   private final ConnectionHandler<M> handler;
   private final boolean isClient;
+  private final OrderedSender sender = new OrderedSender(this::repeatMessage);
+  private Service service = Service.QUERY;
   private @Nullable Connection<Frame<M>> reliable;
-  private @Nullable SocketAddress peerAddress;
-  private @Nullable PathProbe probe;
-  private @Nullable Association association;
+  private @Nullable DatagramPath path;
+  private long id;
 
-  /** The datagram of this iteration that further messages can join. */
-  private @Nullable ByteBuffer pending;
+  /** The ordered messages that have been delivered or refused. */
+  private long receivedCount;
 
-  /**
-   * Whether the client has called {@link #probeDatagrams}, possibly before the connection opened.
-   */
+  /** The ordered messages that have overtaken others, by number. Null if there are none. */
+  private @Nullable Map<Long, byte[]> earlyMessages;
+
+  private boolean isAcknowledgementDue;
+
+  /** Whether the client is to offer datagrams once the connection is open. */
   private boolean requested;
 
+  private boolean offered;
   private boolean pathUsable;
+
+  /** Spares a look at the socket's queue, which only a message over TCP can fill. */
+  private boolean isKnownWritable;
+
   private boolean reading = true;
   private boolean closed;
 
@@ -56,33 +68,42 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     this.isClient = isClient;
   }
 
+  /** Sets the service under which the bytes in datagrams are counted. */
+  void setService(Service newService) {
+    service = newService;
+  }
+
   void attach(Connection<Frame<M>> connection) {
     reliable = connection;
   }
 
   @Override
   public void send(M message) {
-    getReliable().send(new Frame.Message<>(message));
+    endpoint.loop.assertInLoop();
+    DatagramPath current = path;
+    if (current != null
+        && pathUsable
+        && current.multiplexer.carriesOrderedMessages
+        && sender.mayUseDatagrams(current)
+        && tryEncode(message, current.multiplexer.encoded)) {
+      long number = sender.admitMessage(current, current.multiplexer.encoded);
+      if (number > 0) {
+        appendMessage(current, DatagramPath.ORDERED, number);
+        return;
+      }
+    }
+    sendOverTcp(message);
   }
 
   @Override
   public void sendDatagram(M message) {
     endpoint.loop.assertInLoop();
-    if (!pathUsable) {
-      send(message);
-      return;
+    DatagramPath current = path;
+    if (current != null && pathUsable && tryEncode(message, current.multiplexer.encoded)) {
+      appendMessage(current, DatagramPath.UNORDERED, 0);
+    } else {
+      sendOverTcp(message);
     }
-    ByteWriter encoded = endpoint.encoded;
-    encoded.clear();
-    codec.encode(message, encoded);
-    if (Association.HEADER_BYTES + 1 + encoded.size() > DatagramEndpoint.MAX_CONTENT_END) {
-      send(message);
-      return;
-    }
-    if (pending == null || pending.position() + encoded.size() > DatagramEndpoint.MAX_CONTENT_END) {
-      pending = endpoint.beginDatagram(this).put(MESSAGES);
-    }
-    pending.put(encoded.array(), 0, encoded.size());
   }
 
   @Override
@@ -92,28 +113,24 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
 
   @Override
   public void probeDatagrams() {
-    DatagramEndpoint.Resources resources = endpoint.resources;
-    if (closed || !isClient || resources == null) {
+    DatagramMultiplexer multiplexer = endpoint.multiplexer;
+    if (closed || !isClient || multiplexer == null) {
       return;
     }
     requested = true;
-    if (probe != null) {
-      probe.start();
-    } else if (association == null) {
-      long id;
-      do {
-        id = resources.random().nextLong();
-      } while (!endpoint.addAssociation(id, this));
-      byte[] key = new byte[resources.keyBytes()];
-      resources.random().nextBytes(key);
-      association = new Association(id, key, /* isClient= */ true);
-      getReliable().send(new Frame.Offer<>(id, key));
+    if (path != null) {
+      path.getProbe().start();
+    } else if (!offered && getReliable().getPeerAddress() instanceof InetSocketAddress address) {
+      offered = true;
+      id = multiplexer.createId();
+      sendFrame(new Frame.Offer<>(id, multiplexer.loopId, address.getPort()));
     }
   }
 
   @Override
   public boolean isWritable() {
-    return getReliable().isWritable();
+    isKnownWritable = isKnownWritable || getReliable().isWritable();
+    return isKnownWritable;
   }
 
   @Override
@@ -124,7 +141,10 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
 
   @Override
   public void close() {
-    endAssociation();
+    if (path != null) {
+      sender.repeatMessages(path);
+    }
+    leavePath();
     getReliable().close();
   }
 
@@ -136,7 +156,7 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   @Override
   public void onOpen(Connection<Frame<M>> opened) {
     attach(opened);
-    if (requested) {
+    if (requested || (endpoint.multiplexer != null && endpoint.multiplexer.carriesOrderedMessages)) {
       probeDatagrams();
     }
     handler.onOpen(this);
@@ -145,17 +165,26 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   @Override
   public boolean admitLargeMessage(int length, ByteReader prefix) {
     prefix.skip(Frame.TAG_BYTES);
-    return handler.admitLargeMessage(length - Frame.TAG_BYTES, prefix);
+    boolean isAdmitted = handler.admitLargeMessage(length - Frame.TAG_BYTES, prefix);
+    if (!isAdmitted) {
+      receivedCount++;
+      deliverEarlyMessages();
+    }
+    return isAdmitted;
   }
 
   @Override
   public void onMessage(Connection<Frame<M>> source, Frame<M> frame) {
     switch (frame) {
-      case Frame.Message<M> message -> handler.onMessage(this, message.content());
+      case Frame.Message<M> message -> {
+        deliverMessage(message.content());
+        deliverEarlyMessages();
+      }
+      case Frame.Repetition<M> repetition -> onRepetition(repetition);
       case Frame.Offer<M> offer -> onOffer(offer);
-      case Frame.Acceptance<M> _ -> onAcceptance();
-
-      case Frame.PathState<M> state -> onPathState(state.usable());
+      case Frame.Acceptance<M> acceptance -> onAcceptance(acceptance);
+      case Frame.PathState<M> state ->
+          setPathUsable(state.usable() && path != null && path.hasPeerAddress());
     }
   }
 
@@ -166,108 +195,211 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
 
   @Override
   public void onClose(Connection<Frame<M>> source, @Nullable Throwable cause) {
-    endAssociation();
+    leavePath();
     handler.onClose(this, cause);
   }
 
-  void receiveDatagram(@Nullable SocketAddress sender, ByteBuffer datagram) {
-    Association current = requireNonNull(association);
-    int length = current.open(datagram);
-    if (length == 0) {
+  long getId() {
+    return id;
+  }
+
+  /** Returns the number of the last message in order. */
+  long takeAcknowledgement() {
+    isAcknowledgementDue = false;
+    return receivedCount;
+  }
+
+  /** Throws nothing, since the datagram's other records may be those of other nodes. */
+  void receiveRecord(int kind, long number, ByteReader content) {
+    DatagramPath current = requireNonNull(path);
+    if (kind == DatagramPath.ACKNOWLEDGEMENT) {
+      sender.acknowledgeMessages(current, number);
       return;
     }
-    ByteReader content =
-        new ByteReader(datagram.array(), datagram.arrayOffset() + Association.HEADER_BYTES, length);
-    int kind = content.readByte();
-    if (kind == MESSAGES) {
-      deliverMessages(content);
-    } else if (kind == PING && !isClient) {
-      // A working path stays, and a delayed ping cannot restore a former address.
-      if (sender != null && !pathUsable && current.isNewest(datagram)) {
-        peerAddress = sender;
-      }
-      sendProbe(PONG);
-    } else if (kind == PONG && probe != null) {
-      probe.onPong();
+    endpoint.traffic.addReceived(service, content.remaining());
+    // Dropping is the only backpressure that datagrams have.
+    if (!reading) {
+      return;
     }
-  }
-
-  void sealDatagram(ByteBuffer datagram) {
-    pending = null;
-    requireNonNull(association).seal(datagram);
-  }
-
-  /** Returns null once the connection has closed, and until a server has learned the address. */
-  @Nullable SocketAddress getDatagramAddress() {
-    return peerAddress;
-  }
-
-  private void deliverMessages(ByteReader content) {
     try {
-      // Dropping is the only backpressure that datagrams have.
-      while (content.remaining() > 0 && reading && !closed) {
-        handler.onDatagram(this, codec.decode(content));
+      if (kind == DatagramPath.UNORDERED) {
+        handler.onDatagram(this, decodeMessage(content));
+      } else {
+        receiveOrderedMessage(number, content);
       }
     } catch (MalformedDataException e) {
       LOG.warn("closing the connection to {} after an invalid datagram", getPeerName(), e);
       close();
+    } catch (RuntimeException | Error e) {
+      close();
+      endpoint.reportFailure(e);
     }
   }
 
-  /** A path may have failed because the client's address has changed. */
-  private void onPathState(boolean usable) {
-    pathUsable = usable && peerAddress != null;
-    endpoint.setNeedsSender(this, association != null && !closed && !pathUsable);
+  /** Tells the server the client's finding of whether datagrams arrive in both directions. */
+  void announcePathState(boolean usable) {
+    setPathUsable(usable);
+    sendFrame(new Frame.PathState<>(usable));
+  }
+
+  private void receiveOrderedMessage(long number, ByteReader content) {
+    if (number == receivedCount + 1) {
+      scheduleAcknowledgement();
+      deliverMessage(decodeMessage(content));
+      deliverEarlyMessages();
+    } else if (number > receivedCount) {
+      earlyMessages = earlyMessages == null ? new HashMap<>() : earlyMessages;
+      if (earlyMessages.size() < OrderedSender.MAX_UNACKNOWLEDGED_COUNT) {
+        earlyMessages.put(number, content.readRaw(content.remaining()));
+      }
+    }
+  }
+
+  private void onRepetition(Frame.Repetition<M> repetition) {
+    if (repetition.number() > receivedCount + 1) {
+      throw new MalformedDataException(
+          "%s repeated message %d after message %d"
+              .formatted(getPeerName(), repetition.number(), receivedCount));
+    }
+    if (repetition.number() > receivedCount) {
+      deliverMessage(codec.fromBytes(repetition.content()));
+      deliverEarlyMessages();
+    }
+  }
+
+  private void deliverMessage(M message) {
+    receivedCount++;
+    if (earlyMessages != null) {
+      earlyMessages.remove(receivedCount);
+    }
+    handler.onMessage(this, message);
+  }
+
+  private void deliverEarlyMessages() {
+    while (earlyMessages != null) {
+      byte[] next = earlyMessages.get(receivedCount + 1);
+      if (next == null) {
+        earlyMessages = earlyMessages.isEmpty() ? null : earlyMessages;
+        return;
+      }
+      scheduleAcknowledgement();
+      deliverMessage(codec.fromBytes(next));
+    }
+  }
+
+  private void scheduleAcknowledgement() {
+    if (!isAcknowledgementDue) {
+      isAcknowledgementDue = true;
+      requireNonNull(path).scheduleAcknowledgement(this);
+    }
+  }
+
+  private M decodeMessage(ByteReader content) {
+    M message = codec.decode(content);
+    content.requireEnd();
+    return message;
+  }
+
+  /** Returns false if {@code message} does not fit in a datagram. */
+  private boolean tryEncode(M message, ByteWriter writer) {
+    writer.clear();
+    try {
+      codec.encode(message, writer);
+      return true;
+    } catch (BufferOverflowException _) {
+      return false;
+    }
+  }
+
+  private void appendMessage(DatagramPath current, byte kind, long number) {
+    ByteWriter encoded = current.multiplexer.encoded;
+    if (current.appendMessage(id, kind, number, encoded)) {
+      endpoint.traffic.countSentDatagram();
+    }
+    endpoint.traffic.addSent(service, encoded.size());
+  }
+
+  private void sendOverTcp(M message) {
+    if (path != null) {
+      sender.repeatMessages(path);
+    }
+    sendFrame(new Frame.Message<>(message));
+    // Not sooner: a message that is too large throws, and has no number.
+    sender.countTcpMessage();
+  }
+
+  private void repeatMessage(long number, byte[] content) {
+    sendFrame(new Frame.Repetition<>(number, content));
+  }
+
+  private void sendFrame(Frame<M> frame) {
+    isKnownWritable = false;
+    getReliable().send(frame);
   }
 
   private void onOffer(Frame.Offer<M> offer) {
-    DatagramEndpoint.Resources resources = endpoint.resources;
-    if (resources == null || closed) {
+    if (endpoint.multiplexer == null || closed) {
       return;
     }
-    if (isClient || association != null || offer.key().length != resources.keyBytes()) {
+    if (isClient || offered) {
       throw new MalformedDataException(getPeerName() + " sent an invalid offer of datagrams");
     }
-    if (endpoint.addAssociation(offer.associationId(), this)) {
-      association = new Association(offer.associationId(), offer.key(), /* isClient= */ false);
-      endpoint.setNeedsSender(this, true);
-      getReliable().send(new Frame.Acceptance<>());
+    offered = true;
+    id = offer.connectionId();
+    DatagramPath accepted = endpoint.multiplexer.acceptOffer(offer, endpoint.getSocket());
+    if (accepted != null && tryJoinPath(accepted)) {
+      sendFrame(new Frame.Acceptance<>(accepted.identity, accepted.getAnnouncedPort()));
     }
   }
 
-  private void onAcceptance() {
-    if (!isClient || association == null || probe != null) {
-      throw new MalformedDataException(getPeerName() + " accepted datagrams without an offer");
+  private void onAcceptance(Frame.Acceptance<M> acceptance) {
+    if (closed) {
+      return;
     }
-    if (!closed) {
-      peerAddress = getReliable().getPeerAddress();
-      probe = new PathProbe(endpoint.loop, () -> sendProbe(PING), this::onPathChanged);
-      probe.start();
+    DatagramMultiplexer multiplexer = endpoint.multiplexer;
+    if (!isClient
+        || !offered
+        || path != null
+        || multiplexer == null
+        || !multiplexer.isValidKey(acceptance.path().key())) {
+      throw new MalformedDataException(getPeerName() + " sent an invalid acceptance of datagrams");
+    }
+    SocketAddress address = requireNonNull(getReliable().getPeerAddress());
+    if (acceptance.port() != 0) {
+      address = new InetSocketAddress(((InetSocketAddress) address).getAddress(), acceptance.port());
+    }
+    DatagramPath named = multiplexer.joinPath(acceptance.path(), endpoint.getSocket(), address);
+    if (named != null && tryJoinPath(named) && named.getProbe().isUsable()) {
+      announcePathState(true);
     }
   }
 
-  private void onPathChanged(boolean usable) {
-    pathUsable = usable;
-    getReliable().send(new Frame.PathState<>(usable));
-  }
-
-  /** A probe has the largest size, so that a path which drops large datagrams is not used. */
-  private void sendProbe(byte kind) {
-    ByteBuffer datagram = endpoint.beginDatagram(this).put(kind);
-    // The buffer is reused, and holds another connection's bytes.
-    datagram.put(new byte[DatagramEndpoint.MAX_CONTENT_END - datagram.position()]);
-  }
-
-  private void endAssociation() {
-    if (!closed && association != null) {
-      endpoint.removeAssociation(association.id);
+  private boolean tryJoinPath(DatagramPath joined) {
+    if (!joined.addConnection(id, this)) {
+      return false;
     }
+    path = joined;
+    endpoint.addConnection(this);
+    return true;
+  }
+
+  private void setPathUsable(boolean usable) {
+    if (pathUsable != usable) {
+      pathUsable = usable;
+      requireNonNull(path).onConnectionStateChanged(usable);
+    }
+  }
+
+  private void leavePath() {
     closed = true;
-    pathUsable = false;
-    peerAddress = null;
-    endpoint.setNeedsSender(this, false);
-    if (probe != null) {
-      probe.close();
+    isKnownWritable = false;
+    earlyMessages = null;
+    if (path != null) {
+      setPathUsable(false);
+      sender.acknowledgeMessages(path, Long.MAX_VALUE);
+      path.removeConnection(id);
+      path = null;
+      endpoint.removeConnection(this);
     }
   }
 

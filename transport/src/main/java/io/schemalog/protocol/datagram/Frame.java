@@ -13,11 +13,27 @@ sealed interface Frame<M> {
 
   record Message<M>(M content) implements Frame<M> {}
 
-  /** The client proposes datagrams under a random id and key; see {@link Association}. */
-  record Offer<M>(long associationId, byte[] key) implements Frame<M> {}
+  /** An ordered message whose datagram has not been acknowledged; see {@link OrderedSender}. */
+  record Repetition<M>(long number, byte[] content) implements Frame<M> {}
 
-  /** A server that has a socket accepts the offer. */
-  record Acceptance<M>() implements Frame<M> {}
+  /**
+   * The client asks for datagrams.
+   *
+   * @param connectionId random; names the connection in the records of its path
+   * @param loopId see {@link DatagramMultiplexer#loopId}
+   * @param dialedPort differs from the server's own port if a proxy lies between them
+   */
+  record Offer<M>(long connectionId, long loopId, int dialedPort) implements Frame<M> {}
+
+  /** The random id and key of a path; see {@link Association}. */
+  record PathIdentity(long id, byte[] key) {}
+
+  /**
+   * A server that has a socket accepts the offer.
+   *
+   * @param port where the path's datagrams go on the server's host, or 0 for the dialed port
+   */
+  record Acceptance<M>(PathIdentity path, int port) implements Frame<M> {}
 
   /** The client's finding of whether datagrams arrive in both directions. */
   record PathState<M>(boolean usable) implements Frame<M> {}
@@ -35,12 +51,23 @@ sealed interface Frame<M> {
           contentCodec.encode(message.content(), writer);
         }
 
+        case Repetition<M> repetition -> {
+          writer.writeByte(1);
+          writer.writeVarLong(repetition.number());
+          writer.writeBytes(repetition.content());
+        }
         case Offer<M> offer -> {
           writer.writeByte(4);
-          writer.writeLong(offer.associationId());
-          writer.writeBytes(offer.key());
+          writer.writeLong(offer.connectionId());
+          writer.writeLong(offer.loopId());
+          writer.writeVarInt(offer.dialedPort());
         }
-        case Acceptance<M> _ -> writer.writeByte(5);
+        case Acceptance<M> acceptance -> {
+          writer.writeByte(5);
+          writer.writeLong(acceptance.path().id());
+          writer.writeBytes(acceptance.path().key());
+          writer.writeVarInt(acceptance.port());
+        }
         case PathState<M> state -> {
           writer.writeByte(3);
           writer.writeBoolean(state.usable());
@@ -54,9 +81,10 @@ sealed interface Frame<M> {
       return switch (tag) {
         case 0 -> new Message<>(contentCodec.decode(reader));
 
+        case 1 -> new Repetition<>(reader.readVarLong(), reader.readBytes());
         case 3 -> new PathState<>(reader.readBoolean());
-        case 4 -> new Offer<>(reader.readLong(), reader.readBytes());
-        case 5 -> new Acceptance<>();
+        case 4 -> new Offer<>(reader.readLong(), reader.readLong(), reader.readVarInt());
+        case 5 -> new Acceptance<>(new PathIdentity(reader.readLong(), reader.readBytes()), reader.readVarInt());
         default -> throw new MalformedDataException("unknown frame tag " + tag);
       };
     }

@@ -35,6 +35,10 @@ final class PathProbe {
     this.listener = listener;
   }
 
+  boolean isUsable() {
+    return usable;
+  }
+
   void start() {
     if (!probing && (!usable || loop.nanoTime() - pongNanos >= VALIDITY_NANOS)) {
       probing = true;

@@ -1,5 +1,10 @@
 package io.schemalog.protocol.transport;
 
+import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Queue;
+import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -9,8 +14,8 @@ import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+
+
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -28,7 +33,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Credential credential;
   private final String localName;
   private final ConnectionScope scope;
-  private final List<DatagramSocket> datagramSockets = new CopyOnWriteArrayList<>();
+  private final NettyEventLoop root;
+  private final Queue<Runnable> stopListeners = new ConcurrentLinkedQueue<>();
+  private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
   private final AddressMonitor addressMonitor = new AddressMonitor(this);
   private volatile Consumer<Throwable> failureHandler =
       failure -> LOG.error("event loop task failed", failure);
@@ -55,6 +62,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     this.directory = directory;
     this.credential = credential;
     this.localName = localName;
+    this.root = parent == null ? this : parent.root;
     FrameBuffers buffers = parent == null ? new FrameBuffers() : parent.scope.buffers;
     this.scope =
         new ConnectionScope(this, buffers, this::reportFailure, credential != Credential.ADMIN);
@@ -84,9 +92,25 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void stop() {
     assertInLoop();
     stopped = true;
+    for (Runnable listener = stopListeners.poll(); listener != null; listener = stopListeners.poll()) {
+      listener.run();
+    }
     scope.close();
-    datagramSockets.forEach(DatagramSocket::close);
-    datagramSockets.clear();
+  }
+
+  /** Runs {@code listener} when this loop stops, before its connections close. Thread-safe. */
+  public void addStopListener(Runnable listener) {
+    stopListeners.add(listener);
+  }
+
+  /** Returns the loop from which this one was created for a node, or else this one. */
+  public NettyEventLoop getRoot() {
+    return root;
+  }
+
+  /** Returns this loop's one object of {@code type}, which it creates at first use. Thread-safe. */
+  public <T> T getAttachment(Class<T> type, Supplier<T> factory) {
+    return type.cast(attachments.computeIfAbsent(type, _ -> factory.get()));
   }
 
   public IoThread getThread() {
@@ -146,14 +170,12 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
         });
   }
 
-  /** Binds a UDP socket, which closes when this loop stops. Blocks; not for the loop. */
+  /** Binds a UDP socket, which closes with the thread. Blocks; not for the loop. */
   public DatagramSocket openDatagramSocket(InetSocketAddress address) {
-    DatagramSocket socket =
-        Epoll.isAvailable()
+    return Epoll.isAvailable()
             ? new EpollDatagramSocket(this, address).register()
             : new NioDatagramSocket(this, address);
-    datagramSockets.add(socket);
-    return socket;
+    
   }
 
   @Override
@@ -273,7 +295,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return scope;
   }
 
-  void reportFailure(Throwable failure) {
+  /** Passes {@code failure} to the handler of {@link #setFailureHandler}. */
+  public void reportFailure(Throwable failure) {
     failureHandler.accept(failure);
   }
 

@@ -22,17 +22,16 @@ public final class TrafficCounters {
     return received.get(service.ordinal());
   }
 
-  void addSent(Service service, int byteCount) {
+  public void addSent(Service service, int byteCount) {
     sent.setOpaque(service.ordinal(), sent.getPlain(service.ordinal()) + byteCount);
   }
 
-  /** Only queries use datagrams. Their bytes are counted after encryption. */
-  void addSentDatagram(int byteCount) {
+  /** Counts a datagram whose first message is this node's. */
+  public void countSentDatagram() {
     sentDatagramCount.setOpaque(sentDatagramCount.getPlain() + 1);
-    addSent(Service.QUERY, byteCount);
-  }
+    }
 
-  void addReceived(Service service, int byteCount) {
+  public void addReceived(Service service, int byteCount) {
     received.setOpaque(service.ordinal(), received.getPlain(service.ordinal()) + byteCount);
   }
 }
