@@ -118,15 +118,16 @@ final class ShardMember {
   /** Begins to recover, listens for HTTP, and returns the services of the node protocol. */
   ServiceRegistry start() {
     loop.execute(() -> {
-      replica.start(machine);
+      replica.start(machine, datagrams);
       machine.getPublisher().start();
       startBalancer();
     });
     ServiceRegistry services =
         new ServiceRegistry()
-            .add(ReplicaHost.PROTOCOL, replica::newConnectionHandler)
+            
             .add(TrackerMessage.PROTOCOL, machine.getPublisher()::newConnectionHandler)
             .add(StreamMessage.PROTOCOL, machine.getStreams()::newHandler);
+    datagrams.register(services, ReplicaHost.PROTOCOL, replica::newConnectionHandler);
     ControlRequest.PROTOCOL.register(services, machine.getControl());
     BackupRequest.PROTOCOL.register(services, replica.createBackupService());
 

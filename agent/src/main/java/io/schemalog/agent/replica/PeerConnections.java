@@ -1,5 +1,6 @@
 package io.schemalog.agent.replica;
 
+import io.schemalog.protocol.transport.Connector;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.monitoring.OptimizerScheduler;
@@ -50,12 +51,14 @@ final class PeerConnections {
   private final Set<NodeName> agreeingPeers = new HashSet<>();
 
   private Runnable agreementListener = () -> {};
+  private Connector connector;
   private boolean running;
 
   PeerConnections(
       EventLoop loop, NodeName name, MemberConfig config, Member member, ShardClock clock) {
     this.clock = clock;
     this.loop = loop;
+    this.connector = loop;
     this.name = name;
     this.config = config;
     this.member = member;
@@ -66,7 +69,8 @@ final class PeerConnections {
     agreementListener = listener;
   }
 
-  void start() {
+  void start(Connector newConnector) {
+    connector = newConnector;
     running = true;
     sampleClocksPeriodically();
     checkClockPeriodically();
@@ -149,7 +153,7 @@ final class PeerConnections {
     void dialIfDisconnected() {
       if (running && !dialing && connections.isEmpty()) {
         dialing = true;
-        loop.connect(name, ReplicaHost.PROTOCOL, new Handler(this));
+        connector.connect(name, ReplicaHost.PROTOCOL, new Handler(this));
       }
     }
 

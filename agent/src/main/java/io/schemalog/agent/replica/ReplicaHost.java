@@ -1,5 +1,6 @@
 package io.schemalog.agent.replica;
 
+import io.schemalog.protocol.transport.Connector;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.agent.fault.FaultHooks;
@@ -128,8 +129,13 @@ public final class ReplicaHost {
 
   /** Restores the checkpoint, connects to the peers and begins to recover. */
   public void start(StateMachine stateMachine) {
+    start(stateMachine, loop);
+  }
+
+  /** Like {@link #start(StateMachine)}, where the peers accept the connections of {@code connector}. */
+  public void start(StateMachine stateMachine, Connector connector) {
     member.start(stateMachine);
-    connections.start();
+    connections.start(connector);
   }
 
   /** Returns the handler for one accepted connection of {@link #PROTOCOL}. */
