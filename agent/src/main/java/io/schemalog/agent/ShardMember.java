@@ -124,7 +124,6 @@ final class ShardMember {
     });
     ServiceRegistry services =
         new ServiceRegistry()
-            
             .add(TrackerMessage.PROTOCOL, machine.getPublisher()::newConnectionHandler)
             .add(StreamMessage.PROTOCOL, machine.getStreams()::newHandler);
     datagrams.register(services, ReplicaHost.PROTOCOL, replica::newConnectionHandler);

@@ -53,8 +53,8 @@ public final class ByteWriter {
   }
 
   /**
-   * Returns a writer that throws {@link BufferOverflowException}, cheaply and without a stack trace,
-   * instead of exceeding {@code capacity} bytes.
+   * Returns a writer that throws {@link BufferOverflowException}, cheaply and without a stack
+   * trace, instead of exceeding {@code capacity} bytes.
    */
   public static ByteWriter createFixed(int capacity) {
     ByteWriter writer = new ByteWriter(capacity);

@@ -1,6 +1,5 @@
 package io.schemalog.agent.replica;
 
-import io.schemalog.protocol.transport.Connector;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.monitoring.OptimizerScheduler;
@@ -8,6 +7,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.transport.Backoff;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.HandshakeException;
 import io.schemalog.replication.member.Member;

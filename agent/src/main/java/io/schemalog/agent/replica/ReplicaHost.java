@@ -1,6 +1,5 @@
 package io.schemalog.agent.replica;
 
-import io.schemalog.protocol.transport.Connector;
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
 import io.schemalog.agent.fault.FaultHooks;
@@ -11,6 +10,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.Protocol;
 import io.schemalog.protocol.transport.Service;
@@ -132,7 +132,9 @@ public final class ReplicaHost {
     start(stateMachine, loop);
   }
 
-  /** Like {@link #start(StateMachine)}, where the peers accept the connections of {@code connector}. */
+  /**
+   * Like {@link #start(StateMachine)}, where the peers accept the connections of {@code connector}.
+   */
   public void start(StateMachine stateMachine, Connector connector) {
     member.start(stateMachine);
     connections.start(connector);

@@ -4,9 +4,9 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One end of a path's datagrams. A datagram is the association's id, a sequence number that
- * rises in each direction, and the content. With a key, the content is encrypted and a tag
- * follows it. Owned by the event loop.
+ * One end of a path's datagrams. A datagram is the association's id, a sequence number that rises
+ * in each direction, and the content. With a key, the content is encrypted and a tag follows it.
+ * Owned by the event loop.
  */
 final class Association {
   static final int HEADER_BYTES = 2 * Long.BYTES;

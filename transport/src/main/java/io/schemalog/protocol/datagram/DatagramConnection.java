@@ -19,9 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A TCP connection with a share of a {@link DatagramPath}. The share is negotiated on the connection
- * and ends with it, so a datagram is never delivered after the connection has closed, nor on a
- * later one. Owned by the event loop.
+ * A TCP connection with a share of a {@link DatagramPath}. The share is negotiated on the
+ * connection and ends with it, so a datagram is never delivered after the connection has closed,
+ * nor on a later one. Owned by the event loop.
  *
  * <p>Between packed servers and their peers, the small messages of {@link #send} use the path too.
  * Each is delivered once and in order: a message follows all unacknowledged ones on TCP, so the
@@ -156,7 +156,8 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   @Override
   public void onOpen(Connection<Frame<M>> opened) {
     attach(opened);
-    if (requested || (endpoint.multiplexer != null && endpoint.multiplexer.carriesOrderedMessages)) {
+    if (requested
+        || (endpoint.multiplexer != null && endpoint.multiplexer.carriesOrderedMessages)) {
       probeDatagrams();
     }
     handler.onOpen(this);
@@ -366,7 +367,8 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
     }
     SocketAddress address = requireNonNull(getReliable().getPeerAddress());
     if (acceptance.port() != 0) {
-      address = new InetSocketAddress(((InetSocketAddress) address).getAddress(), acceptance.port());
+      address =
+          new InetSocketAddress(((InetSocketAddress) address).getAddress(), acceptance.port());
     }
     DatagramPath named = multiplexer.joinPath(acceptance.path(), endpoint.getSocket(), address);
     if (named != null && tryJoinPath(named) && named.getProbe().isUsable()) {

@@ -13,8 +13,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The datagrams of all nodes on one thread. It has one {@link DatagramPath} for each peer thread, and
- * the datagrams of one loop iteration leave together at its end. Owned by the event loop. See
+ * The datagrams of all nodes on one thread. It has one {@link DatagramPath} for each peer thread,
+ * and the datagrams of one loop iteration leave together at its end. Owned by the event loop. See
  * journal/shared-datagram-paths.md.
  */
 final class DatagramMultiplexer {
@@ -112,7 +112,8 @@ final class DatagramMultiplexer {
       // earlier sequence number of this thread repeats no nonce under its key.
       Association association =
           new Association(identity.id(), identity.key(), /* isClient= */ true, sealedDatagramCount);
-      path = new DatagramPath(this, association, sockets.acquireSocket(ownSocket), identity, loopId);
+      path =
+          new DatagramPath(this, association, sockets.acquireSocket(ownSocket), identity, loopId);
       pathsById.put(identity.id(), path);
       path.startAsClient(serverAddress);
     }

@@ -84,7 +84,9 @@ sealed interface Frame<M> {
         case 1 -> new Repetition<>(reader.readVarLong(), reader.readBytes());
         case 3 -> new PathState<>(reader.readBoolean());
         case 4 -> new Offer<>(reader.readLong(), reader.readLong(), reader.readVarInt());
-        case 5 -> new Acceptance<>(new PathIdentity(reader.readLong(), reader.readBytes()), reader.readVarInt());
+        case 5 ->
+            new Acceptance<>(
+                new PathIdentity(reader.readLong(), reader.readBytes()), reader.readVarInt());
         default -> throw new MalformedDataException("unknown frame tag " + tag);
       };
     }

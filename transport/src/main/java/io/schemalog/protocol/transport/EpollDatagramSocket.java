@@ -88,7 +88,7 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
       return;
     }
     int length = content.remaining();
-    
+
     nativeOutput.put(0, content, content.position(), length);
     try {
       socket.sendToAddress(outputAddress, 0, length, target.getAddress(), target.getPort());
@@ -141,7 +141,7 @@ final class EpollDatagramSocket implements DatagramSocket, EpollIoHandle {
   }
 
   private boolean deliverDatagram(@Nullable SocketAddress sender, int length) {
-    
+
     nativeInput.get(0, input.array(), 0, length);
     receiver.onDatagram(sender, input.clear().limit(length));
     return true;

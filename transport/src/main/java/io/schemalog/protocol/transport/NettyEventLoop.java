@@ -1,10 +1,5 @@
 package io.schemalog.protocol.transport;
 
-import java.util.function.Supplier;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Queue;
-import java.util.Map;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -14,12 +9,15 @@ import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-
-
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,7 +90,9 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   public void stop() {
     assertInLoop();
     stopped = true;
-    for (Runnable listener = stopListeners.poll(); listener != null; listener = stopListeners.poll()) {
+    for (Runnable listener = stopListeners.poll();
+        listener != null;
+        listener = stopListeners.poll()) {
       listener.run();
     }
     scope.close();
@@ -173,9 +173,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   /** Binds a UDP socket, which closes with the thread. Blocks; not for the loop. */
   public DatagramSocket openDatagramSocket(InetSocketAddress address) {
     return Epoll.isAvailable()
-            ? new EpollDatagramSocket(this, address).register()
-            : new NioDatagramSocket(this, address);
-    
+        ? new EpollDatagramSocket(this, address).register()
+        : new NioDatagramSocket(this, address);
   }
 
   @Override

@@ -52,7 +52,7 @@ final class NioDatagramSocket extends ChannelInboundHandlerAdapter implements Da
   @Override
   public void send(SocketAddress recipient, ByteBuffer content) {
     if (channel.isWritable()) {
-      
+
       ByteBuf bytes = channel.alloc().directBuffer(content.remaining()).writeBytes(content);
       channel.writeAndFlush(
           new DatagramPacket(bytes, (InetSocketAddress) recipient), channel.voidPromise());
@@ -69,7 +69,7 @@ final class NioDatagramSocket extends ChannelInboundHandlerAdapter implements Da
     DatagramPacket packet = (DatagramPacket) message;
     try {
       int length = Math.min(packet.content().readableBytes(), input.capacity());
-      
+
       packet.content().readBytes(input.array(), 0, length);
       receiver.onDatagram(packet.sender(), input.clear().limit(length));
     } catch (RuntimeException | Error e) {

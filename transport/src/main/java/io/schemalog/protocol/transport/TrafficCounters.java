@@ -29,7 +29,7 @@ public final class TrafficCounters {
   /** Counts a datagram whose first message is this node's. */
   public void countSentDatagram() {
     sentDatagramCount.setOpaque(sentDatagramCount.getPlain() + 1);
-    }
+  }
 
   public void addReceived(Service service, int byteCount) {
     received.setOpaque(service.ordinal(), received.getPlain(service.ordinal()) + byteCount);

@@ -404,7 +404,8 @@ final class SharedPathSimulationTest {
               () -> deliverDatagram(targetPort, bytes));
         }
         if (random.nextInt(10) == 0) {
-          schedule(Duration.ofMillis(random.nextInt(500)), () -> deliverDatagram(targetPort, bytes));
+          schedule(
+              Duration.ofMillis(random.nextInt(500)), () -> deliverDatagram(targetPort, bytes));
         }
       }
 
