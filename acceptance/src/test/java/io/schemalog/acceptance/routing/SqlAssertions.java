@@ -1,10 +1,15 @@
 package io.schemalog.acceptance.routing;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.concurrent.Callable;
 
 /** Runs statements that are expected to succeed, or to fail with one error. */
 final class SqlAssertions {
@@ -17,6 +22,14 @@ final class SqlAssertions {
         statement.execute(sql);
       }
       return statement.getUpdateCount();
+    }
+  }
+
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
+    Deadline deadline = Deadline.after(Duration.ofMinutes(2));
+    while (!condition.call()) {
+      assertThat(deadline.hasPassed()).as("timed out").isFalse();
+      Futures.sleep(Duration.ofMillis(10));
     }
   }
 

@@ -4,6 +4,7 @@ import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The placement rules of a database, of which the first that matches a table applies. */
@@ -27,6 +28,17 @@ public record Placement(List<Entry> entries, int shardCount) {
       }
     }
     return null;
+  }
+
+  /** Returns the distinct lookup functions of the rules. */
+  public List<ShardFunction.Lookup> listLookups() {
+    return entries.stream()
+        .flatMap(entry ->
+            entry.rule() instanceof PlacementRule.ByColumn(_, ShardFunction.Lookup lookup)
+                ? Stream.of(lookup)
+                : Stream.empty())
+        .distinct()
+        .toList();
   }
 
   /** Returns the only shard that has {@code table}, or -1. */

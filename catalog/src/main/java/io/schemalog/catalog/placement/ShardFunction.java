@@ -74,6 +74,19 @@ public sealed interface ShardFunction {
     }
   }
 
+  /** The shard is in the row of {@code table} that has the value, so only MySQL can give it. */
+  record Lookup(String table, String keyColumn, String shardColumn) implements ShardFunction {
+    @Override
+    public String getName() {
+      return "lookup";
+    }
+
+    @Override
+    public int computeShard(Object value, ColumnType type, int shardCount) {
+      return NO_SHARD;
+    }
+  }
+
   /**
    * The function of the stand-in servers, which is equal for values that compare as equal. It gives
    * other shards under another type, so the rule states the one by which the rows were placed.

@@ -36,7 +36,16 @@ final class PlacementSection {
     List<Placement.Entry> entries = new ArrayList<>();
     document.forEachItem(
         section, rule -> entries.add(new PlacementSection(document, shardCount).parseEntry(rule)));
-    return new Placement(List.copyOf(entries), shardCount);
+    Placement placement = new Placement(List.copyOf(entries), shardCount);
+    for (ShardFunction.Lookup lookup : placement.listLookups()) {
+      PlacementRule rule = placement.findRule(lookup.table());
+      if (rule == null || rule instanceof PlacementRule.ByColumn) {
+        throw new IllegalArgumentException(
+            "the lookup_table '%s' needs a rule with 'shard' or 'reference: true'"
+                .formatted(lookup.table()));
+      }
+    }
+    return placement;
   }
 
   /** Returns {@code entry} as a YAML mapping on one line. */
@@ -61,6 +70,9 @@ final class PlacementSection {
               ", shift: " + shift + ", width: " + width;
           case ShardFunction.Hash hash ->
               hash.collation() == null ? "" : ", collation: " + hash.collation().name();
+          case ShardFunction.Lookup(String table, String keyColumn, String shardColumn) ->
+              ", lookup_table: %s, key_column: %s, shard_column: %s"
+                  .formatted(quote(table), quote(keyColumn), quote(shardColumn));
           case ShardFunction.Modulo _ -> "";
         };
   }
@@ -103,6 +115,11 @@ final class PlacementSection {
       case "hash" ->
           new ShardFunction.Hash(fields.containsKey("collation") ? parseCollation() : null);
       case "range" -> new ShardFunction.Range(parseBounds());
+      case "lookup" ->
+          new ShardFunction.Lookup(
+              getName(takeField("lookup_table"), "lookup_table"),
+              getName(takeField("key_column"), "key_column"),
+              getName(takeField("shard_column"), "shard_column"));
       case "bits" -> {
         int width = getInteger(takeField("width"), "width", 1, MAX_SHARD_BITS);
         if (1 << width < shardCount) {
@@ -114,7 +131,7 @@ final class PlacementSection {
       }
       default ->
           throw new IllegalArgumentException(
-              "unknown function '" + name + "'; expected modulo, range, bits or hash");
+              "unknown function '" + name + "'; expected modulo, range, bits, hash or lookup");
     };
   }
 

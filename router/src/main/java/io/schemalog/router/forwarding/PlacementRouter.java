@@ -5,13 +5,18 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
+import io.schemalog.catalog.placement.ShardFunction;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.merge.MergePlanner;
+import io.schemalog.sql.merge.WritePlanner;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.RoutingPlan;
+import io.schemalog.sql.routing.ShardLookup;
 import io.schemalog.tracker.ClusterView;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,11 +30,13 @@ public final class PlacementRouter {
   record Plans(List<List<TableDefinition>> definitions, List<RoutingPlan> plans) {}
 
   /** Where a statement runs, if each of its tables has one of its {@code definitions}. */
-  public record Route(Destination destination, List<List<TableDefinition>> definitions) {}
+  public record Route(
+      Destination destination, List<List<TableDefinition>> definitions, ShardLookup lookup) {}
 
   private final String database;
   private final Placement placement;
   private final ClusterView view;
+  private final List<ShardFunction.Lookup> lookups;
 
   /** The shards that have tables which no other has. */
   private final List<Integer> homeShards;
@@ -38,6 +45,7 @@ public final class PlacementRouter {
     this.database = database;
     this.placement = placement;
     this.view = view;
+    this.lookups = placement.listLookups();
     this.homeShards =
         placement.entries().stream()
             .flatMap(entry ->
@@ -54,27 +62,22 @@ public final class PlacementRouter {
    * @throws SqlException 9001 if they do not, or why the statement cannot be placed
    */
   public Route findRoute(
-      ForwardedSql sql, @Nullable Object[] arguments, List<List<TableDefinition>> definitions) {
-    checkFormerNames(sql);
-    Plans cached = sql.plans;
-    if (cached == null || !cached.definitions().equals(definitions)) {
-      cached =
-          new Plans(
-              definitions,
-              requireAgreement(
-                  sql, listCombinations(sql, definitions), versions -> createPlan(sql, versions)));
-      sql.plans = cached;
-    }
+      ForwardedSql sql,
+      @Nullable Object[] arguments,
+      List<List<TableDefinition>> definitions,
+      ShardLookup lookup) {
+    Plans cached = getPlans(sql, definitions);
     if (cached.plans().size() == 1) {
-      return new Route(cached.plans().getFirst().findDestination(arguments), definitions);
+      return new Route(
+          cached.plans().getFirst().findDestination(arguments, lookup), definitions, lookup);
     }
     List<Destination> destinations =
-        requireAgreement(sql, cached.plans(), plan -> plan.findDestination(arguments));
+        requireAgreement(sql, cached.plans(), plan -> plan.findDestination(arguments, lookup));
     if (destinations.stream().distinct().count() > 1
         && !destinations.stream().allMatch(Destination.ManyShards.class::isInstance)) {
       throw createMismatch(sql);
     }
-    return new Route(destinations.getFirst(), definitions);
+    return new Route(destinations.getFirst(), definitions, lookup);
   }
 
   /** Throws error 9001 unless {@code route} also holds for one version of each table. */
@@ -84,7 +87,9 @@ public final class PlacementRouter {
     for (int index = 0; index < versions.size(); index++) {
       if (!route.definitions().get(index).contains(versions.get(index))) {
         try {
-          if (createPlan(sql, versions).findDestination(arguments).equals(route.destination())) {
+          if (createPlan(sql, versions)
+              .findDestination(arguments, route.lookup())
+              .equals(route.destination())) {
             return;
           }
         } catch (SqlException _) {
@@ -109,6 +114,29 @@ public final class PlacementRouter {
       sql.mergePlanner = new MergePlanner(sql.getStatement(), text, database, placement);
     }
     return sql.mergePlanner;
+  }
+
+  /** Returns the planner of one execution of the write {@code sql}. Called on any thread. */
+  public WritePlanner createWritePlanner(
+      ForwardedSql sql, byte[] text, @Nullable Object[] arguments, Route route) {
+    return new WritePlanner(
+        sql.getStatement(), text, arguments, route.lookup(), database, placement);
+  }
+
+  public List<ShardFunction.Lookup> listLookups() {
+    return lookups;
+  }
+
+  /** Returns the keys whose entries in lookup tables {@link #findRoute} needs. */
+  public Set<ShardLookup.Key> listLookupKeys(
+      ForwardedSql sql, @Nullable Object[] arguments, List<List<TableDefinition>> definitions) {
+    Set<ShardLookup.Key> keys = new HashSet<>();
+    var _ =
+        requireAgreement(
+            sql,
+            getPlans(sql, definitions).plans(),
+            plan -> keys.addAll(plan.listLookupKeys(arguments)));
+    return keys;
   }
 
   /** Returns the only shard that has {@code table}, or -1. */
@@ -155,7 +183,7 @@ public final class PlacementRouter {
     }
     Destination destination;
     try {
-      destination = findRoute(sql, arguments, definitions).destination();
+      destination = findRoute(sql, arguments, definitions, ShardLookup.UNREAD).destination();
     } catch (SqlException _) {
       return; // Naming a shard is the way to store a row whose placement is not evident.
     }
@@ -165,6 +193,20 @@ public final class PlacementRouter {
           "The statement stores a row of table '%s' that does not belong on shard %d"
               .formatted(sql.getTables().getFirst(), shard));
     }
+  }
+
+  private Plans getPlans(ForwardedSql sql, List<List<TableDefinition>> definitions) {
+    checkFormerNames(sql);
+    Plans cached = sql.plans;
+    if (cached == null || !cached.definitions().equals(definitions)) {
+      cached =
+          new Plans(
+              definitions,
+              requireAgreement(
+                  sql, listCombinations(sql, definitions), versions -> createPlan(sql, versions)));
+      sql.plans = cached;
+    }
+    return cached;
   }
 
   private void checkFormerNames(ForwardedSql sql) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Encodes the statements of a merge in the protocol of the client's, with its arguments. The
  * merge's own values are arguments of a prepared statement, whose text so stays the same.
  */
-final class StatementEncoder {
+public final class StatementEncoder {
   /** {@code value} has its length, and is null for NULL. */
   private record Argument(int type, byte @Nullable [] value) {}
 
@@ -26,7 +26,8 @@ final class StatementEncoder {
   private final Kind kind;
   private final List<Argument> arguments = new ArrayList<>();
 
-  StatementEncoder(StatementPayload original, int parameterCount) {
+  /** {@code original} is the client's statement. */
+  public StatementEncoder(StatementPayload original, int parameterCount) {
     byte[] encoded = original.arguments();
     this.kind = original.kind();
     this.protocol = encoded == null ? Protocol.TEXT : Protocol.BINARY;
@@ -49,6 +50,11 @@ final class StatementEncoder {
           new Argument(
               type, isNull ? null : Arrays.copyOfRange(encoded, start, values.position())));
     }
+  }
+
+  /** Encodes a statement of the client's kind. */
+  public StatementPayload encode(Sql sql) {
+    return encode(kind, sql, null);
   }
 
   /** Encodes a statement of the client's kind with {@code number} between two parts. */
@@ -77,15 +83,19 @@ final class StatementEncoder {
                 new PacketWriter().writeLengthEncodedBytes(ascii).toByteArray()));
   }
 
-  /** {@code last} follows the client's arguments, and is null in the text protocol. */
+  /** {@code last} follows the client's arguments, unless it is null. */
   private StatementPayload encode(Kind statementKind, Sql sql, @Nullable Argument last) {
     byte[] text = sql.text().getBytes(ISO_8859_1);
-    if (last == null) {
+    if (protocol == Protocol.TEXT) {
       return new StatementPayload(statementKind, text, null);
     }
     List<Argument> selected = new ArrayList<>();
     sql.parameters().forEach(index -> selected.add(arguments.get(index)));
-    selected.add(last);
+    if (last != null) {
+      selected.add(last);
+    } else if (selected.isEmpty()) {
+      return new StatementPayload(statementKind, text, new byte[0]);
+    }
     PacketWriter writer = new PacketWriter().writeZeros((selected.size() + 7) / 8).writeInt1(1);
     selected.forEach(argument -> writer.writeInt2(argument.type));
     for (int index = 0; index < selected.size(); index++) {

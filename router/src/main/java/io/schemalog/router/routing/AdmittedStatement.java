@@ -14,11 +14,13 @@ abstract class AdmittedStatement {
   final QueryRouter router;
   final RoutingContext context;
   private final long startNanos;
+  private long waitStartNanos;
 
   AdmittedStatement(QueryRouter router) {
     this.router = router;
     this.context = router.getContext();
     this.startNanos = context.loop().nanoTime();
+    this.waitStartNanos = startNanos;
   }
 
   /** Routes the statement, once {@link Admission} allows. */
@@ -37,7 +39,12 @@ abstract class AdmittedStatement {
   }
 
   final long getDeadlineNanos() {
-    return startNanos + context.settings().queryTimeout().toNanos();
+    return waitStartNanos + context.settings().queryTimeout().toNanos();
+  }
+
+  /** Called after a step that may have waited for a lock, which {@code query_timeout} excludes. */
+  final void restartDeadline() {
+    waitStartNanos = context.loop().nanoTime();
   }
 
   /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */

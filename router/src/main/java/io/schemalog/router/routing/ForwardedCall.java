@@ -200,6 +200,7 @@ final class ForwardedCall extends ShardCall {
       source.extendKeepAlive();
       branch.established = true;
       branch.needsCommit |= query.sql().getKind() != PlanKind.SELECT;
+      branch.hasWritten |= query.sql().getKind().isWrite();
     } else if (branch != null && branch.established) {
       requireNonNull(transaction).rollBack();
     }

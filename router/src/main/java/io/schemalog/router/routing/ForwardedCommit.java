@@ -13,7 +13,14 @@ final class ForwardedCommit extends ShardCall {
   private boolean isCommitted;
 
   ForwardedCommit(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener) {
-    super(branch.shard, deadlineNanos, listener);
+    super(
+        branch.shard,
+        deadlineNanos,
+        outcome ->
+            listener.accept(
+                outcome instanceof Outcome.Written
+                    ? new Outcome.Written(0, 0, false, /* hasChangedRow= */ branch.hasWritten)
+                    : outcome));
     this.branch = branch;
   }
 

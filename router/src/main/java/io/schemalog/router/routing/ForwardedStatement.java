@@ -12,24 +12,33 @@ import io.schemalog.plan.Refusals;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.sql.routing.Destination;
+import io.schemalog.sql.routing.ShardLookup;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One statement for MySQL, from routing to the end of its reply. It runs on one shard. */
+/** One statement for MySQL, from routing to the end of its reply. */
 final class ForwardedStatement extends AdmittedStatement implements ForwardedQuery.Receiver {
 
   private final PlacementRouter placement;
   private final ForwardedQuery query;
-  private final QueryOptions options;
   private final ForwardedQuery.Receiver receiver;
 
   /** What MySQL has shown of the tables that no view has yet. */
   private Map<String, TableDefinition> unsavedTables = Map.of();
 
+  private QueryOptions options;
+
+  /** The transaction that the router has begun for this statement alone. */
+  private @Nullable Transaction ownTransaction;
+
+  private ShardLookup lookup = ShardLookup.UNREAD;
+  private @Nullable LookupRead lookupRead;
+  private @Nullable SpreadWrite spread;
   private @Nullable ForwardedCall call;
   private @Nullable MergedRead merged;
   private boolean interrupted;
@@ -50,6 +59,12 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
 
   void interrupt() {
     interrupted = true;
+    if (lookupRead != null) {
+      lookupRead.interrupt();
+    }
+    if (spread != null) {
+      spread.interrupt();
+    }
     if (merged != null) {
       merged.interrupt();
     }
@@ -99,7 +114,10 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       runOnShard(target.shard(), null);
       return;
     }
-    PlacementRouter.Route route = placement.findRoute(sql, query.arguments(), definitions);
+    if (!placement.listLookups().isEmpty() && lookupRead == null && tryReadEntries(definitions)) {
+      return;
+    }
+    PlacementRouter.Route route = placement.findRoute(sql, query.arguments(), definitions, lookup);
     if (options.session() != null && route.destination() instanceof Destination.ManyShards many) {
       options.session().checkSeveralShards(many.reason());
     }
@@ -108,7 +126,14 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       case Destination.AnyShard _ -> runOnShard(chooseAnyShard(), route);
       case Destination.ManyShards many when sql.isExplanation() ->
           runOnShard(many.shards().getFirst(), null);
-      case Destination.ManyShards many when sql.getKind() == PlanKind.SELECT -> {
+      case Destination.ManyShards _ when sql.getKind().isWrite() && allowsSeveralShards() -> {
+        boolean isAutocommit = options.transaction() == null || ownTransaction != null;
+        var _ = joinTransaction();
+        spread = new SpreadWrite(router, placement, query, options, isAutocommit, route);
+        spread.start(this);
+      }
+      case Destination.ManyShards many
+          when sql.getKind() == PlanKind.SELECT || allowsSeveralShards() -> {
         merged =
             new MergedRead(
                 router, placement, query, options, route, many.shards(), getDeadlineNanos(), this);
@@ -117,9 +142,66 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       case Destination.ManyShards many ->
           throw new SqlException(
               SqlError.CROSS_SHARD_WRITE,
-              "The statement spans shards, since %s; confine it to one shard, or name one as in '%s:0'"
+              "The statement spans shards, since %s; confine it to one shard, name one as in '%s:0', or use --transaction-mode multi"
                   .formatted(many.reason(), context.settings().database()));
     }
+  }
+
+  private boolean allowsSeveralShards() {
+    return context.settings().allowsMultiShardWrites();
+  }
+
+  /** Returns the client's transaction, or else one that ends with this statement. */
+  private Transaction joinTransaction() {
+    Transaction transaction = options.transaction();
+    if (transaction != null) {
+      return transaction;
+    }
+    transaction = ownTransaction != null ? ownTransaction : router.beginForwardedTransaction();
+    ownTransaction = transaction;
+    // A read needs it only for the locks on lookup entries, and may run on a replica.
+    if (query.sql().getKind().isWrite()
+        && (options.session() == null || !options.session().isDirect())) {
+      options =
+          new QueryOptions(
+              options.target(),
+              transaction,
+              options.countFoundRows(),
+              options.shortCommandBytes(),
+              options.session());
+    }
+    return transaction;
+  }
+
+  /** Returns false if the statement needs no lookup table. Otherwise it starts again later. */
+  private boolean tryReadEntries(List<List<TableDefinition>> definitions) {
+    Set<ShardLookup.Key> keys =
+        placement.listLookupKeys(query.sql(), query.arguments(), definitions);
+    boolean takesSnapshots =
+        options.transaction() != null && !options.transaction().hasLookupSnapshots;
+    if (keys.isEmpty() && !takesSnapshots) {
+      return false;
+    }
+    Transaction transaction = joinTransaction();
+    lookupRead =
+        new LookupRead(
+            router,
+            placement,
+            transaction,
+            options.transaction() == null ? null : options.session(),
+            query.settings(),
+            getDeadlineNanos());
+    lookupRead.start(
+        keys,
+        takesSnapshots,
+        entries -> {
+          transaction.hasLookupSnapshots = true;
+          lookup = entries;
+          restartDeadline();
+          start();
+        },
+        reply -> reply.sendTo(this));
+    return true;
   }
 
   /** Locks exclude each other only on one shard, so a locking statement takes no arbitrary one. */
@@ -129,7 +211,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     }
     Transaction transaction = options.transaction();
     int lockedShard = transaction == null ? -1 : transaction.findLockedShard();
-    if (lockedShard >= 0 || query.sql().getKind() == PlanKind.SELECT_FOR_UPDATE) {
+    if (query.sql().getKind() == PlanKind.SELECT_FOR_UPDATE && allowsSeveralShards()) {
+      return 0;
+    } else if (lockedShard >= 0 || query.sql().getKind() == PlanKind.SELECT_FOR_UPDATE) {
       return Math.max(0, lockedShard);
     }
     return transaction == null || transaction.getShards().isEmpty()
@@ -140,10 +224,13 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   private void runOnShard(int shard, PlacementRouter.@Nullable Route route) {
     Transaction transaction = options.transaction();
     int lockedShard = transaction == null ? -1 : transaction.findLockedShard();
-    if (lockedShard >= 0 && lockedShard != shard && query.sql().getKind() != PlanKind.SELECT) {
+    if (lockedShard >= 0
+        && lockedShard != shard
+        && query.sql().getKind() != PlanKind.SELECT
+        && !allowsSeveralShards()) {
       throw new SqlException(
           SqlError.CROSS_SHARD_WRITE,
-          "The transaction has written or locked rows on shard %d, and could not be atomic with shard %d; use one transaction for each shard"
+          "The transaction has written or locked rows on shard %d, and could not be atomic with shard %d; use one transaction for each shard, or --transaction-mode multi"
               .formatted(lockedShard, shard));
     }
     ShardClient client = router.getShardForCall(shard);
@@ -247,6 +334,31 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
 
   @Override
   public void onLastChunk(byte[] content) {
+    Transaction own = ownTransaction;
+    if (own == null) {
+      finish(content);
+    } else if (options.transaction() != null && !ResultPackets.isError(content)) {
+      ownTransaction = null;
+      router.commit(
+          own,
+          outcome -> {
+            if (outcome instanceof Outcome.Failed(SqlException error)) {
+              fail(error);
+            } else {
+              finish(content);
+            }
+          });
+    } else if (own.findLostEntryShard() >= 0 && !query.sql().getKind().isWrite()) {
+      fail(
+          RoutingErrors.createExecutorLost(
+              own.findLostEntryShard(), "The lock on a lookup entry has ended"));
+    } else {
+      own.rollBack();
+      finish(content);
+    }
+  }
+
+  private void finish(byte[] content) {
     finished = true;
     recordSuccess(query.sql().getKind());
     receiver.onLastChunk(content);
@@ -261,6 +373,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   void fail(SqlException error) {
     if (!finished) {
       finished = true;
+      if (ownTransaction != null) {
+        ownTransaction.rollBack();
+      }
       reportFailure(
           query.sql().getKind(),
           error.error(),

@@ -158,12 +158,19 @@ public final class QueryRouter {
     List<Transaction.Branch> written =
         branches.stream().filter(branch -> branch.needsCommit).toList();
     Optional<Transaction.Branch> lost =
-        written.stream().filter(Transaction.Branch::isLost).findFirst();
+        branches.stream()
+            .filter(branch ->
+                (branch.needsCommit || (branch.locksEntries && !written.isEmpty()))
+                    && branch.isLost())
+            .findFirst();
     branches.stream()
-        .filter(branch -> lost.isPresent() || !branch.needsCommit)
+        .filter(branch -> lost.isPresent() || !(branch.needsCommit || branch.locksEntries))
         .forEach(Transaction.Branch::rollBack);
     Consumer<CallOutcome> countingListener =
         outcome -> {
+          branches.stream()
+              .filter(branch -> lost.isEmpty() && branch.locksEntries && !branch.needsCommit)
+              .forEach(Transaction.Branch::rollBack);
           if (outcome instanceof Outcome.Failed failed) {
             context.metrics().countError(failed.error().error());
           }
@@ -173,19 +180,19 @@ public final class QueryRouter {
       countingListener.accept(
           new Outcome.Failed(RoutingErrors.createTransactionLost(lost.get().shard.getNumber())));
     } else if (written.isEmpty()) {
-      listener.accept(Outcome.Written.NOTHING);
+      countingListener.accept(Outcome.Written.NOTHING);
     } else {
       scheduleTick();
       long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
-      if (transaction.isForwarded()) {
-        new ForwardedCommit(written.getFirst(), deadlineNanos, countingListener).start();
-        return;
-      }
       WriteGatherer gatherer =
           new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, countingListener);
       for (int index = 0; index < written.size(); index++) {
-        new CommitCall(written.get(index), deadlineNanos, gatherer.createPartListener(index))
-            .start();
+        Consumer<CallOutcome> part = gatherer.createPartListener(index);
+        ShardCall call =
+            transaction.isForwarded()
+                ? new ForwardedCommit(written.get(index), deadlineNanos, part)
+                : new CommitCall(written.get(index), deadlineNanos, part);
+        call.start();
       }
     }
   }

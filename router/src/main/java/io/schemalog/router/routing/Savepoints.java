@@ -4,18 +4,23 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The savepoints of a transaction on MySQL. Its shard is unknown until it writes or locks, so the
- * router keeps the names, and creates one savepoint in MySQL just before such a statement.
+ * The savepoints of a transaction on MySQL. Its shards are unknown until it writes or locks, so the
+ * router keeps the names, and creates one savepoint on a shard just before such a statement.
  */
 public final class Savepoints {
   private static final int MAX_COUNT = 1024;
 
-  /** A savepoint, which is number {@code id} on {@code shard}, or nowhere yet if that is -1. */
-  private record Entry(String name, int shard, long id) {}
+  /** The name of the savepoint before a write on several shards. No identifier has a NUL. */
+  static final String STATEMENT = "\0";
+
+  /** A savepoint, with its number on each shard that has written or locked after it. */
+  private record Entry(String name, Map<Integer, Integer> idsByShard) {}
 
   /** The statement that undoes what {@code shard} has done since a savepoint. */
   public record Undo(int shard, String sql) {}
@@ -25,11 +30,11 @@ public final class Savepoints {
 
   public void add(String name) {
     entries.removeIf(entry -> entry.name().equalsIgnoreCase(name));
-    if (entries.size() == MAX_COUNT) {
+    if (entries.size() >= MAX_COUNT && !name.equals(STATEMENT)) {
       throw new SqlException(
           SqlError.LIMIT_EXCEEDED, "A transaction can have " + MAX_COUNT + " savepoints");
     }
-    entries.add(new Entry(name, -1, 0));
+    entries.add(new Entry(name, new TreeMap<>()));
   }
 
   /** Removes the savepoint {@code name} and all later ones, or throws error 1305. */
@@ -37,33 +42,35 @@ public final class Savepoints {
     entries.subList(findIndex(name), entries.size()).clear();
   }
 
-  /** Removes the savepoints after {@code name}, and returns null if there is nothing to undo. */
-  public @Nullable Undo rollBackTo(String name) {
+  /** Removes the savepoints after {@code name}, and returns what each shard must undo. */
+  public List<Undo> rollBackTo(String name) {
     int index = findIndex(name);
     entries.subList(index + 1, entries.size()).clear();
-    Entry entry = entries.get(index);
-    return entry.shard() < 0
-        ? null
-        : new Undo(entry.shard(), "ROLLBACK TO SAVEPOINT s" + entry.id());
+    return entries.get(index).idsByShard().entrySet().stream()
+        .map(id -> new Undo(id.getKey(), "ROLLBACK TO SAVEPOINT s" + id.getValue()))
+        .toList();
   }
 
   /** Returns the statement that must precede a write on {@code shard}, if any. */
   @Nullable String findCreation(int shard) {
-    return entries.isEmpty() || entries.getLast().shard() == shard
+    return entries.isEmpty() || entries.getLast().idsByShard().containsKey(shard)
         ? null
-        : "SAVEPOINT s" + getNextId();
+        : "SAVEPOINT s" + getNextId(shard);
   }
 
-  /** Records that {@link #findCreation} has run. One on another shard has had no write after it. */
+  /** Records that {@link #findCreation} has run. It stands for all that {@code shard} lacked. */
   void onCreated(int shard) {
-    long id = getNextId();
-    entries.replaceAll(
-        entry -> entry.shard() == shard ? entry : new Entry(entry.name(), shard, id));
+    int id = getNextId(shard);
+    entries.forEach(entry -> entry.idsByShard().putIfAbsent(shard, id));
   }
 
   /** Reuses the numbers of removed savepoints, which MySQL then replaces. */
-  private long getNextId() {
-    return entries.stream().mapToLong(Entry::id).max().orElse(0) + 1;
+  private int getNextId(int shard) {
+    return entries.stream()
+            .mapToInt(entry -> entry.idsByShard().getOrDefault(shard, 0))
+            .max()
+            .orElse(0)
+        + 1;
   }
 
   private int findIndex(String name) {

@@ -1,13 +1,16 @@
 package io.schemalog.router.routing;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.SessionExchange;
 import io.schemalog.mysql.query.SessionReport;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.query.QueryRequest;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -99,6 +102,34 @@ public final class SessionLink {
           "The statement spans shards, since %s, but %s confines it to one"
               .formatted(reason, use.confinement()));
     }
+  }
+
+  /**
+   * Makes {@code time} that of the statement's later calls, whatever their servers' clocks show.
+   */
+  void fixTimestamp(Instant time) {
+    use =
+        new Use(
+            use.need(),
+            use.shard(),
+            use.confinement(),
+            use.mode(),
+            addAssignment(
+                use.prologue(),
+                "timestamp = %d.%06d".formatted(time.getEpochSecond(), time.getNano() / 1000)),
+            use.queries(),
+            addAssignment(use.cleanup(), "timestamp = DEFAULT"));
+  }
+
+  /** Keeps the first report with warnings, since the others are about copies of the same rows. */
+  void discardRepeatedWarnings() {
+    reports.removeAll(
+        reports.stream().filter(report -> report.warnings() != null).skip(1).toList());
+  }
+
+  private static byte[] addAssignment(byte[] set, String assignment) {
+    return ResultPackets.concatenate(
+        set, ((set.length == 0 ? "SET " : ", ") + assignment).getBytes(US_ASCII));
   }
 
   boolean needsReservation() {

@@ -25,7 +25,7 @@ final class ShardFanOut {
   private final QueryRouter router;
   private final PlacementRouter placement;
   private final QueryOptions options;
-  private final long deadlineNanos;
+  private long deadlineNanos;
   private final List<ForwardedCall> calls = new ArrayList<>();
   private final List<TablePlanner> planners = new ArrayList<>();
   private boolean isCancelled;
@@ -92,6 +92,11 @@ final class ShardFanOut {
     tables.forEach(
         table -> versions.put(table, requireNonNull(planner.findPlannedDefinition(table))));
     return versions;
+  }
+
+  /** Applies to the calls that start later. */
+  void setDeadlineNanos(long newDeadlineNanos) {
+    deadlineNanos = newDeadlineNanos;
   }
 
   /** Asks each unfinished call to end with error 1317. Its receiver still gets its outcome. */

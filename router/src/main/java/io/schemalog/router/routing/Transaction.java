@@ -10,8 +10,8 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's transaction: one branch on each shard that it has used. On stand-ins, there is more
- * than one only in transaction mode {@code multi}. On MySQL, all but one only read.
+ * A client's transaction: one branch on each shard that it has used. Except in transaction mode
+ * {@code multi}, it has one on stand-ins, and on MySQL all but one only read.
  */
 public final class Transaction {
   /**
@@ -31,6 +31,12 @@ public final class Transaction {
 
     /** Whether it has written or locked rows. */
     boolean needsCommit;
+
+    /** Whether it has run a write on MySQL. */
+    boolean hasWritten;
+
+    /** Whether it has locked entries of a lookup table, which must outlast the other commits. */
+    boolean locksEntries;
 
     /** The sum over its statements. */
     long affectedRows;
@@ -64,6 +70,9 @@ public final class Transaction {
   private final Savepoints savepoints = new Savepoints();
   private boolean ended;
 
+  /** Whether it has taken the snapshots of the lookup tables. */
+  boolean hasLookupSnapshots;
+
   Transaction(LongSupplier idGenerator, ReadMode readMode, boolean isForwarded) {
     this.isForwarded = isForwarded;
     this.idGenerator = idGenerator;
@@ -87,6 +96,16 @@ public final class Transaction {
   public int findLockedShard() {
     for (Branch branch : branches.values()) {
       if (branch.needsCommit) {
+        return branch.shard.getNumber();
+      }
+    }
+    return -1;
+  }
+
+  /** Returns a shard whose branch has locked entries of a lookup table and is lost, or -1. */
+  int findLostEntryShard() {
+    for (Branch branch : branches.values()) {
+      if (branch.locksEntries && branch.isLost()) {
         return branch.shard.getNumber();
       }
     }

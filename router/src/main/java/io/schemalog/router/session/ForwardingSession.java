@@ -449,18 +449,27 @@ final class ForwardingSession implements SessionHandler {
   private void executeSavepoint(ClientStatement.Savepoint statement) {
     Transaction transaction = state.joinTransaction();
     Savepoints savepoints = transaction == null ? new Savepoints() : transaction.getSavepoints();
-    Savepoints.Undo undo = null;
+    List<Savepoints.Undo> undos = List.of();
     switch (statement.action()) {
       case CREATE -> savepoints.add(statement.name());
       case RELEASE -> savepoints.release(statement.name());
-      case ROLL_BACK -> undo = savepoints.rollBackTo(statement.name());
+      case ROLL_BACK -> undos = savepoints.rollBackTo(statement.name());
     }
-    if (undo == null) {
+    if (undos.isEmpty()) {
       connection.sendOk(0, 0);
     } else {
-      new ForwardedExecution(this, target, ForwardedExecution.NO_ARGUMENTS, null)
-          .startControl(undo.sql(), undo.shard(), transaction);
+      undoOnShards(undos, transaction);
     }
+  }
+
+  /** The reply of the last shard is the client's. */
+  private void undoOnShards(List<Savepoints.Undo> undos, @Nullable Transaction transaction) {
+    ForwardedExecution execution =
+        new ForwardedExecution(this, target, ForwardedExecution.NO_ARGUMENTS, null);
+    if (undos.size() > 1) {
+      execution.collectReply(_ -> undoOnShards(undos.subList(1, undos.size()), transaction));
+    }
+    execution.startControl(undos.getFirst().sql(), undos.getFirst().shard(), transaction);
   }
 
   private SessionStatement parseControl(String text) {

@@ -142,6 +142,9 @@ public final class DmlParser {
         cursor.isAt("(") && !state.queries.isAtSubquery()
             ? state.readParenthesizedList(() -> state.expressions.parseColumn().name())
             : List.of();
+    if (state.details != null && cursor.peekToken(-1).matches(")") && !columnNames.isEmpty()) {
+      state.details.columnListEnd = cursor.peekToken(-1).start();
+    }
     List<Row> rows = List.of();
     Query query = null;
     if (cursor.accept("SET")) {
@@ -149,7 +152,9 @@ public final class DmlParser {
       columnNames = assignments.stream().map(assignment -> assignment.column().name()).toList();
       rows = List.of(new Row(assignments.stream().map(Assignment::value).toList()));
     } else if (cursor.acceptAny("VALUES", "VALUE")) {
-      rows = cursor.readList(state.expressions::parseRow);
+      rows =
+          cursor.readList(
+              () -> (Row) state.recordSpan(state.getStart(), state.expressions.parseRow()));
     } else {
       query = state.queries.parseQuery();
     }

@@ -18,6 +18,9 @@ public final class Functions {
           PS_CURRENT_THREAD_ID RELEASE_ALL_LOCKS RELEASE_LOCK ROW_COUNT\
           """);
 
+  private static final Set<String> VOLATILE_FUNCTIONS =
+      splitWords("RAND RANDOM_BYTES SESSION_USER SYSDATE SYSTEM_USER USER UUID UUID_SHORT VERSION");
+
   private static final Set<String> OTHERS =
       splitWords(
           """
@@ -76,6 +79,13 @@ public final class Functions {
 
   public static boolean isAggregate(String name) {
     return AGGREGATES.contains(name);
+  }
+
+  /**
+   * Returns whether two servers with equal rows and one {@code timestamp} can get other results.
+   */
+  public static boolean isVolatile(String name) {
+    return VOLATILE_FUNCTIONS.contains(name);
   }
 
   public static boolean usesConnectionState(String name) {

@@ -138,7 +138,9 @@ final class QueryExpressionParser {
   /** Parses the optional {@code ORDER BY} and {@code LIMIT}, and returns the sort keys. */
   List<Expression> parseOrderAndLimit() {
     List<Expression> orderBy = state.expressions.parseOrderBy();
-    var _ = parseLimit();
+    if (!parseLimit().isEmpty() && state.details != null) {
+      state.details.hasWriteLimit = true;
+    }
     return orderBy;
   }
 

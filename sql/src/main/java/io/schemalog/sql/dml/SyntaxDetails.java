@@ -55,14 +55,30 @@ public final class SyntaxDetails {
   final IdentityHashMap<Expression, Span> spans = new IdentityHashMap<>();
   final IdentityHashMap<Query.Select, SelectClauses> selects = new IdentityHashMap<>();
   final IdentityHashMap<Query, QueryClauses> queries = new IdentityHashMap<>();
+
+  /** The offset of the parenthesis that ends an insert's column list, or -1. */
+  int columnListEnd = -1;
+
+  boolean hasWriteLimit;
+
   private final Map<Modifier, Set<Expression>> modified = new EnumMap<>(Modifier.class);
 
   /**
    * Returns the text of an operand, or of an expression that is no operand of a comparison or of
-   * arithmetic. It excludes enclosing parentheses. Other nodes have none.
+   * arithmetic. It excludes enclosing parentheses. A row of an insert's {@code VALUES} has its text
+   * with them. Other nodes have none.
    */
   public @Nullable Span findSpan(Expression expression) {
     return spans.get(expression);
+  }
+
+  public int getColumnListEnd() {
+    return columnListEnd;
+  }
+
+  /** Returns whether an {@code UPDATE} or a {@code DELETE} has a {@code LIMIT} of its own. */
+  public boolean hasWriteLimit() {
+    return hasWriteLimit;
   }
 
   /** Returns null for a {@code TABLE} statement. */

@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 
 /** Plans one query for several shards, under any versions of its tables. Not thread-safe. */
 public final class MergePlanner {
@@ -92,12 +91,7 @@ public final class MergePlanner {
 
   /** Returns whether the query may name a column that only some of {@code versions} have. */
   public boolean namesChangingColumn(List<TableDefinition> versions) {
-    Set<String> words = text.listWords();
-    return versions.stream()
-        .flatMap(definition -> definition.columns().stream())
-        .filter(column -> words.contains(column.name().toLowerCase(Locale.ROOT)))
-        .anyMatch(
-            column -> versions.stream().anyMatch(other -> other.findColumn(column.name()) == null));
+    return text.namesChangingColumn(versions);
   }
 
   /** Returns error 9001 for shards that have {@code difference}. */

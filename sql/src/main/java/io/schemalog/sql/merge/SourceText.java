@@ -2,6 +2,7 @@ package io.schemalog.sql.merge;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.schemalog.catalog.TableDefinition;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.SyntaxDetails.Span;
 import io.schemalog.sql.parser.Token;
@@ -90,6 +91,21 @@ final class SourceText {
       }
     }
     return false;
+  }
+
+  /** Returns whether the statement may name a column that only some of {@code versions} have. */
+  boolean namesChangingColumn(List<TableDefinition> versions) {
+    Set<String> words = listWords();
+    return versions.stream()
+        .flatMap(definition -> definition.columns().stream())
+        .filter(column -> words.contains(column.name().toLowerCase(Locale.ROOT)))
+        .anyMatch(
+            column -> versions.stream().anyMatch(other -> other.findColumn(column.name()) == null));
+  }
+
+  /** Returns whether the statement has the unquoted {@code word}. */
+  boolean hasKeyword(String word) {
+    return tokens.stream().anyMatch(token -> token.matches(word));
   }
 
   private int findToken(int offset) {

@@ -2,7 +2,6 @@ package io.schemalog.sql.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
@@ -12,7 +11,9 @@ import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Expression;
 import io.schemalog.sql.routing.WriteBinder.StoredKey;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -65,11 +66,16 @@ public final class RoutingPlan {
    * @throws SqlException if a write would store a row on a shard where it does not belong
    */
   public Destination findDestination(@Nullable Object[] arguments) {
-    BitSet[] shardsByUse = confineUses(arguments);
+    return findDestination(arguments, ShardLookup.UNREAD);
+  }
+
+  /** Does the same with the entries of {@code lookup}. */
+  public Destination findDestination(@Nullable Object[] arguments, ShardLookup lookup) {
+    BitSet[] shardsByUse = confineUses(arguments, lookup);
     BitSet shards = new BitSet();
     for (StoredKey stored : storedKeys) {
       if (stored.isNewRow()) {
-        shards.set(computeShard(stored, arguments));
+        shards.set(computeShard(stored, arguments, lookup));
       }
     }
     boolean insertsIntoManyShards = shards.cardinality() > 1;
@@ -79,20 +85,66 @@ public final class RoutingPlan {
     if (writesReferenceTable) {
       shards.set(0, shardCount);
     }
-    checkKeyChanges(shards, arguments);
+    String keyChange = addAssignedShards(shards, arguments, lookup);
     return switch (shards.cardinality()) {
       case 0 -> new Destination.AnyShard();
       case 1 -> new Destination.OneShard(shards.nextSetBit(0));
       default ->
           new Destination.ManyShards(
               shards.stream().boxed().toList(),
-              insertsIntoManyShards
-                  ? "its rows belong on different shards"
-                  : describeSpread(shardsByUse));
+              keyChange != null
+                  ? keyChange
+                  : insertsIntoManyShards
+                      ? "its rows belong on different shards"
+                      : describeSpread(shardsByUse));
     };
   }
 
-  private BitSet[] confineUses(@Nullable Object[] arguments) {
+  /** Returns the keys whose entries {@link #findDestination} needs. */
+  public Set<ShardLookup.Key> listLookupKeys(@Nullable Object[] arguments) {
+    Set<ShardLookup.Key> keys = new HashSet<>();
+    ShardLookup collector =
+        key -> {
+          keys.add(key);
+          return 0;
+        };
+    var _ = confineUses(arguments, collector);
+    storedKeys.forEach(stored -> computeShard(stored, arguments, collector));
+    return keys;
+  }
+
+  /** Returns the shard of each inserted row whose sharding value is a constant, in their order. */
+  public List<Integer> listRowShards(@Nullable Object[] arguments, ShardLookup lookup) {
+    return storedKeys.stream()
+        .filter(StoredKey::isNewRow)
+        .map(stored -> computeShard(stored, arguments, lookup))
+        .toList();
+  }
+
+  /**
+   * Returns the distinct shards of the values that it assigns to existing rows' sharding columns.
+   */
+  public List<Integer> listAssignedShards(@Nullable Object[] arguments, ShardLookup lookup) {
+    return storedKeys.stream()
+        .filter(stored -> !stored.isNewRow())
+        .map(stored -> computeShard(stored, arguments, lookup))
+        .distinct()
+        .toList();
+  }
+
+  public boolean writesReferenceTable() {
+    return writesReferenceTable;
+  }
+
+  /** Returns the table of each use that is not one of a reference table. */
+  public List<String> listPlacedTables() {
+    return uses.stream()
+        .filter(use -> !(use.rule instanceof PlacementRule.Reference))
+        .map(use -> use.table)
+        .toList();
+  }
+
+  private BitSet[] confineUses(@Nullable Object[] arguments, ShardLookup lookup) {
     BitSet[] shardsByUse = new BitSet[uses.size()];
     for (TableUse use : uses) {
       BitSet shards = new BitSet(shardCount);
@@ -109,7 +161,7 @@ public final class RoutingPlan {
         BitSet shards = shardsByUse[use.index];
         int previousCount = shards.cardinality();
         for (KeyBound bound : use.bounds) {
-          shards.and(evaluateBound(bound, use, shardsByUse, arguments));
+          shards.and(evaluateBound(bound, use, shardsByUse, arguments, lookup));
         }
         isNarrowed |= uses.size() > 1 && shards.cardinality() < previousCount;
       }
@@ -118,19 +170,23 @@ public final class RoutingPlan {
   }
 
   private BitSet evaluateBound(
-      KeyBound bound, TableUse use, BitSet[] shardsByUse, @Nullable Object[] arguments) {
+      KeyBound bound,
+      TableUse use,
+      BitSet[] shardsByUse,
+      @Nullable Object[] arguments,
+      ShardLookup lookup) {
     BitSet shards = new BitSet(shardCount);
     switch (bound) {
       case KeyBound.KeyOf(TableUse source) -> shards.or(shardsByUse[source.index]);
       case KeyBound.Constant(Expression constant) ->
-          addComparedShards(use, getValue(constant, arguments), true, shards);
+          addComparedShards(use, getValue(constant, arguments), true, lookup, shards);
       case KeyBound.Listed(List<Expression> constants) -> {
         boolean areExact =
             constants.stream()
                 .map(constant -> getValue(constant, arguments))
                 .noneMatch(value -> value instanceof String || value instanceof Double);
         for (Expression constant : constants) {
-          addComparedShards(use, getValue(constant, arguments), areExact, shards);
+          addComparedShards(use, getValue(constant, arguments), areExact, lookup, shards);
         }
       }
       case KeyBound.Between(var low, var high, boolean isInclusive) ->
@@ -142,34 +198,43 @@ public final class RoutingPlan {
                   shards);
       case KeyBound.AllOf(List<KeyBound> parts) -> {
         shards.set(0, shardCount);
-        parts.forEach(part -> shards.and(evaluateBound(part, use, shardsByUse, arguments)));
+        parts.forEach(part -> shards.and(evaluateBound(part, use, shardsByUse, arguments, lookup)));
       }
       case KeyBound.AnyOf(List<KeyBound> parts) ->
-          parts.forEach(part -> shards.or(evaluateBound(part, use, shardsByUse, arguments)));
+          parts.forEach(
+              part -> shards.or(evaluateBound(part, use, shardsByUse, arguments, lookup)));
     }
     return shards;
   }
 
   private void addComparedShards(
-      TableUse use, @Nullable Object value, boolean isComparedExactly, BitSet shards) {
+      TableUse use,
+      @Nullable Object value,
+      boolean isComparedExactly,
+      ShardLookup lookup,
+      BitSet shards) {
     if (value != null) {
-      int shard = requireNonNull(use.key).findComparedShard(value, isComparedExactly);
-      shards.set(Math.max(shard, 0), shard == ShardFunction.NO_SHARD ? shardCount : shard + 1);
+      int shard = requireNonNull(use.key).findComparedShard(value, isComparedExactly, lookup);
+      if (shard != ShardLookup.ABSENT) {
+        shards.set(Math.max(shard, 0), shard == ShardFunction.NO_SHARD ? shardCount : shard + 1);
+      }
     }
   }
 
-  private void checkKeyChanges(BitSet shards, @Nullable Object[] arguments) {
+  /** Returns why the statement spans shards, if it assigns a sharding column. */
+  private @Nullable String addAssignedShards(
+      BitSet shards, @Nullable Object[] arguments, ShardLookup lookup) {
+    ShardingKey assigned = null;
     for (StoredKey stored : storedKeys) {
       if (!stored.isNewRow()) {
-        shards.set(computeShard(stored, arguments));
-        if (shards.cardinality() > 1) {
-          throw new SqlException(
-              SqlError.CROSS_SHARD_WRITE,
-              "Assigning the sharding column '%s.%s' could move rows to another shard; confine the statement to the shard of the new value, or delete and insert the rows"
-                  .formatted(stored.key().table(), stored.key().column().name()));
-        }
+        shards.set(computeShard(stored, arguments, lookup));
+        assigned = stored.key();
       }
     }
+    return assigned == null || shards.cardinality() == 1
+        ? null
+        : "assigning the sharding column '%s.%s' could move rows to another shard"
+            .formatted(assigned.table(), assigned.column().name());
   }
 
   private String describeSpread(BitSet[] shardsByUse) {
@@ -185,8 +250,9 @@ public final class RoutingPlan {
     return "its tables' rows are on different shards";
   }
 
-  private static int computeShard(StoredKey stored, @Nullable Object[] arguments) {
-    return stored.key().computeStoredShard(getValue(stored.value(), arguments));
+  private static int computeShard(
+      StoredKey stored, @Nullable Object[] arguments, ShardLookup lookup) {
+    return stored.key().computeStoredShard(getValue(stored.value(), arguments), lookup);
   }
 
   private static @Nullable Object getValue(Expression constant, @Nullable Object[] arguments) {

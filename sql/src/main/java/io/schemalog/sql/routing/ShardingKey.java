@@ -91,19 +91,17 @@ public record ShardingKey(String table, Column column, ShardFunction function, i
 
   /**
    * Returns the shard of the rows whose key MySQL finds equal to {@code value}, or {@link
-   * ShardFunction#NO_SHARD} if they can be on several.
+   * ShardFunction#NO_SHARD} if they can be on several, or {@link ShardLookup#ABSENT}.
    *
    * @param isComparedExactly false if MySQL may compare an integer key as a DOUBLE
    */
-  int findComparedShard(Object value, boolean isComparedExactly) {
+  int findComparedShard(Object value, boolean isComparedExactly, ShardLookup lookup) {
     Object key = convertExactly(value);
     boolean equalsSeveralKeys =
         !isComparedExactly
             && key instanceof Number number
             && Math.abs(number.doubleValue()) >= MIN_INEXACT_INTEGER;
-    return key == null || equalsSeveralKeys
-        ? ShardFunction.NO_SHARD
-        : function.computeShard(key, getType(), shardCount);
+    return key == null || equalsSeveralKeys ? ShardFunction.NO_SHARD : computeShard(key, lookup);
   }
 
   /**
@@ -120,15 +118,16 @@ public record ShardingKey(String table, Column column, ShardFunction function, i
     Long first = low instanceof Long number ? number + margin : null;
     Long last = high instanceof Long number ? number - margin : null;
     if (function instanceof ShardFunction.Range) {
-      int firstShard = first == null ? 0 : findComparedShard(first, true);
-      int lastShard = last == null ? shardCount - 1 : findComparedShard(last, true);
+      int firstShard = first == null ? 0 : findComparedShard(first, true, ShardLookup.UNREAD);
+      int lastShard =
+          last == null ? shardCount - 1 : findComparedShard(last, true, ShardLookup.UNREAD);
       shards.set(firstShard, Math.max(firstShard, lastShard + 1));
     } else if (function instanceof ShardFunction.Modulo
         && first != null
         && last != null
         && last - first < shardCount) {
       for (long key = first; key <= last; key++) {
-        shards.set(findComparedShard(key, true));
+        shards.set(findComparedShard(key, true, ShardLookup.UNREAD));
       }
     } else {
       shards.set(0, shardCount);
@@ -146,7 +145,7 @@ public record ShardingKey(String table, Column column, ShardFunction function, i
    *
    * @throws SqlException if MySQL could store another value, or the function gives no shard
    */
-  int computeStoredShard(@Nullable Object value) {
+  int computeStoredShard(@Nullable Object value, ShardLookup lookup) {
     Object key = value == null ? null : convertExactly(value);
     if (column.autoIncrement() && (value == null || Long.valueOf(0).equals(key))) {
       throw createRefusal("MySQL would generate its value");
@@ -155,16 +154,19 @@ public record ShardingKey(String table, Column column, ShardFunction function, i
       throw createRefusal("MySQL would convert the value; pass one of the column's type");
     }
     Object stored = ValueCoercion.coerce(key, column);
-    int shard =
-        stored == null
-            ? ShardFunction.NO_SHARD
-            : function.computeShard(stored, getType(), shardCount);
-    if (shard == ShardFunction.NO_SHARD) {
+    int shard = stored == null ? ShardFunction.NO_SHARD : computeShard(stored, lookup);
+    if (shard < 0) {
       throw createRefusal(
           "the function %s gives no shard for %s"
               .formatted(function.getName(), stored == null ? "NULL" : stored));
     }
     return shard;
+  }
+
+  private int computeShard(Object key, ShardLookup lookup) {
+    return function instanceof ShardFunction.Lookup table
+        ? lookup.findShard(new ShardLookup.Key(table, key))
+        : function.computeShard(key, getType(), shardCount);
   }
 
   SqlException createRefusal(String reason) {

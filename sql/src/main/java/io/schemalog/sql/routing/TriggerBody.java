@@ -11,6 +11,7 @@ import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.Token.Kind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -21,9 +22,13 @@ import java.util.Set;
  * @param statements its statements and subqueries, with {@code NEW} and {@code OLD} in upper case
  * @param assignedColumns the columns of {@code NEW} that it may assign
  * @param variables its local variables, which hide columns of the same name
+ * @param functions those that it calls anywhere, in upper case
  */
 public record TriggerBody(
-    List<DmlStatement> statements, List<String> assignedColumns, List<String> variables) {
+    List<DmlStatement> statements,
+    List<String> assignedColumns,
+    List<String> variables,
+    Set<String> functions) {
   static final List<String> ROW_NAMES = List.of("NEW", "OLD");
 
   private static final Set<String> STATEMENT_KEYWORDS =
@@ -39,7 +44,8 @@ public record TriggerBody(
     if (tokens.stream().anyMatch(token -> token.matches("@"))) {
       throw createEscape("it uses a variable of the connection");
     }
-    TriggerBody parsed = new TriggerBody(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    TriggerBody parsed =
+        new TriggerBody(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new HashSet<>());
     for (int index = 0; index < tokens.size() - 1; index++) {
       Token token = tokens.get(index);
       Token next = tokens.get(index + 1);
@@ -51,9 +57,11 @@ public record TriggerBody(
       boolean isKeyword = token.kind() == Kind.WORD && !isQualified;
       if (isKeyword && next.matches("(") && Functions.isBuiltIn(word)) {
         checkBuiltIn(word);
+        parsed.functions.add(word);
       } else if (isKeyword && STATEMENT_KEYWORDS.contains(word)) {
         int endIndex = findStatementEnd(tokens, index);
         parsed.statements.add(parseStatement(body, tokens.subList(index, endIndex), dialect));
+        parsed.functions.addAll(parsed.statements.getLast().functions());
         index = endIndex - 1;
       } else if (isKeyword && word.equals("CALL")) {
         throw createRoutineEscape(next.value());

@@ -2,11 +2,13 @@ package io.schemalog.sql.routing;
 
 import static io.schemalog.sql.routing.TriggerBody.createEscape;
 
+import io.schemalog.catalog.Column;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.sql.dml.DmlStatement;
+import io.schemalog.sql.dml.Functions;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.dml.TableReference;
 import io.schemalog.sql.parser.TableName;
@@ -34,6 +36,10 @@ public record TriggerCheck(
           throw createEscape("it assigns " + column + ", which is the sharding column");
         }
       }
+    }
+    if (placement.findRule(table) instanceof PlacementRule.Reference
+        && body.functions().stream().anyMatch(Functions::isVolatile)) {
+      throw createEscape("it could compute other values for each copy of the table");
     }
     for (DmlStatement statement : body.statements()) {
       if (!statement.tables().isEmpty()) {
@@ -90,7 +96,12 @@ public record TriggerCheck(
       Set<TableUse> localUses) {
     return switch (placement.findRule(use.table)) {
       case null -> use.isWritten && statement.syntax() instanceof Statement.Insert;
-      case PlacementRule.Reference rule -> !use.isWritten || rule.equals(triggerRule);
+      // Each copy would generate its own AUTO_INCREMENT values.
+      case PlacementRule.Reference rule ->
+          !use.isWritten
+              || (rule.equals(triggerRule)
+                  && !(statement.syntax() instanceof Statement.Insert
+                      && use.definition.columns().stream().anyMatch(Column::autoIncrement)));
       case PlacementRule.OnShard rule -> rule.equals(triggerRule);
       case PlacementRule.ByColumn _ -> localUses.contains(use);
     };

@@ -70,6 +70,7 @@ final class TriggerCheckTest {
           ref  | INSERT INTO audit VALUES (NEW.k, 1)            | literal or a parameter
           t    | BEGIN DECLARE a, k INT; DELETE FROM audit WHERE k = OLD.k; END | hides
           t    | DELETE FROM audit AS new WHERE new.k = OLD.k   | alias
+          ref  | SET NEW.v = RAND()                             | each copy
           t    | SET NEW.v = next_number()                      | calls next_number
           t    | INSERT INTO audit VALUES (NEW.k, rate())       | calls RATE
           t    | CALL record_change                             | calls record_change

@@ -1,0 +1,317 @@
+package io.schemalog.router.routing;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.server.ResultPackets;
+import io.schemalog.plan.Refusals;
+import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.merge.StatementEncoder;
+import io.schemalog.sql.merge.MergePlanner;
+import io.schemalog.sql.merge.Sql;
+import io.schemalog.sql.merge.WritePlanner;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A write on several MySQL shards, in a transaction. It takes effect on all of them or on none, and
+ * only the later commit can be partial. Owned by the event loop.
+ *
+ * <p>The first shard runs its part alone. That orders concurrent changes of a reference table,
+ * which could otherwise deadlock across servers, and generates the values for the other copies.
+ */
+final class SpreadWrite {
+  /** A longer statement is planned off the loop. */
+  private static final int MAX_INLINE_LENGTH = 8 << 10;
+
+  /** The errors with which MySQL itself can report that it has ended a transaction. */
+  private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1205, 1213);
+
+  /** {@code parts} has the query of each shard that does not run the client's. */
+  private record Planned(
+      WritePlanner planner, WritePlanner.Plan plan, Map<Integer, ForwardedQuery> parts) {}
+
+  private final QueryRouter router;
+  private final PlacementRouter placement;
+  private final ForwardedQuery query;
+  private final QueryOptions options;
+  private final Transaction transaction;
+  private final boolean isWholeTransaction;
+  private final PlacementRouter.Route route;
+  private final Map<String, TableDefinition> plannedVersions = new HashMap<>();
+  private final ShardFanOut writes;
+  private final List<ShortReply> errors = new ArrayList<>();
+  private final List<WriteSummary> summaries = new ArrayList<>();
+  private boolean isInterrupted;
+
+  /**
+   * If {@code isWholeTransaction}, the caller rolls back after an error, and no savepoint is
+   * needed.
+   */
+  SpreadWrite(
+      QueryRouter router,
+      PlacementRouter placement,
+      ForwardedQuery query,
+      QueryOptions options,
+      boolean isWholeTransaction,
+      PlacementRouter.Route route) {
+    this.router = router;
+    this.placement = placement;
+    this.query = query;
+    this.options = options;
+    this.transaction = requireNonNull(options.transaction());
+    this.isWholeTransaction = isWholeTransaction;
+    this.route = route;
+    this.writes = createFanOut();
+    List<String> tables = query.sql().getTables();
+    for (int index = 0; index < tables.size(); index++) {
+      plannedVersions.put(tables.get(index), route.definitions().get(index).getFirst());
+    }
+  }
+
+  void start(ForwardedQuery.Receiver receiver) {
+    RoutingContext context = router.getContext();
+    CompletableFuture<Planned> planning =
+        query.payload().sql().length <= MAX_INLINE_LENGTH
+            ? completedFuture(createPlan())
+            : CompletableFuture.supplyAsync(this::createPlan, context.mergeExecutor())
+                .handleAsync(
+                    (planned, failure) -> {
+                      if (failure != null) {
+                        throw RoutingErrors.toSqlException(failure);
+                      }
+                      return planned;
+                    },
+                    context.loop());
+    var _ =
+        planning
+            .thenCompose(this::execute)
+            .exceptionally(failure -> ShortReply.of(RoutingErrors.toSqlException(failure)))
+            .thenAccept(reply -> reply.sendTo(receiver));
+  }
+
+  void interrupt() {
+    isInterrupted = true;
+    writes.interrupt();
+  }
+
+  private Planned createPlan() {
+    WritePlanner planner =
+        placement.createWritePlanner(query.sql(), query.payload().sql(), query.arguments(), route);
+    WritePlanner.Plan plan = planner.createPlan(plannedVersions);
+    Map<Integer, ForwardedQuery> parts = new HashMap<>();
+    if (!plan.rowShards().isEmpty()) {
+      Function<Sql, ForwardedQuery> encoder = createEncoder();
+      planner.splitRows(plan).forEach((shard, sql) -> parts.put(shard, encoder.apply(sql)));
+    }
+    return new Planned(planner, plan, parts);
+  }
+
+  private CompletableFuture<ShortReply> execute(Planned planned) {
+    List<Integer> shards = planned.plan.shards();
+    return createSavepoints(shards)
+        .thenCompose(_ -> {
+          if (options.session() != null) {
+            options.session().fixTimestamp(Instant.now());
+          }
+          return write(planned, shards.subList(0, 1));
+        })
+        .thenCompose(_ -> copyGeneratedValues(planned))
+        .thenCompose(_ -> write(planned, shards.subList(1, shards.size())))
+        .thenRun(() -> checkVersions(planned))
+        .exceptionally(failure -> {
+          errors.add(ShortReply.of(RoutingErrors.toSqlException(failure)));
+          return null;
+        })
+        .thenCompose(_ -> undoIfFailed())
+        .thenApply(_ -> errors.isEmpty() ? summarize(planned.plan) : chooseError(planned));
+  }
+
+  private CompletableFuture<?> createSavepoints(List<Integer> shards) {
+    if (isWholeTransaction) {
+      return completedFuture(null);
+    }
+    Savepoints savepoints = transaction.getSavepoints();
+    savepoints.add(Savepoints.STATEMENT);
+    return CompletableFuture.allOf(
+        shards.stream()
+            .map(shard ->
+                runStep(shard, requireNonNull(savepoints.findCreation(shard)))
+                    .thenAccept(reply -> {
+                      if (reply.isSuccess()) {
+                        savepoints.onCreated(shard);
+                      }
+                    }))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<?> write(Planned planned, List<Integer> shards) {
+    if (isInterrupted && errors.isEmpty()) {
+      errors.add(ShortReply.of(Refusals.createInterrupted()));
+    }
+    // The earlier steps may have waited for locks, which query_timeout does not limit.
+    writes.setDeadlineNanos(getNewDeadlineNanos());
+    return runOnEach(
+        errors.isEmpty() ? shards : List.of(),
+        shard ->
+            run(writes, shard, planned.parts.getOrDefault(shard, query), route)
+                .thenAccept(reply -> {
+                  if (reply.isSuccess()) {
+                    addSummary(planned.plan, shard, WriteSummary.decode(reply.content()));
+                  }
+                }));
+  }
+
+  private void addSummary(WritePlanner.Plan plan, int shard, WriteSummary summary) {
+    summaries.add(summary);
+    if (plan.assignedShard() >= 0 && plan.assignedShard() != shard && summary.affectedRows() > 0) {
+      throw WritePlanner.createRefusal(
+          "it would move rows from shard %d to shard %d; delete and insert them"
+              .formatted(shard, plan.assignedShard()));
+    }
+  }
+
+  private CompletableFuture<?> copyGeneratedValues(Planned planned) {
+    WritePlanner.GeneratedColumn column = planned.plan.generatedColumn();
+    if (column == null || !errors.isEmpty() || summaries.getFirst().insertId() == 0) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Long> increment =
+        column.rowCount() == 1
+            ? completedFuture(1L)
+            : runStep(planned.plan.shards().getFirst(), "SELECT @@auto_increment_increment LIMIT 1")
+                .thenApply(reply ->
+                    reply.isSuccess()
+                        ? Long.parseLong(
+                            requireNonNull(ResultPackets.readFirstRow(reply.content()).getFirst()))
+                        : 1L);
+    return increment.thenAccept(step -> {
+      ForwardedQuery explicit =
+          createEncoder()
+              .apply(
+                  planned.planner.addGeneratedValues(
+                      column, summaries.getFirst().insertId(), step));
+      planned.plan.shards().forEach(shard -> planned.parts.put(shard, explicit));
+    });
+  }
+
+  private void checkVersions(Planned planned) {
+    if (errors.isEmpty()) {
+      planned.planner.checkVersions(
+          planned.plan, plannedVersions, writes.listVersions(query.sql().getTables()));
+    }
+  }
+
+  private CompletableFuture<?> undoIfFailed() {
+    if (isWholeTransaction || transaction.isEnded()) {
+      return completedFuture(null);
+    }
+    Savepoints savepoints = transaction.getSavepoints();
+    List<Savepoints.Undo> undos = savepoints.rollBackTo(Savepoints.STATEMENT);
+    savepoints.release(Savepoints.STATEMENT);
+    int errorCount = errors.size();
+    return CompletableFuture.allOf(
+            undos.stream()
+                .filter(_ -> errorCount > 0)
+                .map(undo -> runStep(undo.shard(), undo.sql()))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenRun(() -> {
+          if (errors.size() > errorCount) {
+            transaction.rollBack();
+          }
+        });
+  }
+
+  private ShortReply summarize(WritePlanner.Plan plan) {
+    if (plan.isCopied() && options.session() != null) {
+      options.session().discardRepeatedWarnings();
+    }
+    WriteSummary summary =
+        plan.isCopied()
+            ? summaries.getFirst()
+            : summaries.stream().reduce(WriteSummary::add).orElseThrow();
+    return new ShortReply(summary.encode(), null);
+  }
+
+  /** Only an error that says so may follow the end of the transaction. */
+  private ShortReply chooseError(Planned planned) {
+    ShortReply chosen = errors.stream().min(Comparator.comparingInt(this::rankError)).orElseThrow();
+    if (chosen.getErrorNumber() == SqlError.UNKNOWN_COLUMN.number()
+        && (!summaries.isEmpty()
+            || route.definitions().stream().anyMatch(planned.planner::namesChangingColumn))) {
+      return ShortReply.of(
+          MergePlanner.createMismatch("only some have a column that the statement names"));
+    }
+    return transaction.isEnded() && !isWholeTransaction && rankError(chosen) > 1
+        ? ShortReply.of(
+            new SqlException(
+                SqlError.NO_PRIMARY,
+                "The transaction was rolled back, since a shard could not undo its part of a failed statement"))
+        : chosen;
+  }
+
+  private int rankError(ShortReply reply) {
+    SqlException failure = reply.failure();
+    if (failure == null) {
+      return transaction.isEnded() && ROLLBACK_ERRORS.contains(reply.getErrorNumber()) ? 0 : 3;
+    }
+    return failure.error().isRetryable() || failure.error() == SqlError.CONNECTION_ABORTED ? 1 : 2;
+  }
+
+  private static CompletableFuture<?> runOnEach(
+      List<Integer> shards, IntFunction<CompletableFuture<?>> call) {
+    return CompletableFuture.allOf(
+        shards.stream().map(call::apply).toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<ShortReply> runStep(int shard, String sql) {
+    return run(createFanOut(), shard, ForwardedQuery.ofInternalRead(sql, query.settings()), null);
+  }
+
+  private CompletableFuture<ShortReply> run(
+      ShardFanOut calls,
+      int shard,
+      ForwardedQuery part,
+      PlacementRouter.@Nullable Route partRoute) {
+    CompletableFuture<ShortReply> result = new CompletableFuture<>();
+    try {
+      calls.startCall(shard, part, partRoute, ShortReply.createReceiver(result));
+    } catch (SqlException refusal) {
+      result.complete(ShortReply.of(refusal));
+    }
+    return result.thenApply(reply -> {
+      if (!reply.isSuccess()) {
+        errors.add(reply);
+      }
+      return reply;
+    });
+  }
+
+  private Function<Sql, ForwardedQuery> createEncoder() {
+    StatementEncoder encoder =
+        new StatementEncoder(query.payload(), query.sql().getParameterCount());
+    return sql ->
+        new ForwardedQuery(query.sql(), query.arguments(), query.settings(), encoder.encode(sql));
+  }
+
+  private ShardFanOut createFanOut() {
+    return new ShardFanOut(router, placement, options, getNewDeadlineNanos());
+  }
+
+  private long getNewDeadlineNanos() {
+    RoutingContext context = router.getContext();
+    return context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
+  }
+}
