@@ -319,9 +319,9 @@ public final class TableDefinition {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof TableDefinition definition
+    return this == other || (other instanceof TableDefinition definition
         && fingerprint.equals(definition.fingerprint)
-        && columns.equals(definition.columns);
+        && columns.equals(definition.columns));
   }
 
   @Override

@@ -5,9 +5,9 @@ import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
-import org.jspecify.annotations.Nullable;
 
-/** Starts the executions of one server. Confined to one thread. */
+
+/** Starts the executions of one server. Immutable. */
 public final class PlanExecutor {
   // Decoding a request, and turning an IN list into sorted key ranges.
   private static final int WORK_PER_PLAN_BYTE = 64;
@@ -19,8 +19,7 @@ public final class PlanExecutor {
 
   private final Placement placement;
 
-  /** Taken at the first use, on the thread that runs the statements. */
-  private @Nullable CompiledPlanCache cache;
+  
 
   public PlanExecutor(int shard, int shardCount) {
     placement = new Placement(shard, shardCount);
@@ -39,10 +38,7 @@ public final class PlanExecutor {
         (long) WORK_PER_PLAN_BYTE * plan.length
             + (long) WORK_PER_PARAMETER_BYTE * parameters.length);
     memory.reserve((long) HEAP_BYTES_PER_PLAN_BYTE * plan.length);
-    if (cache == null) {
-      cache = CompiledPlanCache.getForCurrentThread();
-    }
-    CompiledPlan compiled = cache.getPlan(plan, table.definition());
+    CompiledPlan compiled = CompiledPlanCache.INSTANCE.getPlan(plan, table.definition());
     memory.reserve(parameters.length);
     Parameters arguments =
         Parameters.fromBytes(
