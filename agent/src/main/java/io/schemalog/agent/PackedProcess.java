@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -38,16 +39,19 @@ final class PackedProcess {
             .config()
             .settings()
             .get(Settings.SERVER_THREADS)
-            .orElse(Math.min(Math.ceilDiv(names.size(), SERVERS_PER_LOOP), halfOfCores));
+            .orElse(Math.min(Math.ceilDiv(names.size(), SERVERS_PER_LOOP), Math.max(1, halfOfCores / countProcessesOfHost(directory.config(), names.getFirst()))));
+    // Every third server is a leader, so a loop takes three in a row.
+    int runLength = names.size() >= NodeName.MEMBER_COUNT * loopCount ? NodeName.MEMBER_COUNT : 1;
     ServerExecutors.Limits limits = new ServerExecutors.Limits(Math.max(2, halfOfCores));
     sharedLogs = new SharedLogDirectories(directory, names.size());
     // A process without another server exits, so that its supervisor notices.
     Consumer<Throwable> serverFailureListener = names.size() == 1 ? failureHandler : _ -> {};
     for (int index = 0; index < names.size(); index++) {
-      if (index < loopCount) {
+      int loopIndex = index / runLength % loopCount;
+      if (loopIndex == loops.size()) {
         NettyEventLoop loop =
             new NettyEventLoop(
-                new IoThread("event-loop" + index),
+                new IoThread("event-loop" + loopIndex),
                 directory,
                 Credential.NODE,
                 names.get(index).toString());
@@ -57,12 +61,22 @@ final class PackedProcess {
       servers.add(
           new PackedServer(
               names.get(index),
-              loops.get(index % loopCount),
+              loops.get(loopIndex),
               limits,
               sharedLogs.getLogs(names.get(index)),
               backends,
               serverFailureListener));
     }
+  }
+
+  /** The servers' loops get half of a machine's cores, which its processes divide. */
+  private static int countProcessesOfHost(ClusterConfig config, NodeName server) {
+    String host = config.getNode(server).address().host();
+    return (int) config.servers().stream()
+        .filter(node -> node.address().host().equals(host))
+        .map(node -> config.getProcesses().getFirstNode(node.name()))
+        .distinct()
+        .count();
   }
 
   /** Listens only once every server has started or failed, which the launcher relies on. */

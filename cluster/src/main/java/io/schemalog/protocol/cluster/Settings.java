@@ -145,7 +145,7 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "server_threads",
-              "Event loops of a packed process; auto is one for every 16 servers, and at most one for every two cores."));
+              "Event loops of a packed process; auto is one for every 16 servers, and at most one for every two cores of the machine, over all its processes."));
   public static final Setting<Long> SERVER_HEAP =
       declare(
           Setting.ofHeapSize(
