@@ -15,6 +15,11 @@ import org.slf4j.LoggerFactory;
 final class Checkpointer {
   private static final Logger LOG = LoggerFactory.getLogger(Checkpointer.class);
 
+  private static final int PHASE_COUNT = 256;
+
+  /** Near the golden ratio of the count, which spreads any number of consecutive logs evenly. */
+  private static final int PHASE_STRIDE = 159;
+
   private final MemberRuntime runtime;
   private final CheckpointStore store;
   private final SegmentLog log;
@@ -131,10 +136,14 @@ final class Checkpointer {
     }
   }
 
-  /** Differs between the members, so that their disks are rarely busy with checkpoints together. */
+  /**
+   * Differs between the members, so that their disks are rarely busy with checkpoints together, and
+   * between the logs, since the shards of a machine grow at the same rate.
+   */
   private long getIntervalBytes() {
     long intervalBytes = Math.max(config.settings().checkpointIntervalBytes(), current.fileSize());
-    return intervalBytes + intervalBytes * config.member() / 7;
+    long phase = Math.floorMod(config.logId() * PHASE_STRIDE + config.member() * PHASE_COUNT / 3, PHASE_COUNT);
+    return intervalBytes + intervalBytes * phase / (2 * PHASE_COUNT);
   }
 
   private boolean isWorthWriting(long index) {
