@@ -1,7 +1,7 @@
 package io.schemalog.agent;
 
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
@@ -39,7 +39,12 @@ final class PackedProcess {
             .config()
             .settings()
             .get(Settings.SERVER_THREADS)
-            .orElse(Math.min(Math.ceilDiv(names.size(), SERVERS_PER_LOOP), Math.max(1, halfOfCores / countProcessesOfHost(directory.config(), names.getFirst()))));
+            .orElse(
+                Math.min(
+                    Math.ceilDiv(names.size(), SERVERS_PER_LOOP),
+                    Math.max(
+                        1,
+                        halfOfCores / countProcessesOfHost(directory.config(), names.getFirst()))));
     // Every third server is a leader, so a loop takes three in a row.
     int runLength = names.size() >= NodeName.MEMBER_COUNT * loopCount ? NodeName.MEMBER_COUNT : 1;
     ServerExecutors.Limits limits = new ServerExecutors.Limits(Math.max(2, halfOfCores));
@@ -72,11 +77,12 @@ final class PackedProcess {
   /** The servers' loops get half of a machine's cores, which its processes divide. */
   private static int countProcessesOfHost(ClusterConfig config, NodeName server) {
     String host = config.getNode(server).address().host();
-    return (int) config.servers().stream()
-        .filter(node -> node.address().host().equals(host))
-        .map(node -> config.getProcesses().getFirstNode(node.name()))
-        .distinct()
-        .count();
+    return (int)
+        config.servers().stream()
+            .filter(node -> node.address().host().equals(host))
+            .map(node -> config.getProcesses().getFirstNode(node.name()))
+            .distinct()
+            .count();
   }
 
   /** Listens only once every server has started or failed, which the launcher relies on. */

@@ -319,9 +319,10 @@ public final class TableDefinition {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return this == other || (other instanceof TableDefinition definition
-        && fingerprint.equals(definition.fingerprint)
-        && columns.equals(definition.columns));
+    return this == other
+        || (other instanceof TableDefinition definition
+            && fingerprint.equals(definition.fingerprint)
+            && columns.equals(definition.columns));
   }
 
   @Override

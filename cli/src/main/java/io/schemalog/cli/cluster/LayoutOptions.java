@@ -16,6 +16,10 @@ import picocli.CommandLine.Option;
 final class LayoutOptions {
   private static final int DEFAULT_SHARD_COUNT = 4;
   private static final int DEFAULT_ROUTER_COUNT = 2;
+
+  /** Up to this size, a process for each server is affordable, and isolates failures best. */
+  private static final int MAX_UNPACKED_SHARD_COUNT = 8;
+
   private static final int DEFAULT_BASE_PORT = 13300;
 
   @Option(
@@ -39,7 +43,10 @@ final class LayoutOptions {
   @Option(
       names = "--servers-per-process",
       paramLabel = "K",
-      description = "Runs up to K servers of a machine in each process (default: 1).")
+      description =
+          "Runs up to K servers of a machine in each process (default: 1 for up to "
+              + MAX_UNPACKED_SHARD_COUNT
+              + " shards, and otherwise the number of shards).")
   private @Nullable String serversPerProcess;
 
   @Option(
@@ -74,13 +81,19 @@ final class LayoutOptions {
               + shardCount
               + "; omit --shards");
     }
+    int newShardCount = Objects.requireNonNullElse(shardCount, defaultShardCount);
+    Settings defaults =
+        newShardCount <= MAX_UNPACKED_SHARD_COUNT
+            ? Settings.DEFAULTS
+            : Settings.DEFAULTS.with(
+                Settings.SERVERS_PER_PROCESS.key(), Integer.toString(newShardCount));
     return new ClusterLayout(
-        Objects.requireNonNullElse(shardCount, defaultShardCount),
+        newShardCount,
         Objects.requireNonNullElse(routerCount, DEFAULT_ROUTER_COUNT),
         hosts,
         routerHosts,
         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
-        applyTo(Settings.DEFAULTS),
+        applyTo(defaults),
         zones);
   }
 

@@ -142,7 +142,9 @@ final class Checkpointer {
    */
   private long getIntervalBytes() {
     long intervalBytes = Math.max(config.settings().checkpointIntervalBytes(), current.fileSize());
-    long phase = Math.floorMod(config.logId() * PHASE_STRIDE + config.member() * PHASE_COUNT / 3, PHASE_COUNT);
+    long phase =
+        Math.floorMod(
+            config.logId() * PHASE_STRIDE + config.member() * PHASE_COUNT / 3, PHASE_COUNT);
     return intervalBytes + intervalBytes * phase / (2 * PHASE_COUNT);
   }
 

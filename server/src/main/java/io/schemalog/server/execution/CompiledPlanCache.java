@@ -8,8 +8,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decoded plans, direct-mapped and keyed by content alone. All servers and threads of a
- * process share them. Plans are immutable, so a race only repeats a compilation or loses a count.
+ * Decoded plans, direct-mapped and keyed by content alone. All servers and threads of a process
+ * share them. Plans are immutable, so a race only repeats a compilation or loses a count.
  *
  * <p>A plan that is not cached dies young, whereas a cached one is copied by young collections and
  * then promoted. A miss therefore evicts only a plan that has stopped being used; see
@@ -31,7 +31,12 @@ final class CompiledPlanCache {
   private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   static final CompiledPlanCache INSTANCE =
-      new CompiledPlanCache(Integer.highestOneBit(Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SLOT, MIN_SLOT_COUNT, MAX_SLOT_COUNT)));
+      new CompiledPlanCache(
+          Integer.highestOneBit(
+              Math.clamp(
+                  Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SLOT,
+                  MIN_SLOT_COUNT,
+                  MAX_SLOT_COUNT)));
 
   private final @Nullable CompiledPlan[] plans;
   private final byte[] missCounts;
@@ -46,8 +51,6 @@ final class CompiledPlanCache {
     plans = new CompiledPlan[slotCount];
     missCounts = new byte[slotCount];
   }
-
-  
 
   CompiledPlan getPlan(byte[] bytes, TableDefinition definition) {
     int hash = Arrays.hashCode(bytes) ^ definition.hashCode();

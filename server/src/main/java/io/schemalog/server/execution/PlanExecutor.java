@@ -6,7 +6,6 @@ import io.schemalog.plan.Plan;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.plan.WorkMeter;
 
-
 /** Starts the executions of one server. Immutable. */
 public final class PlanExecutor {
   // Decoding a request, and turning an IN list into sorted key ranges.
@@ -18,8 +17,6 @@ public final class PlanExecutor {
   private static final int HEAP_BYTES_PER_VALUE = 24;
 
   private final Placement placement;
-
-  
 
   public PlanExecutor(int shard, int shardCount) {
     placement = new Placement(shard, shardCount);
