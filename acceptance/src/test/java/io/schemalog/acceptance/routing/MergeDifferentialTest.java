@@ -134,6 +134,16 @@ final class MergeDifferentialTest {
           SELECT id, (SELECT COUNT(*) FROM b WHERE b.seller_id = a.seller_id) k FROM a ORDER BY k, id
           SELECT id FROM a WHERE n = 1 UNION ALL SELECT id FROM b
           SELECT a.id, m FROM a, LATERAL (SELECT id m FROM b WHERE b.seller_id = a.seller_id ORDER BY id LIMIT 1) d
+          SELECT YEAR(dt) y, COUNT(*) FROM a GROUP BY YEAR(dt) HAVING y > 2021 ORDER BY -YEAR(MAX(dt))
+          SELECT YEAR(dt) k, COUNT(*) FROM a GROUP BY k HAVING k > 2021 ORDER BY -k
+          SELECT id, ROW_NUMBER() OVER (PARTITION BY seller_id ORDER BY id) k FROM a ORDER BY k, id
+          SELECT id FROM (SELECT id, RANK() OVER (PARTITION BY n, seller_id ORDER BY id) k FROM a) t WHERE k = 1 ORDER BY id
+          SELECT COUNT(*) FROM (SELECT DISTINCT ci AS col1, e AS col2 FROM a) subquery
+          SELECT COUNT(k) AS total FROM (SELECT n AS k FROM a ORDER BY id LIMIT 3, 40) subquery_for_count
+          SELECT count(1) FROM (SELECT n, COUNT(*) FROM a GROUP BY n HAVING COUNT(*) > 8) AS anon_1
+          SELECT EXISTS (SELECT 1 FROM a WHERE id = 17) AS anon_1
+          SELECT EXISTS(SELECT * FROM a WHERE id < 0)
+          SELECT EXISTS (SELECT n FROM a GROUP BY n HAVING COUNT(*) > 8 LIMIT 1) found
           SELECT 1 AS one FROM a WHERE id = 17 LIMIT 1
           SELECT n, COUNT(*) FROM a GROUP BY n ORDER BY NULL
           SELECT 1 FROM a ORDER BY RAND() LIMIT 3

@@ -62,6 +62,21 @@ record ResultColumn(
         packet.readInt1());
   }
 
+  /** Returns the column of a {@code COUNT}, whose {@code label} has a character for each byte. */
+  static ResultColumn createCount(String label) {
+    PacketWriter names = new PacketWriter().writeLengthEncodedBytes("def".getBytes(ISO_8859_1));
+    names.writeZeros(3).writeLengthEncodedBytes(label.getBytes(ISO_8859_1)).writeZeros(1);
+    return new ResultColumn(
+        new String(names.toByteArray(), ISO_8859_1),
+        label,
+        label,
+        BINARY_COLLATION_ID,
+        /* length= */ 21,
+        FieldType.LONGLONG,
+        ColumnFlag.NOT_NULL | ColumnFlag.BINARY,
+        /* scale= */ 0);
+  }
+
   void writePacket(PacketWriter writer) {
     writer.beginPacket().writeBytes(names.getBytes(ISO_8859_1)).writeInt1(FIXED_FIELDS_LENGTH);
     writer.writeInt2(collationId).writeInteger(length, 4).writeInt1(type).writeInt2(flags);

@@ -88,6 +88,8 @@ public final class ResultMerge {
   private int exhaustedCount;
 
   private long rowCount;
+  private int countedIndex;
+  private long summarizedCount;
   private int unconsumedChunkCount;
   private boolean hasSentChunk;
   private boolean isPumping;
@@ -109,7 +111,10 @@ public final class ResultMerge {
       Host host) {
     this.plan = plan;
     this.encoder = new StatementEncoder(original, arguments.length);
-    this.limit = RowLimit.evaluate(plan, arguments, settings);
+    boolean testsExistence = plan.summary() != null && plan.summary().testsExistence();
+    this.limit =
+        RowLimit.evaluate(plan, arguments, settings)
+            .limitCount(testsExistence ? 1 : RowLimit.UNLIMITED);
     this.memory = new MergeMemory(budget);
     this.host = host;
     this.isLocking = original.kind() == StatementPayload.Kind.LOCKING_READ;
@@ -150,6 +155,7 @@ public final class ResultMerge {
       while (needsPump && !isFinished) {
         needsPump = false;
         if ((rows != null || tryBegin()) && tryCopyRows() && tryDrainShards()) {
+          writeSummary();
           finish(createEnd(), 0);
         }
       }
@@ -181,12 +187,18 @@ public final class ResultMerge {
             encoder.protocol,
             plan,
             replies.stream().map(reply -> requireNonNull(reply.readColumns())).toList());
-    columns = layout.getVisibleColumns();
+    MergePlan.Summary summary = plan.summary();
+    columns =
+        summary == null
+            ? layout.getVisibleColumns()
+            : List.of(ResultColumn.createCount(summary.label()));
+    countedIndex = summary == null ? -1 : layout.findIndex(summary.counted());
     output.beginPacket().writeLengthEncodedInteger(columns.size()).endPacket();
     columns.forEach(column -> column.writePacket(output));
     rows = createSteps(layout);
     if (plan.shardOrder().isEmpty()
         && plan.grouping() == null
+        && summary == null
         && limit.equals(new RowLimit(0, RowLimit.UNLIMITED))
         && layout.keepsRows()) {
       concatenation = new Concatenation(replies);
@@ -239,8 +251,12 @@ public final class ResultMerge {
       byte[] @Nullable [] row = source.readRow();
       if (row == null) {
         return source.isExhausted() && !isFinished;
-      } else if (rowCount++ >= limit.offset()) {
+      } else if (rowCount++ < limit.offset()) {
+        continue;
+      } else if (plan.summary() == null) {
         encoder.protocol.writeRow(row, columns, output);
+      } else if (countedIndex < 0 || row[countedIndex] != null) {
+        summarizedCount++;
       }
     }
     return true;
@@ -277,6 +293,13 @@ public final class ResultMerge {
       }
     }
     return true;
+  }
+
+  private void writeSummary() {
+    if (plan.summary() != null) {
+      byte[] value = encoder.protocol.encodeNumber(columns.getFirst(), summarizedCount);
+      encoder.protocol.writeRow(new byte[][] {value}, columns, output);
+    }
   }
 
   private byte[] createEnd() {

@@ -23,12 +23,19 @@ record RowLimit(long offset, long count) {
           plan.offset() == null ? 0 : evaluate(plan.offset(), arguments),
           evaluate(plan.count(), arguments));
     }
+    if (plan.summary() != null) {
+      return new RowLimit(0, UNLIMITED);
+    }
     for (String assignment : ConnectionSettings.decode(settings).assignments()) {
       if (assignment.startsWith(SELECT_LIMIT)) {
         return new RowLimit(0, parse(assignment.substring(SELECT_LIMIT.length())));
       }
     }
     return new RowLimit(0, UNLIMITED);
+  }
+
+  RowLimit limitCount(long maxCount) {
+    return new RowLimit(offset, Math.min(count, maxCount));
   }
 
   /** Returns the number of rows through the last one that the client gets. */

@@ -247,6 +247,7 @@ final class OperandParser {
     }
     if (cursor.accept("PARTITION", "BY")) {
       parts.addAll(cursor.readList(state.expressions::parseSortKey));
+      parts.forEach(key -> state.recordModifier(key, SyntaxDetails.Modifier.PARTITION, true));
     }
     parts.addAll(state.expressions.parseOrderBy());
     if (cursor.acceptAny("ROWS", "RANGE")) {

@@ -49,7 +49,9 @@ public final class SyntaxDetails {
     /** Of an aggregate. */
     DISTINCT,
     /** Of a call with {@code OVER}. */
-    WINDOW
+    WINDOW,
+    /** Of a key of {@code PARTITION BY}. */
+    PARTITION
   }
 
   final IdentityHashMap<Expression, Span> spans = new IdentityHashMap<>();

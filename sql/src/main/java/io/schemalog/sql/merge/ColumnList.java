@@ -43,6 +43,16 @@ final class ColumnList {
         });
   }
 
+  /**
+   * Adds a value of a group. An expression may have an alias replaced by a grouping key, which
+   * MySQL recognizes only as a whole.
+   */
+  Field addValue(Sql expression) {
+    return fields.containsKey(expression) || !expression.text().contains("(")
+        ? add(expression)
+        : addDerived(expression, "$");
+  }
+
   /** Adds a function of {@code expression}, which MySQL does not recognize as a grouping key. */
   Field addDerived(Sql expression, String template) {
     return add(expression.insertInto(isGrouped ? "ANY_VALUE(" + template + ")" : template));
@@ -60,7 +70,7 @@ final class ColumnList {
   /** Equal values get equal weights, so that these change no {@code DISTINCT}. */
   RowKey addKey(Sql expression, ValueType type) {
     return switch (type.kind()) {
-      case PLAIN -> createKey(add(expression), type);
+      case PLAIN -> createKey(addValue(expression), type);
       case FLOAT -> createKey(addDerived(expression, "($) + 0e0"), type);
       case TIMESTAMP -> createKey(addDerived(expression, "UNIX_TIMESTAMP($)"), type);
       case NUMBERED -> createKey(addDerived(expression, "CAST($ AS UNSIGNED)"), type);
@@ -74,7 +84,7 @@ final class ColumnList {
       }
       case UNKNOWN ->
           new RowKey(
-              add(expression),
+              addValue(expression),
               addDerived(expression, "WEIGHT_STRING(IF(" + IS_PADDED + ", RTRIM($), CONCAT($)))"),
               addDerived(expression, "IF(" + IS_PADDED + ", " + SPACE_WEIGHT + ", '')"),
               addCollation(expression),

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param finalOrder empty if {@code shardOrder} is the result's
  * @param offset a literal or a parameter, as is {@code count}; null if the query has none
  * @param needsEqualColumns whether omitting a column that some shards lack could leave duplicates
+ * @param summary null unless the client gets one value about the rows, instead of them
  */
 public record MergePlan(
     Sql shardSql,
@@ -31,7 +32,8 @@ public record MergePlan(
     List<SortKey> finalOrder,
     @Nullable Expression offset,
     @Nullable Expression count,
-    boolean needsEqualColumns) {
+    boolean needsEqualColumns,
+    @Nullable Summary summary) {
   /** The alias of a hidden column is this and its index. */
   static final String HIDDEN_PREFIX = "_schemalog_";
 
@@ -45,6 +47,18 @@ public record MergePlan(
         && (evaluation == null || evaluation.condition() == null)
         && (grouping == null
             || grouping.aggregates().stream().allMatch(value -> value.distinctKeys().isEmpty()));
+  }
+
+  /**
+   * The result of {@code SELECT COUNT(*) FROM (query)} or {@code SELECT EXISTS (query)}.
+   *
+   * @param label one character for each byte
+   * @param counted null, or the field without which a row does not count
+   */
+  public record Summary(String label, boolean testsExistence, @Nullable Field counted) {}
+
+  MergePlan withSummary(Summary added) {
+    return new MergePlan(shardSql, lockingSql, hiddenCount, shardOrder, grouping, evaluation, distinctKeys, finalOrder, offset, count, needsEqualColumns, added);
   }
 
   /** One value of a row. */

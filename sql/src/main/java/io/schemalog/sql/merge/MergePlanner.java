@@ -142,12 +142,26 @@ public final class MergePlanner {
   }
 
   private Planned createPlan(Map<String, TableDefinition> definitions) {
+    try {
+      return createPlan(query, 0, definitions);
+    } catch (SqlException refusal) {
+      SummarizedQuery summarized = SummarizedQuery.find(query, details, text);
+      if (summarized == null) {
+        throw refusal;
+      }
+      int start = details.getClauses(summarized.inner()).body().start();
+      Planned inner = createPlan(summarized.inner(), start, definitions);
+      return new Planned(inner.plan.withSummary(summarized.summary()), inner.keyLabels);
+    }
+  }
+
+  private Planned createPlan(Query query, int start, Map<String, TableDefinition> definitions) {
     SpreadQuery spread = SpreadQuery.analyze(query, details, database, placement, definitions::get);
     if (query.terms().size() == 1 && query.terms().getFirst() instanceof Query.Select select) {
       SyntaxDetails.SelectClauses clauses = details.findClauses(select);
       if (clauses != null) {
         SelectPlanner planner =
-            new SelectPlanner(new BlockTerms(select, details, text, spread), query, clauses);
+            new SelectPlanner(new BlockTerms(select, details, text, spread), query, clauses, start);
         return new Planned(planner.createPlan(), planner.keyLabels);
       }
     }
@@ -162,7 +176,7 @@ public final class MergePlanner {
     }
     return new Planned(
         new MergePlan(
-            text.copy(0, clauses.body().end()),
+            text.copy(start, clauses.body().end()),
             copyLocking(text, clauses),
             0,
             List.of(),
@@ -172,7 +186,8 @@ public final class MergePlanner {
             List.of(),
             clauses.offset(),
             clauses.count(),
-            false),
+            false,
+            null),
         List.of());
   }
 }

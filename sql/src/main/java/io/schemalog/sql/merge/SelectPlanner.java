@@ -40,6 +40,7 @@ final class SelectPlanner {
 
   private final BlockTerms terms;
   private final Query query;
+  private final int start;
   private final Query.Select select;
   private final SyntaxDetails.SelectClauses clauses;
   private final SyntaxDetails.QueryClauses queryClauses;
@@ -52,7 +53,9 @@ final class SelectPlanner {
 
   private final ColumnList hidden;
 
-  SelectPlanner(BlockTerms terms, Query query, SyntaxDetails.SelectClauses clauses) {
+  /** {@code start} is the offset at which the statement for the shards begins. */
+  SelectPlanner(BlockTerms terms, Query query, SyntaxDetails.SelectClauses clauses, int start) {
+    this.start = start;
     this.terms = terms;
     this.query = query;
     this.select = terms.select();
@@ -72,6 +75,11 @@ final class SelectPlanner {
     this.combinesRows =
         (isAggregated && !terms.query().groupsByShardingKey(select))
             || (clauses.isDistinct() && !terms.query().selectsShardingKey(select));
+    if (combinesRows
+        && SyntaxDetails.listNodes(expressions).stream()
+            .anyMatch(node -> terms.details().hasModifier(node, Modifier.WINDOW))) {
+      throw createRefusal("a window function with GROUP BY or DISTINCT across shards");
+    }
     this.hidden = new ColumnList(Area.HIDDEN, isAggregated || combinesRows);
     for (int index = 0; index < countLeadingItems(); index++) {
       hidden.addExisting(terms.render(terms.getItem(index)), new Field(Area.LEADING, index));
@@ -93,13 +101,13 @@ final class SelectPlanner {
 
   /** Each shard computes whole rows of the result. */
   private MergePlan planRows(List<Operand> order) {
-    List<SortKey> keys = order.stream().map(this::addSortKey).toList();
     List<Sql> elements = new ArrayList<>();
     for (Operand key : order) {
       // A second RAND() would have another value.
       boolean isRandom = key.term != null && terms.contains(key.term, SelectPlanner::isRandom);
       elements.add(appendDirection(isRandom ? hidden.addReference(key.sql) : key.written, key));
     }
+    List<SortKey> keys = order.stream().map(this::addSortKey).toList();
     Sql sql =
         Sql.concatenate(
             formatSelect(),
@@ -121,11 +129,11 @@ final class SelectPlanner {
       order.forEach(key -> shardKeys.putIfAbsent(key.sql, key));
     }
     groupKeys.forEach(shardKeys::putIfAbsent);
-    List<SortKey> shardOrder = shardKeys.values().stream().map(this::addSortKey).toList();
     List<Sql> shardOrderSql =
         shardKeys.values().stream()
             .map(key -> appendDirection(hidden.addReference(key.sql), key))
             .toList();
+    List<SortKey> shardOrder = shardKeys.values().stream().map(this::addSortKey).toList();
 
     AggregatePlanner aggregates = new AggregatePlanner(terms, hidden, aggregateCalls);
     for (int index = 0; index < select.items().size(); index++) {
@@ -215,14 +223,15 @@ final class SelectPlanner {
         finalOrder,
         queryClauses.offset(),
         queryClauses.count(),
-        clauses.isDistinct());
+        clauses.isDistinct(),
+        null);
   }
 
   /** Returns the statement through its {@code WHERE}, once all hidden columns are added. */
   private Sql formatSelect() {
     SourceText text = terms.text();
     return Sql.concatenate(
-        text.copy(0, clauses.itemsEnd()),
+        text.copy(start, clauses.itemsEnd()),
         hidden.format(", "),
         " ",
         text.copy(clauses.itemsEnd(), clauses.whereEnd()));

@@ -109,6 +109,14 @@ final class Colocation {
     return false;
   }
 
+  private boolean partitionsByKey(Query.Select select, Expression call) {
+    return call.operands().stream()
+        .anyMatch(operand ->
+            details.hasModifier(operand, SyntaxDetails.Modifier.PARTITION)
+                && operand instanceof ColumnReference column
+                && locatesRow(resolveLocally(select, column)));
+  }
+
   boolean selectsKey(Query.Select select) {
     return listSelectedOrigins(select).stream().anyMatch(this::locatesRow);
   }
@@ -219,8 +227,8 @@ final class Colocation {
     List<Expression> expressions = listExpressions(select, orderBy);
     if (!groups.isEmpty()
         && SyntaxDetails.listNodes(expressions).stream()
-            .anyMatch(node -> details.hasModifier(node, SyntaxDetails.Modifier.WINDOW))) {
-      throw createRefusal("a window function");
+            .anyMatch(node -> details.hasModifier(node, SyntaxDetails.Modifier.WINDOW) && !partitionsByKey(select, node))) {
+      throw createRefusal("a window function whose own PARTITION BY has no sharding column");
     }
     anchors.uses.addAll(unite(groups).uses);
     visitSubqueries(expressions, scope, anchors);
