@@ -46,7 +46,7 @@ final class MergedReadTest {
     fleet.start(
         "CREATE TABLE sale (seller_id INT, id INT PRIMARY KEY, region VARCHAR(9), total INT)",
         "CREATE TABLE number (seller_id INT, id INT PRIMARY KEY)",
-        "CREATE TABLE local_note (id INT)",
+        "CREATE TABLE local_note (seller_id INT)",
         "CREATE TABLE currency (id INT PRIMARY KEY)",
         "INSERT INTO currency " + numbers + "TABLE n");
     fleet.executeOnShard(
@@ -153,7 +153,7 @@ final class MergedReadTest {
         fleet.executeOnShard(0, "DROP TABLE pending", "RENAME TABLE local_note TO pending");
         assertError(connection, "SELECT * FROM pending WHERE seller_id = 0", 1235, "local_note");
       } finally {
-        fleet.executeOnShard(0, "CREATE TABLE IF NOT EXISTS local_note (id INT)");
+        fleet.executeOnShard(0, "CREATE TABLE IF NOT EXISTS local_note (seller_id INT)");
         for (LocalMysql replica : replicas) {
           replica.execute("START REPLICA SQL_THREAD");
         }

@@ -190,7 +190,9 @@ final class AggregatePlanner {
     Sql sql = terms.render(term);
     return addOperand(
         new Operand(
-            hidden.addValue(sql), hidden.addPrecise(sql, terms.findType(term)), addCollation(term)));
+            hidden.addValue(sql),
+            hidden.addPrecise(sql, terms.findType(term)),
+            addCollation(term)));
   }
 
   private @Nullable Field addCollation(Term term) {

@@ -31,7 +31,7 @@ record BlockTerms(Query.Select select, SyntaxDetails details, SourceText text, S
           ("=,<=>,<,>,<=,>=,<>,!=,AND,OR,XOR,NOT,IN,NOT IN,BETWEEN,NOT BETWEEN,LIKE,NOT LIKE,"
                   + "IS NULL,IS NOT NULL,EXISTS,DIV,COUNT,BIT_AND,BIT_OR,BIT_XOR,CHAR_LENGTH,DATE,"
                   + "DATEDIFF,DAY,EXTRACT,FIELD,HOUR,ISNULL,LENGTH,MATCH,MONTH,RAND,"
- + "DENSE_RANK,RANK,ROW_NUMBER,WEEK,YEAR")
+                  + "DENSE_RANK,RANK,ROW_NUMBER,WEEK,YEAR")
               .split(","));
 
   Term getItem(int index) {

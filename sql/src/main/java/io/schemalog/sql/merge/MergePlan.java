@@ -58,7 +58,19 @@ public record MergePlan(
   public record Summary(String label, boolean testsExistence, @Nullable Field counted) {}
 
   MergePlan withSummary(Summary added) {
-    return new MergePlan(shardSql, lockingSql, hiddenCount, shardOrder, grouping, evaluation, distinctKeys, finalOrder, offset, count, needsEqualColumns, added);
+    return new MergePlan(
+        shardSql,
+        lockingSql,
+        hiddenCount,
+        shardOrder,
+        grouping,
+        evaluation,
+        distinctKeys,
+        finalOrder,
+        offset,
+        count,
+        needsEqualColumns,
+        added);
   }
 
   /** One value of a row. */

@@ -227,7 +227,9 @@ final class Colocation {
     List<Expression> expressions = listExpressions(select, orderBy);
     if (!groups.isEmpty()
         && SyntaxDetails.listNodes(expressions).stream()
-            .anyMatch(node -> details.hasModifier(node, SyntaxDetails.Modifier.WINDOW) && !partitionsByKey(select, node))) {
+            .anyMatch(node ->
+                details.hasModifier(node, SyntaxDetails.Modifier.WINDOW)
+                    && !partitionsByKey(select, node))) {
       throw createRefusal("a window function whose own PARTITION BY has no sharding column");
     }
     anchors.uses.addAll(unite(groups).uses);
