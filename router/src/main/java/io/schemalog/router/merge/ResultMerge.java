@@ -251,15 +251,19 @@ public final class ResultMerge {
       byte[] @Nullable [] row = source.readRow();
       if (row == null) {
         return source.isExhausted() && !isFinished;
-      } else if (rowCount++ < limit.offset()) {
-        continue;
-      } else if (plan.summary() == null) {
-        encoder.protocol.writeRow(row, columns, output);
-      } else if (countedIndex < 0 || row[countedIndex] != null) {
-        summarizedCount++;
+      } else if (rowCount++ >= limit.offset()) {
+        addRow(row);
       }
     }
     return true;
+  }
+
+  private void addRow(byte[] @Nullable [] row) {
+    if (plan.summary() == null) {
+      encoder.protocol.writeRow(row, columns, output);
+    } else if (countedIndex < 0 || row[countedIndex] != null) {
+      summarizedCount++;
+    }
   }
 
   private boolean trySendChunk() {
