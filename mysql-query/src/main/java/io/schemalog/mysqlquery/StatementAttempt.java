@@ -94,8 +94,7 @@ final class StatementAttempt implements TableGuard.Listener {
     this.memory = executor.memory;
     Pin.Purpose purpose = Pin.Purpose.of(statement.kind());
     this.guard =
-        new TableGuard(
-            connection, tables, executor.versions, purpose, statement.kind().isWrite(), this);
+        new TableGuard(connection, tables, executor.versions, purpose, statement.kind(), this);
   }
 
   void start() {
@@ -158,7 +157,9 @@ final class StatementAttempt implements TableGuard.Listener {
             .allMatch(table ->
                 table.getStrictestFingerprint().equals(open.lockedTables.get(guard.getKey(table))))
         // The pin says whether the table may be written.
-        && (!guard.isWrite() || guard.tables().stream().allMatch(this::isKnownTransactional));
+        && (!guard.kind().isWrite()
+            || (guard.tables().stream().allMatch(this::isKnownTransactional)
+                && guard.findEscape() == null));
   }
 
   private boolean isKnownTransactional(PlannedTable table) {

@@ -6,12 +6,14 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.GuardFingerprint;
+import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
+import io.schemalog.mysqlquery.pool.SideEffects;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.ResolvedVersion;
 import io.schemalog.protocol.query.TableProvenance;
@@ -19,17 +21,13 @@ import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Proves that the tables of one statement have their planned definitions on one connection.
- *
- * @param isWrite whether the statement changes rows, which a rollback must be able to undo
- */
+/** Proves that the tables of one statement have their planned definitions on one connection. */
 record TableGuard(
     PooledConnection connection,
     List<PlannedTable> tables,
     VersionResolver versions,
     Pin.Purpose purpose,
-    boolean isWrite,
+    StatementPayload.Kind kind,
     Listener listener) {
   /** Receives the outcome of a step, unless that is a success. */
   interface Listener {
@@ -56,7 +54,7 @@ record TableGuard(
         connection.pinTable(getKey(table), index, new PinOutcome(this, table, onPinned));
         return;
       }
-      if (isWrite && !requireNonNull(pin).isTransactional()) {
+      if (kind.isWrite() && !requireNonNull(pin).isTransactional()) {
         listener.onFailure(
             new SqlException(
                 SqlError.NOT_SUPPORTED,
@@ -66,7 +64,39 @@ record TableGuard(
         return;
       }
     }
-    onPinned.run();
+    String escape = findEscape();
+    if (escape == null) {
+      onPinned.run();
+    } else {
+      // The cause may have been removed, which only a sentinel's execution would show.
+      sendSentinels(() -> listener.onFailure(new SqlException(SqlError.NOT_SUPPORTED, escape)));
+      connection.getChannel().flush();
+    }
+  }
+
+  /**
+   * Returns how a trigger or cascade of the statement escapes the placement. All tables are pinned.
+   */
+  @Nullable String findEscape() {
+    for (int index = 0; purpose == Pin.Purpose.PLACED_WRITE && index < tables.size(); index++) {
+      SideEffects effects = getSideEffects(tables.get(index));
+      if (effects.escape() != null && mayCauseSideEffects(index, effects)) {
+        return effects.escape();
+      }
+    }
+    return null;
+  }
+
+  /** A statement changes a reference table only if it uses no table of another kind. */
+  private boolean mayCauseSideEffects(int index, SideEffects effects) {
+    return kind == StatementPayload.Kind.PLACED_INSERT
+        ? index == 0 && effects.hasTriggers()
+        : !effects.isReferenceTable()
+            || tables.stream().allMatch(table -> getSideEffects(table).isReferenceTable());
+  }
+
+  private SideEffects getSideEffects(PlannedTable table) {
+    return requireNonNull(connection.findPin(getKey(table))).sideEffects();
   }
 
   /**

@@ -105,6 +105,25 @@ class PlacementIdentityTest {
   }
 
   @Test
+  void cascadeRefusesOnlyTheStatementsThatCanCauseIt() throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE currency (id INT PRIMARY KEY)",
+        "INSERT INTO currency VALUES (1)",
+        "CREATE TABLE account (seller_id INT, code INT UNIQUE, FOREIGN KEY (seller_id) REFERENCES currency (id) ON UPDATE CASCADE)",
+        "CREATE TABLE entry (seller_id INT, CONSTRAINT by_code FOREIGN KEY (seller_id) REFERENCES account (code) ON DELETE SET NULL)");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "BEGIN", "INSERT INTO account SELECT 1, id FROM currency");
+      assertError(connection, "DELETE FROM account WHERE seller_id = 1", 1235, "by_code");
+      assertError(connection, "REPLACE INTO account VALUES (1, 1)", 1235, "by_code");
+      execute(connection, "COMMIT");
+      fleet.executeDirectly("ALTER TABLE entry DROP FOREIGN KEY by_code");
+      assertThat(
+              execute(connection, "DELETE account FROM account JOIN currency WHERE seller_id = 1"))
+          .isOne();
+    }
+  }
+
+  @Test
   void auditTriggerRunsUntilItsTableGetsATriggerThatEscapes() throws Exception {
     fleet.executeDirectly(
         "CREATE TABLE price_log (id INT AUTO_INCREMENT PRIMARY KEY, seller_id INT, amount INT)",

@@ -5,6 +5,7 @@ import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import java.nio.file.Path;
@@ -106,6 +107,30 @@ class RoutedDdlTest {
       execute(connection, "DROP TABLE task, local_job");
       assertThat(listShards("local_job")).isEmpty();
       assertThat(listShards("task")).isEmpty();
+    }
+  }
+
+  @Test
+  @RequiresTool(ExternalTool.MYSQL_CLIENT)
+  void dumpOfOneShardRestoresThroughItsTarget() throws Exception {
+    try (Connection connection = fleet.connectAs("owner", "orders")) {
+      execute(
+          connection,
+          "CREATE TABLE saved (seller_id INT, note TEXT)",
+          "INSERT INTO saved VALUES (1, 'dumped')");
+      String login = "--no-defaults -h127.0.0.1 -uowner -p\"$0\" -P";
+      CommandResult.run(
+              List.of(
+                  "sh",
+                  "-ec",
+                  "dump=$(mysqldump %1$s%2$d --no-tablespaces --set-gtid-purged=OFF orders saved | sed s/dumped/restored/); echo \"$dump\" | mysql %1$s%3$d orders:1"
+                      .formatted(
+                          login,
+                          fleet.shards.get(1).getAddresses().getFirst().port(),
+                          fleet.getRouterPort()),
+                  RoutedFleet.PASSWORD))
+          .requireSuccess();
+      assertThat(queryRows(connection, "SELECT * FROM saved")).containsExactly("1|restored");
     }
   }
 

@@ -36,14 +36,14 @@ public record Pin(
     READ,
     /** It takes the lock of a write, whose later upgrade would deadlock with waiting DDL. */
     WRITE,
-    /** As {@link #WRITE}, and no trigger or cascade of the table escapes the placement. */
+    /** As {@link #WRITE}, and its {@link SideEffects} are known. */
     PLACED_WRITE;
 
     public static Purpose of(StatementPayload.Kind kind) {
       return switch (kind) {
         case READ, DESCRIBE -> READ;
         case LOCKING_READ, WRITE -> WRITE;
-        case PLACED_WRITE -> PLACED_WRITE;
+        case PLACED_WRITE, PLACED_INSERT -> PLACED_WRITE;
       };
     }
   }

@@ -37,7 +37,7 @@ final class SideEffectInspector {
   private record Check(
       String table,
       long deadlineNanos,
-      Consumer<SideEffects> onProven,
+      Consumer<SideEffects> onChecked,
       Consumer<Exception> onFailure) {}
 
   private final Address address;
@@ -62,11 +62,12 @@ final class SideEffectInspector {
   }
 
   /**
-   * Calls {@code onProven} if writes to {@code table} may be placed. Either call is a later task.
+   * Calls {@code onChecked} with what a write to {@code table} can reach. Either call is a later
+   * task.
    */
   void checkSideEffects(
-      String table, Consumer<SideEffects> onProven, Consumer<Exception> onFailure) {
-    start(new Check(table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onProven, onFailure));
+      String table, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
+    start(new Check(table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onChecked, onFailure));
   }
 
   boolean isCurrent(SideEffects effects) {
@@ -125,7 +126,7 @@ final class SideEffectInspector {
               if (grants.findFailure() != null) {
                 check.onFailure.accept(grants.findFailure());
               } else if (hasTriggerGrant(grants)) {
-                check.onProven.accept(effects);
+                check.onChecked.accept(effects);
               } else {
                 // An open session does not get a new global privilege.
                 open.quit();

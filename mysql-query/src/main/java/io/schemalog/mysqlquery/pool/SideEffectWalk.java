@@ -69,6 +69,7 @@ final class SideEffectWalk {
   private final List<String> tables = new ArrayList<>();
   private final Map<String, Facts> factsByTable = new LinkedHashMap<>();
   private final Map<String, TableDefinition> savedDefinitions = new HashMap<>();
+  private boolean hasOwnTriggers;
 
   SideEffectWalk(
       MysqlChannel channel,
@@ -79,33 +80,42 @@ final class SideEffectWalk {
     this.history = history;
   }
 
-  /** Fails with error 1235 for an escape, and with 9001 if the history trails a reached table. */
-  void start(String table, Consumer<SideEffects> onProven, Consumer<Exception> onFailure) {
+  /** Fails with error 9001 if the history trails a reached table. */
+  void start(String table, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
     tables.add(table);
-    readNextTable(onProven, onFailure);
+    readNextTable(onChecked, onFailure);
   }
 
-  private void readNextTable(Consumer<SideEffects> onProven, Consumer<Exception> onFailure) {
+  private void readNextTable(Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
     String table = tables.get(factsByTable.size());
     Reply columns = channel.sendQuery(formatQuery(COLUMN_QUERY, table), _ -> {});
     Reply triggers = channel.sendQuery(formatQuery(TRIGGER_QUERY, table), _ -> {});
     channel.sendQuery(
         formatQuery(CASCADE_QUERY, table),
         cascades -> {
+          String escape = null;
           try {
             addFacts(table, readRows(columns), readRows(triggers), readRows(cascades));
             if (factsByTable.size() < tables.size()) {
-              readNextTable(onProven, onFailure);
+              readNextTable(onChecked, onFailure);
               return;
             }
             factsByTable.forEach(this::checkTable);
           } catch (IOException | SqlException e) {
-            onFailure.accept(e);
-            return;
+            if (!(e instanceof SqlException refusal) || refusal.error().isRetryable()) {
+              onFailure.accept(e);
+              return;
+            }
+            escape = refusal.getMessage();
           }
-          onProven.accept(
+          onChecked.accept(
               new SideEffects(
-                  tables.stream().skip(1).sorted().toList(), Map.copyOf(savedDefinitions)));
+                  tables.stream().skip(1).sorted().toList(),
+                  Map.copyOf(savedDefinitions),
+                  escape,
+                  hasOwnTriggers,
+                  sources.placement().findRule(tables.getFirst())
+                      instanceof PlacementRule.Reference));
         });
     channel.flush();
   }
@@ -129,6 +139,7 @@ final class SideEffectWalk {
     for (Map<String, String> trigger : triggers) {
       String name = trigger.getOrDefault("name", "");
       if (!name.startsWith(ONLINE_COPY_PREFIX)) {
+        hasOwnTriggers |= table.equals(tables.getFirst());
         try {
           TriggerBody body = parseTrigger(trigger);
           facts.triggers.put(name, body);

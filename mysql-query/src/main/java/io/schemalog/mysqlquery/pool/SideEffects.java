@@ -7,14 +7,19 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the proof that a table's triggers and cascades keep to the placement depends on.
+ * Whether a table's triggers and cascades keep to the placement, and what that depends on.
  *
  * @param reachedTables the other tables that they use, at any depth
  * @param savedDefinitions the history's definitions that have identified sharding columns
+ * @param escape null if the proof holds, and otherwise the message of error 1235
  */
 public record SideEffects(
-    List<String> reachedTables, Map<String, TableDefinition> savedDefinitions) {
-  static final SideEffects NONE = new SideEffects(List.of(), Map.of());
+    List<String> reachedTables,
+    Map<String, TableDefinition> savedDefinitions,
+    @Nullable String escape,
+    boolean hasTriggers,
+    boolean isReferenceTable) {
+  static final SideEffects NONE = new SideEffects(List.of(), Map.of(), null, false, false);
 
   /** A change that leaves MySQL's definition equal can still give a name to another column. */
   boolean isCurrent(Function<String, @Nullable TableDefinition> history) {

@@ -25,11 +25,13 @@ public record StatementPayload(Kind kind, byte[] sql, byte @Nullable [] argument
     WRITE,
     /** A write whose shard the placement has chosen among several, which triggers must keep to. */
     PLACED_WRITE,
+    /** A placed write that only adds rows, to its first table, and so causes no cascade. */
+    PLACED_INSERT,
     /** Returns the reply to {@code COM_STMT_PREPARE}, whose statement id has no meaning. */
     DESCRIBE;
 
     public boolean isWrite() {
-      return this == WRITE || this == PLACED_WRITE;
+      return this == WRITE || this == PLACED_WRITE || this == PLACED_INSERT;
     }
   }
 

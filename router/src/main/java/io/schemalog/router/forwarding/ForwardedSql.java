@@ -114,6 +114,14 @@ public final class ForwardedSql implements ClientStatement {
     return parameterCount;
   }
 
+  /** Returns whether the statement itself neither changes nor deletes an existing row. */
+  public boolean onlyAddsRows() {
+    Statement.Insert insert = findInsert();
+    return insert != null
+        && insert.updates().isEmpty()
+        && !getStatement().hasFeature(DmlStatement.Feature.REPLACE);
+  }
+
   /** Returns the syntax if the statement inserts rows. */
   public Statement.@Nullable Insert findInsert() {
     return kind == PlanKind.INSERT ? (Statement.Insert) getStatement().syntax() : null;

@@ -37,6 +37,16 @@ public record TableDdl(String sql) implements ClientStatement {
     return new TableDdl(statements.getFirst().sql());
   }
 
+  /** Returns whether it is the DISABLE KEYS or ENABLE KEYS of a dump, which InnoDB ignores. */
+  public boolean togglesKeys() {
+    TokenCursor cursor = new TokenCursor(sql);
+    if (!cursor.accept("ALTER", "TABLE")) {
+      return false;
+    }
+    var _ = cursor.readTableName();
+    return cursor.acceptAny("DISABLE", "ENABLE") && cursor.accept("KEYS") && cursor.isAtEnd();
+  }
+
   private static List<String> listSyntaxModes(SqlDialect dialect) {
     List<String> modes = new ArrayList<>();
     modes.addAll(dialect.ansiQuotes() ? List.of("ANSI_QUOTES") : List.of());

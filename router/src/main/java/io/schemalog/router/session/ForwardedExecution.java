@@ -186,7 +186,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
             sql,
             arguments,
             settings.getEncoding(),
-            new StatementPayload(getPayloadKind(selected), text, encodedArguments));
+            new StatementPayload(getPayloadKind(sql, selected), text, encodedArguments));
     QueryOptions options =
         new QueryOptions(
             selected,
@@ -230,7 +230,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     }
   }
 
-  private StatementPayload.Kind getPayloadKind(Target selected) {
+  private StatementPayload.Kind getPayloadKind(ForwardedSql sql, Target selected) {
     if (isDescription) {
       return StatementPayload.Kind.DESCRIBE;
     }
@@ -239,9 +239,12 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
           ? StatementPayload.Kind.READ
           : StatementPayload.Kind.LOCKING_READ;
     }
-    return getRoutingSettings().shardCount() > 1 && !selected.isOneShard()
-        ? StatementPayload.Kind.PLACED_WRITE
-        : StatementPayload.Kind.WRITE;
+    if (getRoutingSettings().shardCount() == 1 || selected.isOneShard()) {
+      return StatementPayload.Kind.WRITE;
+    }
+    return sql.onlyAddsRows()
+        ? StatementPayload.Kind.PLACED_INSERT
+        : StatementPayload.Kind.PLACED_WRITE;
   }
 
   private RoutingSettings getRoutingSettings() {

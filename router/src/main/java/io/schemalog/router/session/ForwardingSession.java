@@ -354,6 +354,8 @@ final class ForwardingSession implements SessionHandler {
       case ForwardedSql forwarded -> forward(forwarded, sql, createExecution(selected, arguments));
       case StatefulSql stateful -> executeStateful(stateful, createExecution(selected, arguments));
       case ClientStatement.Savepoint savepoint -> executeSavepoint(savepoint);
+      case TableDdl ddl when state.reserved.getTableLockShard() >= 0 && ddl.togglesKeys() ->
+          connection.sendOk(0, 0);
       case TableDdl ddl -> {
         if (!rollbackGuard.tryCloseForLateWrite()) {
           rollbackGuard.checkQuery(/* isWrite= */ true);

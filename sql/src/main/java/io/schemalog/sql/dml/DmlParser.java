@@ -100,6 +100,9 @@ public final class DmlParser {
       }
       state.features.add(Feature.EXPLAIN);
     }
+    if (cursor.isAt("REPLACE")) {
+      state.features.add(Feature.REPLACE);
+    }
     Statement syntax =
         cursor.acceptAny("INSERT", "REPLACE")
             ? parseInsert()

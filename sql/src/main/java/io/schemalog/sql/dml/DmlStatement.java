@@ -31,6 +31,8 @@ public record DmlStatement(
     SYSTEM_VARIABLE,
     CALC_FOUND_ROWS,
     OUTER_JOIN,
+    /** The statement {@code REPLACE}, which may delete rows. */
+    REPLACE,
     ROLLUP
   }
 
