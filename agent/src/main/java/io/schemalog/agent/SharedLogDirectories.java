@@ -60,7 +60,7 @@ final class SharedLogDirectories {
                 ownDisk,
                 Math.min(serverCount * FILE_BYTES_PER_SERVER, MAX_FILE_BYTES),
                 createThread("wal-commit"),
-                createThread("wal-allocation"));
+                createThread("wal-background"));
   }
 
   /** Returns the logs of {@code server}. With a disk of its own, it keeps all its data there. */

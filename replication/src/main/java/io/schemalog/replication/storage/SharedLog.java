@@ -7,7 +7,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class SharedLog {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLog.class);
   private static final int ZERO_CHUNK_BYTES = 64 << 10;
+
+  /** A commit waits for the disk behind these; hundreds at once delay it by milliseconds. */
+  private static final int MAX_CONCURRENT_SEGMENT_SYNCS = 2;
 
   /** A segment whose unsynced bytes this log holds. */
   interface Source {
@@ -46,7 +50,7 @@ public final class SharedLog {
   private final Disk disk;
   private final int fileBytes;
   private final Executor commitExecutor;
-  private final Executor allocationExecutor;
+  private final Executor backgroundExecutor;
 
   // Guarded by this.
   private ByteWriter pendingBatch = new ByteWriter();
@@ -65,14 +69,14 @@ public final class SharedLog {
    * @param commitExecutor a single thread
    */
   public SharedLog(
-      long id, Disk disk, int fileBytes, Executor commitExecutor, Executor allocationExecutor) {
+      long id, Disk disk, int fileBytes, Executor commitExecutor, Executor backgroundExecutor) {
     this.id = id;
     this.disk = disk;
     this.fileBytes = fileBytes;
     this.commitExecutor = commitExecutor;
-    this.allocationExecutor = allocationExecutor;
+    this.backgroundExecutor = backgroundExecutor;
     SharedLogContent.startBatch(pendingBatch);
-    allocationExecutor.execute(this::allocateSpareFile);
+    backgroundExecutor.execute(this::allocateSpareFile);
   }
 
   public long getId() {
@@ -133,9 +137,9 @@ public final class SharedLog {
       spareFile = null;
     }
     if (previous == null) {
-      allocationExecutor.execute(this::allocateSpareFile);
+      backgroundExecutor.execute(this::allocateSpareFile);
     } else {
-      recycleFile(previous);
+      new Recycling(previous).start();
     }
     return activeFile;
   }
@@ -150,27 +154,6 @@ public final class SharedLog {
       fail(e);
       return false;
     }
-  }
-
-  /** A file with bytes of a segment whose sync has failed is kept for that member's next start. */
-  private void recycleFile(LogFile file) {
-    AtomicInteger remainingCount = new AtomicInteger(file.sources.size());
-    AtomicBoolean isNeeded = new AtomicBoolean();
-    Consumer<Boolean> listener =
-        isSynced -> {
-          if (!isSynced) {
-            isNeeded.set(true);
-          }
-          if (remainingCount.decrementAndGet() > 0) {
-            return;
-          } else if (isNeeded.get()) {
-            allocationExecutor.execute(file.handle::close);
-            allocationExecutor.execute(this::allocateSpareFile);
-          } else {
-            setSpareFile(file.handle);
-          }
-        };
-    file.sources.forEach(source -> source.requestSync(listener));
   }
 
   /** Fills a file with zeros, so that no commit changes the file system's metadata. */
@@ -202,6 +185,54 @@ public final class SharedLog {
     LOG.warn(
         "The write-ahead log has failed; each server syncs its own log until the process restarts",
         cause);
+  }
+
+  /**
+   * Syncs the segments with bytes in a full file, and then makes it the spare. If a sync fails, the
+   * file is kept for that member's next start.
+   */
+  private final class Recycling {
+    private final DiskFile handle;
+    private final Queue<Source> unsyncedSources;
+    private final AtomicInteger runningCount = new AtomicInteger(MAX_CONCURRENT_SEGMENT_SYNCS);
+    private volatile boolean isFileNeeded;
+
+    Recycling(LogFile file) {
+      handle = file.handle;
+      unsyncedSources = new ConcurrentLinkedQueue<>(file.sources);
+    }
+
+    void start() {
+      for (int count = 0; count < MAX_CONCURRENT_SEGMENT_SYNCS; count++) {
+        syncNextSource();
+      }
+    }
+
+    private void syncNextSource() {
+      Source source = unsyncedSources.poll();
+      if (source != null) {
+        source.requestSync(this::onSynced);
+      } else if (runningCount.decrementAndGet() == 0) {
+        finish();
+      }
+    }
+
+    private void onSynced(boolean succeeded) {
+      if (!succeeded) {
+        isFileNeeded = true;
+      }
+      // Closed sources answer at once, so a direct call could recurse without bound.
+      backgroundExecutor.execute(this::syncNextSource);
+    }
+
+    private void finish() {
+      if (isFileNeeded) {
+        backgroundExecutor.execute(handle::close);
+        backgroundExecutor.execute(SharedLog.this::allocateSpareFile);
+      } else {
+        setSpareFile(handle);
+      }
+    }
   }
 
   private static final class LogFile {

@@ -38,7 +38,7 @@ final class SharedLogTest {
           case 2 -> host.logDisk.failAfter(steps.nextInt(100));
           default -> {
             runOneTask(
-                List.of(host.commitTasks, host.allocationTasks, server.syncTasks)
+                List.of(host.commitTasks, host.backgroundTasks, server.syncTasks)
                     .get(steps.nextInt(3)));
             server.appendEntries(steps.nextInt(2));
           }
@@ -146,15 +146,15 @@ final class SharedLogTest {
   /** A process whose threads are queues, which the test runs. */
   private final class Host implements SharedLogs {
     final ArrayDeque<Runnable> commitTasks = new ArrayDeque<>();
-    final ArrayDeque<Runnable> allocationTasks = new ArrayDeque<>();
+    final ArrayDeque<Runnable> backgroundTasks = new ArrayDeque<>();
     final SimulatedSharedLogs logs = new SimulatedSharedLogs();
     final SimulatedDisk logDisk = logs.createDisk(LOG_ID);
     final SharedLog sharedLog;
     final List<Server> servers = new ArrayList<>();
 
     Host(int serverCount, int fileBytes) {
-      sharedLog = new SharedLog(LOG_ID, logDisk, fileBytes, commitTasks::add, allocationTasks::add);
-      runAllTasks(allocationTasks);
+      sharedLog = new SharedLog(LOG_ID, logDisk, fileBytes, commitTasks::add, backgroundTasks::add);
+      runAllTasks(backgroundTasks);
       IntStream.range(0, serverCount).forEach(number -> servers.add(new Server(this, number)));
     }
 
@@ -211,7 +211,7 @@ final class SharedLogTest {
 
     void commitEntries(int count) {
       appendEntries(count);
-      List.of(host.commitTasks, syncTasks, host.allocationTasks)
+      List.of(host.commitTasks, syncTasks, host.backgroundTasks)
           .forEach(SharedLogTest::runAllTasks);
       log.collectSync();
     }
