@@ -5,10 +5,10 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.concurrent.Executor;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -160,15 +160,25 @@ public final class SharedLog {
   private void allocateSpareFile() {
     try {
       DiskFile handle = disk.openForWriting(createNextFileName());
-      byte[] zeros = new byte[Math.min(fileBytes, ZERO_CHUNK_BYTES)];
-      for (int position = 0; position < fileBytes; position += zeros.length) {
-        handle.write(position, zeros, 0, zeros.length);
-      }
+      fillWithZeros(handle);
       handle.sync();
       disk.syncDirectory();
       setSpareFile(handle);
     } catch (UncheckedIOException e) {
       fail(e);
+    }
+  }
+
+  private void fillWithZeros(DiskFile handle) {
+    byte[] zeros = new byte[Math.min(fileBytes, ZERO_CHUNK_BYTES)];
+    try {
+      for (int position = 0; position < fileBytes; position += zeros.length) {
+        handle.write(position, zeros, 0, zeros.length);
+      }
+    } catch (UncheckedIOException e) {
+      // The members need the last free space of a nearly full disk.
+      handle.truncate(0);
+      throw e;
     }
   }
 
