@@ -130,6 +130,26 @@ final class RoutedFailoverTest {
   }
 
   @Test
+  void sessionWhoseServerBecameReadOnlyGetsOneErrorAndThenTheSuccessor() throws Exception {
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "BEGIN");
+      queryRows(connection, "SELECT id FROM entry WHERE seller_id = 4");
+      shard.getPrimary().execute("SET GLOBAL super_read_only = ON");
+      try {
+        assertThatThrownBy(() -> execute(connection, "INSERT INTO entry VALUES (4, 1)"))
+            .extracting("errorCode")
+            .isEqualTo(9002);
+      } finally {
+        shard.switchOver();
+      }
+      execute(connection, "ROLLBACK");
+      execute(connection, "INSERT INTO entry VALUES (4, 2)");
+    }
+    assertThat(fleet.queryDirectly(0, "SELECT id FROM entry WHERE seller_id = 4"))
+        .containsExactly("2");
+  }
+
+  @Test
   void killedServerFailsNoRead() throws Exception {
     try (Load load = new Load()) {
       load.waitForProgress();
