@@ -1,5 +1,8 @@
 package io.schemalog.mysqlquery;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
@@ -24,6 +27,7 @@ public final class MysqlExecutor implements StatementExecutor {
   private static final Duration REFRESH_INTERVAL = Duration.ofMillis(100);
   private static final Duration LARGE_RESULT_MEMORY = Duration.ofMinutes(1);
   private static final Duration MISMATCH_MEMORY = Duration.ofMillis(500);
+  private static final int MAX_SETTINGS_COUNT = 256;
 
   private record Mismatch(String serverUuid, List<PlannedTable> tables) {}
 
@@ -39,6 +43,7 @@ public final class MysqlExecutor implements StatementExecutor {
   /** What replicas have recently refused, which would cost each further read a new pin. */
   private final Set<Mismatch> mismatches = new HashSet<>();
 
+  private final Map<String, ConnectionSettings> settingsByEncoding = new HashMap<>();
   private boolean isStarted;
   private boolean isClosed;
 
@@ -85,6 +90,15 @@ public final class MysqlExecutor implements StatementExecutor {
     return primary == null
         ? Integer.MAX_VALUE
         : servers.getPool(primary.address()).getMaxConnectionCount() / 2;
+  }
+
+  /** Equal settings mostly get one object, which compares at once with that of a connection. */
+  ConnectionSettings decodeSettings(byte[] encoding) {
+    if (settingsByEncoding.size() > MAX_SETTINGS_COUNT) {
+      settingsByEncoding.clear();
+    }
+    return settingsByEncoding.computeIfAbsent(
+        new String(encoding, ISO_8859_1), _ -> ConnectionSettings.decode(encoding));
   }
 
   void startIfNeeded() {

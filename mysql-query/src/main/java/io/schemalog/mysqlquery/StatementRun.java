@@ -86,7 +86,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     this.router = router;
     this.request = request;
     this.hasCommitLease = hasCommitLease;
-    this.settings = ConnectionSettings.decode(request.plan());
+    this.settings = executor.decodeSettings(request.plan());
     this.statement = StatementPayload.decode(request.parameters());
     this.tableNames = request.tables().stream().map(PlannedTable::name).toList();
     this.onFinished = onFinished;

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,8 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.catalog.placement.ShardFunction;
+import io.schemalog.mysql.server.CharacterSet;
+import io.schemalog.router.forwarding.StatementShape;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
@@ -136,6 +139,8 @@ final class RoutingDifferentialTest {
             .toList()) {
       assertThat(compareIfConfined(sql)).as(sql).isTrue();
     }
+    assertThat(findShapeShard("UPDATE a SET v = 7 WHERE k = '4' LIMIT 1"))
+        .isEqualTo(new Destination.OneShard(1));
   }
 
   @Test
@@ -196,6 +201,20 @@ final class RoutingDifferentialTest {
   }
 
   /** Returns whether {@code sql} was valid and confined, and so was compared. */
+  /** Returns the one shard that a router's cache of shapes would choose, if there is one. */
+  private static Destination findShapeShard(String sql) {
+    StatementShape shape = StatementShape.extract(sql.getBytes(UTF_8), CharacterSet.UTF8MB4);
+    try {
+      return shape != null
+              && RoutingPlan.create(parse(shape.text()), "orders", PLACEMENT, RoutingDifferentialTest::findTable)
+                  .findDestination(shape.arguments()) instanceof Destination.OneShard shard
+          ? shard
+          : null;
+    } catch (SqlException _) {
+      return null;
+    }
+  }
+
   private static boolean compareIfConfined(String sql) throws SQLException {
     DmlStatement statement;
     try {
@@ -212,8 +231,10 @@ final class RoutingDifferentialTest {
               .findDestination(new Object[0]);
     } catch (SqlException refusal) {
       assertThat(statement.isWrite()).as("%s: %s", sql, refusal).isTrue();
+      assertThat(findShapeShard(sql)).as(sql).isNull();
       return false;
     }
+    assertThat(findShapeShard(sql)).as(sql).isIn(null, destination);
     if (destination instanceof Destination.ManyShards) {
       return false;
     }

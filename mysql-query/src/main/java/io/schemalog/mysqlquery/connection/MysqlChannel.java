@@ -118,7 +118,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
       writer.clear();
     } else if (writer.size() > 0) {
       // A failed write closes the channel, which fails the replies in a later task.
-      target.writeAndFlush(writer.drain(target.alloc()));
+      target.writeAndFlush(writer.drain(target.alloc()), target.voidPromise());
     }
   }
 
@@ -207,6 +207,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
                 input.getUnsignedByte(input.readerIndex() + HEADER_LENGTH), length))) {
       unreadFrameLength = HEADER_LENGTH + length;
       continuesPacket = length == MAX_FRAME_PAYLOAD;
+      addFollowingRows(input, requireNonNull(reply));
       return true;
     }
     if (input.readableBytes() < HEADER_LENGTH + length) {
@@ -223,6 +224,19 @@ public final class MysqlChannel extends ByteToMessageDecoder {
       }
     }
     return true;
+  }
+
+  /** Extends the frame by the rows whose headers have arrived, so that all are copied at once. */
+  private void addFollowingRows(ByteBuf input, Reply reply) {
+    while (!continuesPacket && input.readableBytes() > unreadFrameLength + HEADER_LENGTH) {
+      int offset = input.readerIndex() + unreadFrameLength;
+      int length = input.getUnsignedMediumLE(offset);
+      if (reply.isControlPacket(input.getUnsignedByte(offset + HEADER_LENGTH), length)) {
+        return;
+      }
+      unreadFrameLength += HEADER_LENGTH + length;
+      continuesPacket = length == MAX_FRAME_PAYLOAD;
+    }
   }
 
   private void readLoginPacket(ByteBuf input, int length) throws IOException {

@@ -24,7 +24,7 @@ public final class Reply {
   private final boolean isForPrepare;
   private final Consumer<Reply> onComplete;
   private Runnable onProgress = () -> {};
-  private byte[] content = new byte[128];
+  private byte[] content = ResultPackets.NO_BYTES;
   private int size;
   private int packetCount;
 
@@ -97,6 +97,12 @@ public final class Reply {
     byte[] taken = Arrays.copyOf(content, size);
     size = 0;
     return taken;
+  }
+
+  /** Returns whether a result of one column, in either protocol, has a row. */
+  public boolean hasRows() {
+    int rowOffset = ResultPackets.skipPacket(content, ResultPackets.skipPacket(content, 0));
+    return ResultPackets.skipPacket(content, rowOffset) < size;
   }
 
   /** Returns the rows of a small text result by column name. A NULL has no entry. */
@@ -173,7 +179,8 @@ public final class Reply {
 
   void appendBytes(ByteBuf input, int length) {
     if (length > content.length - size) {
-      content = Arrays.copyOf(content, Math.max(size + length, content.length * 2));
+      // What has arrived is mostly this reply's, so a small one is never copied again.
+      content = Arrays.copyOf(content, Math.max(size + input.readableBytes(), content.length * 2));
     }
     input.readBytes(content, size, length);
     size += length;

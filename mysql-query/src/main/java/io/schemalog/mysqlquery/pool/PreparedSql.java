@@ -47,7 +47,19 @@ public final class PreparedSql {
 
   /** Returns whether an execution gets error 1064 unless MySQL has {@code tables}. */
   public boolean guards(List<PlannedTable> tables) {
-    return tables.equals(guardedTables);
+    if (guardedTables == null || guardedTables.size() != tables.size()) {
+      return false;
+    }
+    for (int index = 0; index < tables.size(); index++) {
+      PlannedTable planned = tables.get(index);
+      PlannedTable guarded = guardedTables.get(index);
+      if (!planned.name().equals(guarded.name())
+          || !planned.fingerprint().equals(guarded.fingerprint())
+          || (planned.version() != null && !planned.version().equals(guarded.version()))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Records a success, which the sentinels of {@code tables} have followed. */

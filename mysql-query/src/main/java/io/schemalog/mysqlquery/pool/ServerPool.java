@@ -410,9 +410,11 @@ public final class ServerPool {
     int bestIndex = -1;
     for (int index = idleConnections.size() - 1; index >= 0; index--) {
       PooledConnection connection = idleConnections.get(index);
-      if (connection.isReusable() && connection.getSettings().equals(queue.key.settings())) {
-        boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.pinKey);
-        bestIndex = isPinned || bestIndex < 0 ? index : bestIndex;
+      boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.pinKey);
+      if ((isPinned || bestIndex < 0)
+          && connection.isReusable()
+          && connection.getSettings().equals(queue.key.settings())) {
+        bestIndex = index;
         if (isPinned) {
           break;
         }

@@ -1,5 +1,9 @@
 package io.schemalog.mysqlquery.pool;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -29,6 +33,15 @@ final class SideEffectInspector {
       Pattern.compile("GRANT .*\\b(TRIGGER|ALL PRIVILEGES)\\b.* ON \\*\\.\\* TO .*");
   private static final Pattern REVOKE = Pattern.compile("REVOKE .*\\bTRIGGER\\b.* ON .*");
 
+  /** Most tables have neither, and a walk would take MySQL over a millisecond to find that out. */
+  private static final String PRESENCE_QUERY =
+      """
+      SELECT 1 FROM information_schema.triggers
+      WHERE event_object_schema = ? AND event_object_table = ?
+      UNION ALL SELECT 1 FROM information_schema.referential_constraints
+      WHERE unique_constraint_schema = ? AND referenced_table_name = ? LIMIT 1\
+      """;
+
   /** A follower's history can trail the view with which the statement was routed. */
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(2);
 
@@ -47,6 +60,7 @@ final class SideEffectInspector {
   private final Function<String, @Nullable TableDefinition> history;
   private final List<Check> waitingChecks = new ArrayList<>();
   private @Nullable MysqlChannel channel;
+  private @Nullable Integer presenceStatementId;
 
   SideEffectInspector(
       Address address,
@@ -103,9 +117,15 @@ final class SideEffectInspector {
           null,
           access -> new ClientLogin.Options(access.user(), access.password(), "", 0, Map.of()),
           open -> {
-            channel = open;
             open.sendRequiredQuery("SET NAMES utf8mb4, autocommit = 1");
-            takeWaitingChecks().forEach(waiting -> send(open, waiting));
+            open.sendPrepare(
+                PRESENCE_QUERY.getBytes(UTF_8),
+                reply -> {
+                  channel = open;
+                  presenceStatementId = reply.findFailure() == null ? reply.getStatementId() : null;
+                  takeWaitingChecks().forEach(waiting -> send(open, waiting));
+                });
+            open.flush();
           },
           failure -> takeWaitingChecks().forEach(waiting -> waiting.onFailure.accept(failure)));
     }
@@ -119,6 +139,32 @@ final class SideEffectInspector {
 
   private void send(MysqlChannel open, Check check) {
     Reply grants = open.sendQuery("SHOW GRANTS", _ -> {});
+    if (presenceStatementId == null) {
+      startWalk(open, check, grants);
+      return;
+    }
+    List<String> names = List.of(sources.database(), check.table, sources.database(), check.table);
+    // No argument is NULL, and their types follow.
+    PacketWriter arguments = new PacketWriter().writeInt1(0).writeInt1(1);
+    names.forEach(_ -> arguments.writeInt2(FieldType.VAR_STRING));
+    names.forEach(name -> arguments.writeLengthEncodedBytes(name.getBytes(UTF_8)));
+    open.sendExecute(
+        presenceStatementId,
+        arguments.toByteArray(),
+        presence -> {
+          if (presence.findFailure() == null
+              && !presence.hasRows()
+              && grants.findFailure() == null
+              && hasTriggerGrant(grants)) {
+            check.onProven.accept(SideEffects.NONE);
+          } else {
+            startWalk(open, check, grants);
+          }
+        });
+    open.flush();
+  }
+
+  private void startWalk(MysqlChannel open, Check check, Reply grants) {
     new SideEffectWalk(open, sources, history)
         .start(
             check.table,

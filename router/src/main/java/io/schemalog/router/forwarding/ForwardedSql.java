@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement that one MySQL server executes. Owned by one event loop after it is parsed. */
 public final class ForwardedSql implements ClientStatement {
-  private final @Nullable DmlStatement statement;
+  /** A text that is {@code template} with {@code arguments}. It is parsed only when needed. */
+  record Instance(ForwardedSql template, Object[] arguments, ForwardingParser parser, byte[] text) {}
+
+  final @Nullable Instance instance;
+  private @Nullable DmlStatement statement;
   private final List<String> tables;
   private final boolean readsMetadata;
   private final @Nullable String describedTable;
@@ -36,6 +40,7 @@ public final class ForwardedSql implements ClientStatement {
       int parameterCount,
       PlanKind kind,
       Map<String, TemporaryTable> temporaryTables) {
+    this.instance = null;
     this.statement = statement;
     this.tables =
         statement == null || readsMetadata
@@ -50,6 +55,16 @@ public final class ForwardedSql implements ClientStatement {
     this.parameterCount = parameterCount;
     this.kind = kind;
     this.temporaryTables = temporaryTables;
+  }
+
+  ForwardedSql(Instance instance) {
+    this.instance = instance;
+    this.tables = instance.template.tables;
+    this.readsMetadata = false;
+    this.describedTable = null;
+    this.parameterCount = 0;
+    this.kind = instance.template.kind;
+    this.temporaryTables = Map.of();
   }
 
   static ForwardedSql ofStatement(DmlStatement statement, boolean readsMetadata) {
@@ -76,11 +91,11 @@ public final class ForwardedSql implements ClientStatement {
   /** {@code effect} is what a routine or CREATE makes of the statement, and is not INSERT. */
   public ForwardedSql withKind(PlanKind effect) {
     return new ForwardedSql(
-        statement, readsMetadata, describedTable, parameterCount, effect, temporaryTables);
+        findStatement(), readsMetadata, describedTable, parameterCount, effect, temporaryTables);
   }
 
   public ForwardedSql withTemporaryTables(Map<String, TemporaryTable> hiding) {
-    return new ForwardedSql(statement, readsMetadata, describedTable, parameterCount, kind, hiding);
+    return new ForwardedSql(findStatement(), readsMetadata, describedTable, parameterCount, kind, hiding);
   }
 
   private static PlanKind getKind(DmlStatement statement) {
@@ -106,7 +121,7 @@ public final class ForwardedSql implements ClientStatement {
   }
 
   public boolean isExplanation() {
-    return statement != null && statement.hasFeature(DmlStatement.Feature.EXPLAIN);
+    return instance != null ? instance.template.isExplanation() : statement != null && statement.hasFeature(DmlStatement.Feature.EXPLAIN);
   }
 
   @Override
@@ -128,7 +143,14 @@ public final class ForwardedSql implements ClientStatement {
   }
 
   DmlStatement getStatement() {
-    return requireNonNull(statement);
+    return requireNonNull(findStatement());
+  }
+
+  private @Nullable DmlStatement findStatement() {
+    if (statement == null && instance != null) {
+      statement = instance.parser.analyze(instance.text).statement;
+    }
+    return statement;
   }
 
   public boolean readsMetadata() {

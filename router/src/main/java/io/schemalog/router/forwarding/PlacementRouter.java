@@ -66,6 +66,17 @@ public final class PlacementRouter {
       @Nullable Object[] arguments,
       List<List<TableDefinition>> definitions,
       ShardLookup lookup) {
+    if (sql.instance != null && lookups.isEmpty()) {
+      try {
+        Route route =
+            findRoute(sql.instance.template(), sql.instance.arguments(), definitions, lookup);
+        if (route.destination() instanceof Destination.OneShard) {
+          return route;
+        }
+      } catch (SqlException _) {
+        // The statement's own text decides.
+      }
+    }
     Plans cached = getPlans(sql, definitions);
     if (cached.plans().size() == 1) {
       return new Route(

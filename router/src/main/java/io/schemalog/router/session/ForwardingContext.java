@@ -11,6 +11,7 @@ import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.ServerDefaults;
+import io.schemalog.router.forwarding.ShapeCache;
 import io.schemalog.router.routing.ForwardedQuery;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
@@ -31,6 +32,7 @@ final class ForwardingContext {
 
   private final QueryRouter router;
   private final SessionRegistry sessions;
+  final ShapeCache shapes = new ShapeCache();
   private final SchemaChangeService schemaChanges;
   private final PlacementRouter placement;
   private @Nullable ServerDefaults defaults;

@@ -312,7 +312,7 @@ final class ForwardingSession implements SessionHandler {
       connection.reserveCommandMemory(Prepared.estimateTreeBytes(sql));
     }
     if (sql.length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
-      continuation.accept(parser.parseStatement(sql));
+      continuation.accept(context.shapes.parseStatement(parser, sql));
     } else {
       backgroundParser.parseText(_ -> parser.parseStatement(sql), continuation);
     }
