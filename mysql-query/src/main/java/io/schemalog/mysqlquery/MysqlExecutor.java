@@ -2,11 +2,11 @@ package io.schemalog.mysqlquery;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.transport.EventLoop;

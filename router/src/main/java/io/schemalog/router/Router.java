@@ -231,7 +231,12 @@ final class Router {
     int coreCount = Runtime.getRuntime().availableProcessors();
     return settings
         .get(Settings.ROUTER_THREADS)
-        .orElse(config.shardCount() >= 32 && coreCount > 1 ? 2 : 1);
+        .orElse(
+            Math.max(
+                config.shardCount() >= 32 && coreCount > 1 ? 2 : 1,
+                config.findMysql() == null
+                    ? 1
+                    : LocalExecutors.chooseLoopCount(config.routers().size(), coreCount)));
   }
 
   /** Skips the shutdown hook, which would go on answering from the lost history. */

@@ -200,14 +200,18 @@ final class RoutingDifferentialTest {
         .containsExactly("ORDERS.ABS", "TOTAL", "`COUNT`");
   }
 
-  /** Returns whether {@code sql} was valid and confined, and so was compared. */
   /** Returns the one shard that a router's cache of shapes would choose, if there is one. */
   private static Destination findShapeShard(String sql) {
     StatementShape shape = StatementShape.extract(sql.getBytes(UTF_8), CharacterSet.UTF8MB4);
     try {
       return shape != null
-              && RoutingPlan.create(parse(shape.text()), "orders", PLACEMENT, RoutingDifferentialTest::findTable)
-                  .findDestination(shape.arguments()) instanceof Destination.OneShard shard
+              && RoutingPlan.create(
+                          parse(shape.text()),
+                          "orders",
+                          PLACEMENT,
+                          RoutingDifferentialTest::findTable)
+                      .findDestination(shape.arguments())
+                  instanceof Destination.OneShard shard
           ? shard
           : null;
     } catch (SqlException _) {
@@ -215,6 +219,7 @@ final class RoutingDifferentialTest {
     }
   }
 
+  /** Returns whether {@code sql} was valid and confined, and so was compared. */
   private static boolean compareIfConfined(String sql) throws SQLException {
     DmlStatement statement;
     try {
@@ -234,7 +239,9 @@ final class RoutingDifferentialTest {
       assertThat(findShapeShard(sql)).as(sql).isNull();
       return false;
     }
-    assertThat(findShapeShard(sql)).as(sql).isIn(null, destination);
+    if (!(destination instanceof Destination.AnyShard)) {
+      assertThat(findShapeShard(sql)).as(sql).isIn(null, destination);
+    }
     if (destination instanceof Destination.ManyShards) {
       return false;
     }

@@ -117,7 +117,7 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "router_threads",
-              "Query threads of each router; auto is 2 from 32 shards and 2 cores, and otherwise 1."));
+              "Query threads of each router; auto is 2 from 32 shards and 2 cores, and otherwise 1. On MySQL it is up to 4 over all routers, with 4 cores for each."));
   public static final Setting<QueryExecutors> QUERY_EXECUTORS =
       declare(
           Setting.ofChoice(

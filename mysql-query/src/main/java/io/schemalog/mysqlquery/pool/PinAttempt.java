@@ -33,8 +33,9 @@ record PinAttempt(
           if (restored.findFailure() != null) {
             channel.close(restored.findFailure());
             listener.onFailure(new IOException(restored.findFailure().getMessage()));
-          } else if (connection.tryMakeRoomAfter(preparation, keptPinCount)) {
-            sendPin(reachedTables, locksForWrite);
+          } else if (connection.tryMakeRoomAfter(
+              preparation, keptPinCount, () -> sendPin(reachedTables, locksForWrite))) {
+            return;
           } else if (locksForWrite && isDenied) {
             // The account can at most read or insert into this table.
             sendPin(reachedTables, false);

@@ -189,8 +189,8 @@ public final class PooledConnection {
     channel.sendPrepare(
         sql,
         reply -> {
-          if (tryMakeRoomAfter(reply, keptPinCount)) {
-            prepareStatement(sql, keptPinCount, onReply);
+          if (tryMakeRoomAfter(
+              reply, keptPinCount, () -> prepareStatement(sql, keptPinCount, onReply))) {
             return;
           }
           if (reply.findFailure() == null && findStatement(sql) == null) {
@@ -241,12 +241,10 @@ public final class PooledConnection {
     return facts;
   }
 
-  /**
-   * Returns whether other clients have taken MySQL's prepared statements, and some are free now.
-   */
-  boolean tryMakeRoomAfter(Reply preparation, int keptPinCount) {
+  /** Returns whether MySQL had no prepared statement left, and {@code retry} will be called. */
+  boolean tryMakeRoomAfter(Reply preparation, int keptPinCount, Runnable retry) {
     return preparation.hasError(MysqlException.TOO_MANY_PREPARED_STATEMENTS)
-        && pool.statements.tryShrink(statements, keptPinCount);
+        && pool.statements.tryShrink(statements, keptPinCount, retry);
   }
 
   private static String getName(String assignment) {

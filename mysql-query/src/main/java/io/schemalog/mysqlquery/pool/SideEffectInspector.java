@@ -2,12 +2,13 @@ package io.schemalog.mysqlquery.pool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.mysql.wire.FieldType;
-import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.mysql.wire.ClientLogin;
+import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysql.wire.PacketWriter;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.Reply;
@@ -139,7 +140,8 @@ final class SideEffectInspector {
 
   private void send(MysqlChannel open, Check check) {
     Reply grants = open.sendQuery("SHOW GRANTS", _ -> {});
-    if (presenceStatementId == null) {
+    if (presenceStatementId == null
+        || sources.placement().findRule(check.table) instanceof PlacementRule.Reference) {
       startWalk(open, check, grants);
       return;
     }
@@ -156,7 +158,7 @@ final class SideEffectInspector {
               && !presence.hasRows()
               && grants.findFailure() == null
               && hasTriggerGrant(grants)) {
-            check.onProven.accept(SideEffects.NONE);
+            check.onChecked.accept(SideEffects.NONE);
           } else {
             startWalk(open, check, grants);
           }

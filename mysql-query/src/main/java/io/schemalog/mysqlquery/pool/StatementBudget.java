@@ -1,6 +1,8 @@
 package io.schemalog.mysqlquery.pool;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
@@ -54,11 +56,22 @@ final class StatementBudget {
     idle.forEach(StatementCache::flush);
   }
 
-  /** Lowers the limit until the next login, and returns whether that has closed a statement. */
-  boolean tryShrink(StatementCache own, int keptCount) {
+  /**
+   * Lowers the limit until the next login. If that closes a statement, it returns true, and calls
+   * {@code onClosed} once MySQL has done so.
+   */
+  boolean tryShrink(StatementCache own, int keptCount, Runnable onClosed) {
     int formerCount = count;
     limit = count / 4 * 3;
     makeRoom(own, keptCount);
-    return count < formerCount;
+    if (count == formerCount) {
+      return false;
+    }
+    List<StatementCache> caches = new ArrayList<>(idleCaches.get());
+    caches.add(own);
+    CompletableFuture<?>[] roundTrips =
+        caches.stream().map(StatementCache::sendRoundTrip).toArray(CompletableFuture<?>[]::new);
+    var _ = CompletableFuture.allOf(roundTrips).thenRun(onClosed);
+    return true;
   }
 }

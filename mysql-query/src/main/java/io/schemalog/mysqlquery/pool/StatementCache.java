@@ -3,9 +3,11 @@ package io.schemalog.mysqlquery.pool;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.mysqlquery.connection.MysqlChannel;
+import io.schemalog.mysqlquery.connection.Reply;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The pins and clients' statements that one connection has prepared. Owned by the event loop. */
@@ -92,6 +94,14 @@ final class StatementCache {
 
   void flush() {
     channel.flush();
+  }
+
+  /** Completes on the loop, once MySQL has run all earlier commands or the connection has ended. */
+  CompletableFuture<Reply> sendRoundTrip() {
+    CompletableFuture<Reply> reply = new CompletableFuture<>();
+    channel.sendQuery("DO 0", reply::complete);
+    channel.flush();
+    return reply;
   }
 
   /** Closes the statements that exceed the heap's bound, which a long one does by itself. */

@@ -36,6 +36,11 @@ public final class LocalExecutors {
     this.queue = new LoopbackQueue(host.loop());
   }
 
+  /** Returns the query loops for each of {@code routerCount} routers that host their executors. */
+  public static int chooseLoopCount(int routerCount, int coreCount) {
+    return Math.max(1, Math.min(MAX_AUTOMATIC_LOOP_COUNT / routerCount, coreCount / 4));
+  }
+
   /** Returns null if the shards' servers are to execute the statements of this router. */
   public static @Nullable LocalExecutors createIfEnabled(NettyEventLoop loop, int loopsPerRouter) {
     ClusterDirectory directory = loop.getDirectory();

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /** A statement that one MySQL server executes. Owned by one event loop after it is parsed. */
 public final class ForwardedSql implements ClientStatement {
   /** A text that is {@code template} with {@code arguments}. It is parsed only when needed. */
-  record Instance(ForwardedSql template, Object[] arguments, ForwardingParser parser, byte[] text) {}
+  record Instance(
+      ForwardedSql template, Object[] arguments, ForwardingParser parser, byte[] text) {}
 
   final @Nullable Instance instance;
   private @Nullable DmlStatement statement;
@@ -95,7 +96,8 @@ public final class ForwardedSql implements ClientStatement {
   }
 
   public ForwardedSql withTemporaryTables(Map<String, TemporaryTable> hiding) {
-    return new ForwardedSql(findStatement(), readsMetadata, describedTable, parameterCount, kind, hiding);
+    return new ForwardedSql(
+        findStatement(), readsMetadata, describedTable, parameterCount, kind, hiding);
   }
 
   private static PlanKind getKind(DmlStatement statement) {
@@ -121,7 +123,9 @@ public final class ForwardedSql implements ClientStatement {
   }
 
   public boolean isExplanation() {
-    return instance != null ? instance.template.isExplanation() : statement != null && statement.hasFeature(DmlStatement.Feature.EXPLAIN);
+    return instance != null
+        ? instance.template.isExplanation()
+        : statement != null && statement.hasFeature(DmlStatement.Feature.EXPLAIN);
   }
 
   @Override

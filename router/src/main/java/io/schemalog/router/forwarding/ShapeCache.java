@@ -31,7 +31,9 @@ public final class ShapeCache {
   /** Returns what {@link ForwardingParser#parseStatement} would. */
   public ClientStatement parseStatement(ForwardingParser parser, byte[] sql) {
     StatementShape shape =
-        sql.length > MAX_STATEMENT_LENGTH ? null : StatementShape.extract(sql, parser.characterSet());
+        sql.length > MAX_STATEMENT_LENGTH
+            ? null
+            : StatementShape.extract(sql, parser.characterSet());
     if (shape == null) {
       return parser.parseStatement(sql);
     }
@@ -42,12 +44,15 @@ public final class ShapeCache {
     }
     return entry.template == null
         ? parser.parseStatement(sql)
-        : new ForwardedSql(new ForwardedSql.Instance(entry.template, shape.arguments(), parser, sql));
+        : new ForwardedSql(
+            new ForwardedSql.Instance(entry.template, shape.arguments(), parser, sql));
   }
 
-  private static @Nullable ForwardedSql parseTemplate(ForwardingParser parser, StatementShape shape) {
+  private static @Nullable ForwardedSql parseTemplate(
+      ForwardingParser parser, StatementShape shape) {
     try {
-      return parser.parseStatement(shape.text().getBytes(ISO_8859_1)) instanceof ForwardedSql template
+      return parser.parseStatement(shape.text().getBytes(ISO_8859_1))
+                  instanceof ForwardedSql template
               && !template.getTables().isEmpty()
               && template.getParameterCount() == shape.arguments().length
           ? template

@@ -79,7 +79,10 @@ public record StatementShape(String text, Object[] arguments) {
   }
 
   private static @Nullable Long readInteger(byte[] sql, int start, int end) {
-    boolean mayBeExponent = start > 1 && (sql[start - 2] | 0x20) == 'e' && (sql[start - 1] == '+' || sql[start - 1] == '-');
+    boolean mayBeExponent =
+        start > 1
+            && (sql[start - 2] | 0x20) == 'e'
+            && (sql[start - 1] == '+' || sql[start - 1] == '-');
     if (end - start > MAX_DIGIT_COUNT || mayBeExponent) {
       return null;
     }

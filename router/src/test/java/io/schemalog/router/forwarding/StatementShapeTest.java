@@ -25,7 +25,9 @@ final class StatementShapeTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"'a''b'", "'a\\'", "\"a\"", "'a", "`a``b`", "?", "@a", "1 # 2", "1 -- 2", "/*!1*/"})
+      strings = {
+        "'a''b'", "'a\\'", "\"a\"", "'a", "`a``b`", "?", "@a", "1 # 2", "1 -- 2", "/*!1*/"
+      })
   void hasNoShapeWhereTheLexerIsNeeded(String text) {
     assertThat(extract("k = " + text)).isNull();
   }
