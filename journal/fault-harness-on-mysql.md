@@ -31,4 +31,4 @@ Direct DDL waits for those, since its OK would then promise nothing.
 
 ## Findings
 
-- A lagging replica answered under the names from before a swap of equal definitions, after the router's view had the swap: 9 reads of 113,000 requests in the first run with that check.
+- A lagging replica answered under the names from before a swap of equal definitions, after the router's view had the swap: 9 reads of 113,000 requests in the first run with that check. A replica must now have executed the last saved change of the table.

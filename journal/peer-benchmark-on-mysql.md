@@ -14,5 +14,8 @@
 - **Tables are created once,** in the data directory that every server copies, instead of 5,000 times on each of 48 servers.
 - **The locked table has a generator of its own.** Its 9,000 waiting requests would otherwise take every connection of the client, and the other tables would stall there.
 
-**Wrong guesses.** ShardingSphere-Proxy 5.5.3 first seemed to answer wrongly in 6,385 cases. It lacks `CLIENT_DEPRECATE_EOF`, which our client assumed, and it labels a prepared result's `DATETIME` as `TIMESTAMP`.
+**Wrong guesses.** The fleet first had `sync_relay_log=1`, so that a replica could confirm a write before applying it. With 48 servers on one disk, even direct connections then fell
+seconds behind at 15,000 requests a second, and loading reached 40 commits a second for each shard. The default is now MySQL's.
+
+ShardingSphere-Proxy 5.5.3 first seemed to answer wrongly in 6,385 cases. It lacks `CLIENT_DEPRECATE_EOF`, which our client assumed, and it labels a prepared result's `DATETIME` as `TIMESTAMP`.
 The client now reads both.

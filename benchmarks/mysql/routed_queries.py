@@ -12,7 +12,7 @@ throughout, and the open-loop, checked load of `bench run`. Subjects alternate w
 HAProxy relays in two hops, as a router and a server do. ShardingSphere-Proxy gets no rollout, since it
 keeps one definition for all shards. MySQL comes from PATH or else from conda-forge through micromamba,
 HAProxy from Debian and ShardingSphere from Maven Central, into ~/.cache/schemalog-benchmarks.
-The exit status is 1 if a run of any subject had a violation.
+CPU figures are valid only for a run without failed requests. The exit status is 1 if a run of any subject had a violation.
 
   routed_queries.py --install
   routed_queries.py --shards 4 --tables 500 --rate 8000 --seconds 15 --repeats 1 --scenarios rollout cpu
@@ -254,7 +254,7 @@ def measure_rollout(stack, testbed, subject):
 def measure_cpu(stack, testbed, subject):
     for protocol, options in (("text", ["--no-prepare"]), ("prepared", [])):
         options += ["--workload=point_selects", "--no-audit", "--table-range", 0, 63]
-        yield protocol, Load(stack, testbed, subject, options).finish()
+        yield protocol, Load(stack, testbed, subject, options, testbed.arguments.point_select_rate).finish()
 
 
 def measure_lock(stack, testbed, subject):
@@ -321,11 +321,12 @@ def list_subjects(testbed, scenario):
 def warm_up_subjects(testbed):
     """Raises the rate in steps, so that a cold JVM builds no backlog."""
     arguments = testbed.arguments
+    rate = arguments.point_select_rate if arguments.scenarios == ["cpu"] else arguments.rate
     for subject in list_subjects(testbed, "cpu"):
         for share in (0.25, 1) if subject in ("schemalog", "shardingsphere") else ():
             with contextlib.ExitStack() as stack:
                 seconds = max(1, arguments.jit_seconds // 2)
-                Load(stack, testbed, subject, ["--no-audit"], arguments.rate * share, seconds).finish()
+                Load(stack, testbed, subject, ["--no-audit"], rate * share, seconds).finish()
 
 
 def run_scenarios(testbed):
@@ -352,6 +353,7 @@ def parse_arguments():
         ("tables", 5000, "on each shard"),
         ("rows", 20_000, "on each shard"),
         ("rate", 30_000, "requests a second"),
+        ("point-select-rate", 8000, "requests a second in the scenario cpu"),
         ("connections", 256, "to primaries, for each 10,000 requests a second"),
         ("routers", 2, "of the cluster"),
         ("consumers", 2, "of all shards, during a rollout"),

@@ -133,6 +133,8 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
    */
   public void restart(String... launcher) throws IOException, InterruptedException {
     kill();
+    // The file has the former process id, and mysqld does not start if anything has reused that.
+    Files.deleteIfExists(directory.resolve("data/mysqld.sock.lock"));
     process = startProcess(directory, options, launcher);
     waitUntilServing();
   }

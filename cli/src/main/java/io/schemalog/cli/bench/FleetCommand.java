@@ -59,7 +59,7 @@ final class FleetCommand implements Callable<Integer> {
   @Option(
       names = "--mysqld-option",
       paramLabel = "NAME=VALUE",
-      description = "A further option of every mysqld, such as sync-relay-log=10000.")
+      description = "A further option of every mysqld, such as sync-relay-log=1.")
   private List<String> serverOptions = List.of();
 
   private final Map<Integer, LocalMysql> killedServers = new HashMap<>();

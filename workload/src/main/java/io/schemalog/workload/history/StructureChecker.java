@@ -29,8 +29,7 @@ import java.util.stream.IntStream;
  * version that fits, which is the most lenient choice for later reads.
  *
  * <p>On MySQL, a primary has a change before it is saved, so only a router's view supersedes a
- * version for its replica reads. Those may also return the rows of any earlier table with the same
- * columns.
+ * version for its replica reads.
  */
 final class StructureChecker {
   private record Version(long index, long columnsHash, long revision) {}
@@ -104,7 +103,7 @@ final class StructureChecker {
             .tailMap(Objects.requireNonNullElse(versions.floorKey(floorIndex), 0L), true)
             .values()) {
       if ((!read.kind().selectsAllColumns() || version.columnsHash == read.columnsHash())
-          && (read.tableIndex() < writableTableCount || hasRows(version, versions, read))) {
+          && (read.tableIndex() < writableTableCount || version.revision == read.revision())) {
         if (history.showsCommittedState(read)) {
           savedFloor.addObservation(read.completedNanos(), version.index);
         }
@@ -117,15 +116,6 @@ final class StructureChecker {
     violations.add(
         ViolationKind.WRONG_STRUCTURE,
         "no version of " + table + " in effect at or after index " + floorIndex + " fits " + read);
-  }
-
-  private boolean hasRows(
-      Version version, NavigableMap<Long, Version> versions, CompletedOperation read) {
-    return (history.isMysql && read.onReplica())
-        ? versions.headMap(version.index, true).values().stream()
-            .anyMatch(other ->
-                other.columnsHash == version.columnsHash && other.revision == read.revision())
-        : version.revision == read.revision();
   }
 
   private IndexFloor getRouterFloor(int routerIndex, int shard) {

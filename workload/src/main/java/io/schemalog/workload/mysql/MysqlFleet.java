@@ -30,7 +30,7 @@ public final class MysqlFleet implements AutoCloseable {
   public static final String DATABASE = ClusterDirectory.DATABASE;
   public static final String ACCOUNT = "shop";
 
-  /** Sizes for 5,000 tables under load, with every commit and relay log event synced. */
+  /** Sizes for 5,000 tables under load, with every commit synced. */
   public static final List<String> BENCHMARK_OPTIONS =
       List.of(
           "--innodb-buffer-pool-size=512M",
@@ -39,9 +39,7 @@ public final class MysqlFleet implements AutoCloseable {
           "--max-connections=2000",
           "--max-prepared-stmt-count=200000",
           "--table-definition-cache=8000",
-          "--table-open-cache=32000",
-          "--sync-relay-log=1",
-          "--relay-log-recovery=OFF");
+          "--table-open-cache=32000");
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
