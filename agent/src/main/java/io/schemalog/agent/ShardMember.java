@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.monitoring.PollScheduler;
 import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
@@ -117,6 +118,9 @@ final class ShardMember {
 
   /** Begins to recover, listens for HTTP, and returns the services of the node protocol. */
   ServiceRegistry start() {
+    if (loop.getDirectory().config().settings().isPacked()) {
+      PollScheduler.addLoop(loop);
+    }
     loop.execute(() -> {
       replica.start(machine, datagrams);
       machine.getPublisher().start();

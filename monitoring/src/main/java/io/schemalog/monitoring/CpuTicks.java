@@ -1,5 +1,6 @@
 package io.schemalog.monitoring;
 
+import java.math.BigInteger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -31,6 +32,18 @@ public record CpuTicks(long total, long idle, long stolen) {
     }
     return new CpuTicks(
         Arrays.stream(sums).sum(), sums[IDLE_FIELD] + sums[IO_WAIT_FIELD], sums[STEAL_FIELD]);
+  }
+
+  /** Returns the cores on which this process may run. */
+  static IntPredicate readAllowedCores(Path procDirectory) {
+    String status;
+    try {
+      status = Files.readString(procDirectory.resolve("self/status"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    String mask = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
+    return new BigInteger(mask, 16)::testBit;
   }
 
   public CpuTicks minus(CpuTicks earlier) {

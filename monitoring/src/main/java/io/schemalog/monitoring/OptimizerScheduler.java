@@ -3,11 +3,8 @@ package io.schemalog.monitoring;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import com.sun.management.OperatingSystemMXBean;
 import io.schemalog.protocol.rpc.Futures;
-import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.math.BigInteger;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;
@@ -68,7 +65,7 @@ public final class OptimizerScheduler {
         || jvm.getVMOption("CompilationMode").getValue().startsWith("high-only")) {
       return;
     }
-    var _ = CpuTicks.read(procDirectory, readAllowedCores());
+    var _ = CpuTicks.read(procDirectory, CpuTicks.readAllowedCores(PROC_DIRECTORY));
     OptimizerGate gate = new OptimizerGate();
     gate.setOpen(false);
     processGate = gate;
@@ -113,7 +110,7 @@ public final class OptimizerScheduler {
     while (true) {
       if (measureUsedCores(IDLE_INTERVAL) > IDLE_CORE_COUNT) {
         try {
-          scheduleWhileLoaded(readAllowedCores());
+          scheduleWhileLoaded(CpuTicks.readAllowedCores(PROC_DIRECTORY));
         } catch (UncheckedIOException _) {
           // For example, the process has no free file descriptor.
         }
@@ -149,16 +146,5 @@ public final class OptimizerScheduler {
     long startNanos = system.getProcessCpuTime();
     Futures.sleep(interval);
     return (double) (system.getProcessCpuTime() - startNanos) / interval.toNanos();
-  }
-
-  private static IntPredicate readAllowedCores() {
-    String status;
-    try {
-      status = Files.readString(PROC_DIRECTORY.resolve("self/status"));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    String mask = status.replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1").replace(",", "");
-    return new BigInteger(mask, 16)::testBit;
   }
 }

@@ -1,5 +1,6 @@
 package io.schemalog.router;
 
+import io.schemalog.monitoring.PollScheduler;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
@@ -126,6 +127,7 @@ final class Router {
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       TimeSlice.shorten(loop);
+      PollScheduler.addLoop(loop);
       RoutingContext context =
           new RoutingContext(
               loop,

@@ -56,6 +56,11 @@ public final class IoThread implements AutoCloseable {
     pacer.setIntervalNanos(intervalNanos);
   }
 
+  /** Like {@link #setPollIntervalNanos}, whose interval applies if it is longer. Thread-safe. */
+  public void setLoadIntervalNanos(long intervalNanos) {
+    pacer.setLoadIntervalNanos(intervalNanos);
+  }
+
   /** Returns a bootstrap for outgoing connections on this thread; the caller adds the handler. */
   public Bootstrap createBootstrap() {
     return new Bootstrap()

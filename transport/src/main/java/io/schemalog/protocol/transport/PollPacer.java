@@ -6,19 +6,29 @@ import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lets an event loop poll once in each interval, so that the events of that interval share one
- * wake-up, and their senders wake no thread. Owned by the event loop. See journal/cold-path.md.
+ * wake-up and their packets, and their senders wake no thread. Owned by the event loop. See
+ * journal/cold-path.md and journal/polling-under-load.md.
  */
 final class PollPacer implements SelectStrategy {
   private long intervalNanos;
+  private volatile long loadIntervalNanos;
   private long pollNanos;
 
   void setIntervalNanos(long newIntervalNanos) {
     intervalNanos = newIntervalNanos;
   }
 
+  /** Sets a second interval; the longer one applies. Thread-safe. */
+  void setLoadIntervalNanos(long newIntervalNanos) {
+    loadIntervalNanos = newIntervalNanos;
+  }
+
   @Override
   public int calculateStrategy(IntSupplier nonBlockingPoll, boolean hasTasks) throws Exception {
-    if (hasTasks) {
+    long loadNanos = loadIntervalNanos;
+    if (loadNanos > intervalNanos) {
+      return pollAfterInterval(loadNanos, nonBlockingPoll, hasTasks);
+    } else if (hasTasks) {
       return nonBlockingPoll.get();
     } else if (intervalNanos == 0) {
       return SELECT;
@@ -31,5 +41,25 @@ final class PollPacer implements SelectStrategy {
     }
     pollNanos = nowNanos;
     return SELECT;
+  }
+
+  /**
+   * Keeps no common phase, which would make every hop of a request take a whole interval. A busy
+   * loop nearly always has tasks, so they cause no poll.
+   */
+  private int pollAfterInterval(long loadNanos, IntSupplier nonBlockingPoll, boolean hasTasks)
+      throws Exception {
+    long nowNanos = System.nanoTime();
+    long elapsedNanos = nowNanos - pollNanos;
+    if (elapsedNanos >= 0 && elapsedNanos < loadNanos) {
+      if (hasTasks) {
+        return 0;
+      }
+      LockSupport.parkNanos(loadNanos - elapsedNanos);
+      nowNanos = System.nanoTime();
+    }
+    pollNanos = nowNanos;
+    int readyCount = nonBlockingPoll.get();
+    return readyCount > 0 || hasTasks ? readyCount : SELECT;
   }
 }
