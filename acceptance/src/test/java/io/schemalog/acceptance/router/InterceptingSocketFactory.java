@@ -17,8 +17,16 @@ public final class InterceptingSocketFactory extends SocketFactory {
   static final ThreadLocal<Interceptor> INTERCEPTOR =
       ThreadLocal.withInitial(() -> OutputStream::write);
 
+  /** The socket of the calling thread's latest connection. */
+  static final ThreadLocal<Socket> LATEST_SOCKET = new ThreadLocal<>();
+
   @Override
   public Socket createSocket() {
+    LATEST_SOCKET.set(createInterceptedSocket());
+    return LATEST_SOCKET.get();
+  }
+
+  private static Socket createInterceptedSocket() {
     return new Socket() {
       @Override
       public OutputStream getOutputStream() throws IOException {

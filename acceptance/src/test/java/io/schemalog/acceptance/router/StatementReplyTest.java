@@ -1,5 +1,15 @@
 package io.schemalog.acceptance.router;
 
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.sql.DriverManager;
+import java.util.concurrent.Future;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ExecutorService;
+import java.nio.charset.StandardCharsets;
+import java.io.InputStream;
+import java.net.Socket;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.PacketWriter;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
@@ -50,6 +60,45 @@ class StatementReplyTest {
             "Rows matched: 2  Changed: 1",
             "Rows matched: 2  Changed: 1",
             "Rows matched: 2  Changed: 0");
+  }
+
+  /** The replies exceed the sockets' buffers, so that some are written in parts and others wait. */
+  @Test
+  void pipelinedRepliesReachASlowClientWholeAndInOrder() throws Exception {
+    String note = "n".repeat(9000);
+    cluster.execute(
+        "orders",
+        "CREATE TABLE wide (id INT PRIMARY KEY, note TEXT)",
+        "INSERT INTO wide VALUES (1, '" + note + "')");
+    String url = cluster.getJdbcUrl(0, "orders", InterceptingSocketFactory.URL_OPTION).replace(":mysql:", ":mariadb:");
+    PacketWriter queries = new PacketWriter();
+    for (int number = 1000; number < 3000; number++) {
+      queries.setSequence(0).beginPacket().writeInt1(Command.QUERY);
+      queries.writeString("SELECT note, id + " + number + " FROM wide WHERE id = 1").endPacket();
+    }
+    try (Connection _ = DriverManager.getConnection(url, ClusterDirectory.APPLICATION_USER, cluster.getPassword());
+        ExecutorService sender = Executors.newSingleThreadExecutor()) {
+      Socket socket = InterceptingSocketFactory.LATEST_SOCKET.get();
+      Future<?> sent =
+          sender.submit(() -> {
+            socket.getOutputStream().write(queries.toByteArray());
+            return null;
+          });
+      InputStream replies = socket.getInputStream();
+      for (int number = 1000; number < 3000; ) {
+        byte[] header = replies.readNBytes(4);
+        byte[] payload = new byte[(header[0] & 0xFF) | (header[1] & 0xFF) << 8];
+        // Small reads keep the client slower than the router.
+        for (int offset = 0; offset < payload.length; offset += 16) {
+          replies.readNBytes(payload, offset, Math.min(16, payload.length - offset));
+        }
+        if (payload.length > note.length()) {
+          assertThat(new String(payload, StandardCharsets.ISO_8859_1))
+              .endsWith(note + (char) 4 + ++number);
+        }
+      }
+      sent.get();
+    }
   }
 
   @Test

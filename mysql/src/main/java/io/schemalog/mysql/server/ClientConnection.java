@@ -50,6 +50,7 @@ public final class ClientConnection {
       };
 
   private final Channel channel;
+  private final ReplyWriter replyWriter;
   private final int id;
   private final HandshakeResponse handshake;
   private final ConnectionBudget budget;
@@ -88,6 +89,7 @@ public final class ClientConnection {
     this.budget = server.getBufferBudget();
     this.encodingExecutor = server.getEncodingExecutor();
     this.channel = channel;
+    this.replyWriter = new ReplyWriter(channel, server.getTlsHandlers() != null);
     this.id = id;
     this.handshake = handshake;
     this.commands = commands;
@@ -485,13 +487,12 @@ public final class ClientConnection {
   /** Writes the content of {@code writer}, and then {@code chunk} from {@code offset} on. */
   void writeChunk(PacketWriter writer, byte[] chunk, int offset, Runnable onWritten) {
     ByteBuf buffer = writer.drain(channel.alloc()).writeBytes(chunk, offset, chunk.length - offset);
-    channel.writeAndFlush(
-        buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
+    replyWriter.writeBuffer(buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
   }
 
   /** Writes the end of a result that another follows. The next chunk's credit bounds these. */
   void writeResult(PacketWriter writer) {
-    channel.writeAndFlush(writer.drain(channel.alloc()), channel.voidPromise());
+    replyWriter.writePackets(writer);
   }
 
   /** Reports MySQL's error, whose {@code message} is in the results' character set. */
@@ -648,9 +649,12 @@ public final class ClientConnection {
     }
     if (!channel.isActive()) {
       written.trySuccess();
+    } else if (writer.size() < MIN_CHUNKED_BYTES && written.isVoid()) {
+      replyWriter.writePackets(writer);
     } else if (writer.size() < MIN_CHUNKED_BYTES) {
-      channel.writeAndFlush(writer.drain(channel.alloc()), written);
+      replyWriter.writeBuffer(writer.drain(channel.alloc()), written);
     } else {
+      replyWriter.disableDirectWrites();
       ChannelPipeline pipeline = channel.pipeline();
       if (pipeline.get(ChunkedWriteHandler.class) == null) {
         pipeline.addBefore(pipeline.context(commands).name(), null, new ChunkedWriteHandler());

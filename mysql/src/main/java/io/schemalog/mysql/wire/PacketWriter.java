@@ -1,5 +1,6 @@
 package io.schemalog.mysql.wire;
 
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
@@ -156,6 +157,11 @@ public final class PacketWriter {
     ByteBuf buffer = allocator.ioBuffer(size).writeBytes(array, 0, size);
     clear();
     return buffer;
+  }
+
+  /** Copies the content to the start of {@code target}, whose position stays. */
+  public void copyTo(ByteBuffer target) {
+    target.put(0, array, 0, size);
   }
 
   /** Hands the content over without a copy, and leaves this writer empty. */

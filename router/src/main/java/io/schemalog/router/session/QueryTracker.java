@@ -12,7 +12,10 @@ final class QueryTracker {
   private final Executor loop;
   private final String user;
   private @Nullable Runnable interruption;
-  private CompletableFuture<Boolean> hadEffect = CompletableFuture.completedFuture(true);
+  private boolean isRunning;
+
+  /** Set while an interruption awaits the end of the running query. */
+  private @Nullable CompletableFuture<Boolean> hadEffect;
 
   QueryTracker(Executor loop, String user) {
     this.loop = loop;
@@ -25,11 +28,12 @@ final class QueryTracker {
 
   void onQueryStarting() {
     interruption = null;
-    hadEffect = new CompletableFuture<>();
+    hadEffect = null;
+    isRunning = true;
   }
 
   void setInterruption(Runnable action) {
-    interruption = hadEffect.isDone() ? null : action;
+    interruption = isRunning ? action : null;
   }
 
   void onQueryFinished(Outcome outcome) {
@@ -44,7 +48,10 @@ final class QueryTracker {
 
   void onQueryFinished(boolean mayHaveEffect) {
     interruption = null;
-    hadEffect.complete(mayHaveEffect);
+    isRunning = false;
+    if (hadEffect != null) {
+      hadEffect.complete(mayHaveEffect);
+    }
   }
 
   /**
@@ -58,7 +65,8 @@ final class QueryTracker {
                 // The statement may have ended, or may still be in transit.
                 return CompletableFuture.completedFuture(true);
               }
-              CompletableFuture<Boolean> result = hadEffect;
+              CompletableFuture<Boolean> result = hadEffect == null ? new CompletableFuture<>() : hadEffect;
+              hadEffect = result;
               interruption.run();
               return result;
             },
