@@ -1,6 +1,5 @@
 package io.schemalog.agent;
 
-import io.schemalog.monitoring.PollScheduler;
 import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
@@ -10,6 +9,7 @@ import io.schemalog.agent.replica.PrimaryRanking;
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
+import io.schemalog.monitoring.PollScheduler;
 import io.schemalog.monitoring.ProcessMetrics;
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.cluster.ClusterConfig;

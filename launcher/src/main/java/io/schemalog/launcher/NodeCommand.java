@@ -108,7 +108,8 @@ final class NodeCommand {
    * SCHEMALOG_ROUTER_OPTIONS where only throughput counts; see journal/saturated-router.md.
    */
   private static final List<String> ROUTER_OPTIONS =
-      List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
+      List.of(
+          "-XX:+UseZGC", "-XX:+UseCompactObjectHeaders", "-XX:+AlwaysPreTouch", "-XX:-ZUncommit");
 
   /**
    * Gives the compilers and ZGC's threads, which have Java priority 9, a higher nice value than the

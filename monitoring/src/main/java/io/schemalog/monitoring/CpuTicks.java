@@ -1,8 +1,8 @@
 package io.schemalog.monitoring;
 
-import java.math.BigInteger;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;

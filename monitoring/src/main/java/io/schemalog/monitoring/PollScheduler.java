@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a process's busy event loops poll at intervals while their machine is short of CPU time.
- * That saves up to a third of their time, and adds about 2.5 intervals to a read. With idle cores it
- * would only add latency. Thread-safe. See journal/polling-under-load.md.
+ * That saves up to a third of their time, and adds about 2.5 intervals to a read. With idle cores
+ * it would only add latency. Thread-safe. See journal/polling-under-load.md.
  */
 public final class PollScheduler {
   static final Duration MAX_INTERVAL = Duration.ofNanos(700_000);

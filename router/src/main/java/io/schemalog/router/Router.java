@@ -1,9 +1,9 @@
 package io.schemalog.router;
 
-import io.schemalog.monitoring.PollScheduler;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
+import io.schemalog.monitoring.PollScheduler;
 import io.schemalog.monitoring.ProcessMetrics;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;

@@ -1,15 +1,5 @@
 package io.schemalog.acceptance.router;
 
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import java.sql.DriverManager;
-import java.util.concurrent.Future;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ExecutorService;
-import java.nio.charset.StandardCharsets;
-import java.io.InputStream;
-import java.net.Socket;
-import io.schemalog.mysql.wire.Command;
-import io.schemalog.mysql.wire.PacketWriter;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
@@ -22,12 +12,22 @@ import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.catalog.SqlError;
+import io.schemalog.mysql.wire.Command;
+import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -70,13 +70,18 @@ class StatementReplyTest {
         "orders",
         "CREATE TABLE wide (id INT PRIMARY KEY, note TEXT)",
         "INSERT INTO wide VALUES (1, '" + note + "')");
-    String url = cluster.getJdbcUrl(0, "orders", InterceptingSocketFactory.URL_OPTION).replace(":mysql:", ":mariadb:");
+    String url =
+        cluster
+            .getJdbcUrl(0, "orders", InterceptingSocketFactory.URL_OPTION)
+            .replace(":mysql:", ":mariadb:");
     PacketWriter queries = new PacketWriter();
     for (int number = 1000; number < 3000; number++) {
       queries.setSequence(0).beginPacket().writeInt1(Command.QUERY);
       queries.writeString("SELECT note, id + " + number + " FROM wide WHERE id = 1").endPacket();
     }
-    try (Connection _ = DriverManager.getConnection(url, ClusterDirectory.APPLICATION_USER, cluster.getPassword());
+    try (Connection _ =
+            DriverManager.getConnection(
+                url, ClusterDirectory.APPLICATION_USER, cluster.getPassword());
         ExecutorService sender = Executors.newSingleThreadExecutor()) {
       Socket socket = InterceptingSocketFactory.LATEST_SOCKET.get();
       Future<?> sent =

@@ -487,7 +487,8 @@ public final class ClientConnection {
   /** Writes the content of {@code writer}, and then {@code chunk} from {@code offset} on. */
   void writeChunk(PacketWriter writer, byte[] chunk, int offset, Runnable onWritten) {
     ByteBuf buffer = writer.drain(channel.alloc()).writeBytes(chunk, offset, chunk.length - offset);
-    replyWriter.writeBuffer(buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
+    replyWriter.writeBuffer(
+        buffer, createReplyPromise(chunk.length).addListener(_ -> onWritten.run()));
   }
 
   /** Writes the end of a result that another follows. The next chunk's credit bounds these. */

@@ -65,7 +65,8 @@ final class QueryTracker {
                 // The statement may have ended, or may still be in transit.
                 return CompletableFuture.completedFuture(true);
               }
-              CompletableFuture<Boolean> result = hadEffect == null ? new CompletableFuture<>() : hadEffect;
+              CompletableFuture<Boolean> result =
+                  hadEffect == null ? new CompletableFuture<>() : hadEffect;
               hadEffect = result;
               interruption.run();
               return result;
