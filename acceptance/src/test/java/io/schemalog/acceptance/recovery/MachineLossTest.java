@@ -88,7 +88,8 @@ final class MachineLossTest {
       machines.runCommand(FIRST, "replica promote " + replacement).requireSuccess();
     }
 
-    assertThat(machines.runCommand(SECOND, "status").requireSuccess()).doesNotContain("down");
+    // Each command starts with the former addresses.
+waitUntil("status finds every server", () -> { CommandResult status = machines.runCommand(SECOND, "status"); return status.exitStatus() == 0 && !status.output().contains("down"); });
     machines.runCommand(SECOND, "schema diff").requireSuccess();
     writeAndCheckRows();
     assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
