@@ -89,7 +89,12 @@ final class MachineLossTest {
     }
 
     // Each command starts with the former addresses.
-waitUntil("status finds every server", () -> { CommandResult status = machines.runCommand(SECOND, "status"); return status.exitStatus() == 0 && !status.output().contains("down"); });
+    waitUntil(
+        "status finds every server",
+        () -> {
+          CommandResult status = machines.runCommand(SECOND, "status");
+          return status.exitStatus() == 0 && !status.output().contains("down");
+        });
     machines.runCommand(SECOND, "schema diff").requireSuccess();
     writeAndCheckRows();
     assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
