@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery;
 
+import static java.util.Objects.requireNonNull;
+import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.Reply;
@@ -25,62 +27,61 @@ final class FollowUp {
 
   /** Returns whether {@link #run} has anything to read. */
   static boolean isNeeded(Reply reply, boolean isWrite) {
-    return reply.getWarningCount() > 0 || mayHaveInsertId(reply, isWrite);
+    return reply.getWarningCount() > 0 || reply.findFailure() != null || reply.hasChangedState() || mayHaveInsertId(reply, isWrite);
   }
 
   /**
    * Sets the report of {@code reply}. {@code onFinished} gets the connection's failure, or null.
    */
   static void run(
-      MysqlChannel channel,
+      PooledConnection connection,
       Reply reply,
       boolean isWrite,
       Consumer<@Nullable IOException> onFinished) {
-    boolean readsInsertId = mayHaveInsertId(reply, isWrite);
-    Reply warnings =
-        reply.getWarningCount() > 0 || reply.findFailure() != null
-            ? channel.sendQuery(
-                WARNINGS_QUERY,
-                last -> {
-                  if (!readsInsertId) {
-                    finish(channel, last, onFinished, () -> setReport(reply, last, null));
-                  }
-                })
-            : null;
-    if (readsInsertId) {
+    MysqlChannel channel = connection.getChannel();
+    if (mayHaveInsertId(reply, isWrite)) {
+      Reply warnings =
+          reply.getWarningCount() > 0 || reply.findFailure() != null
+              ? channel.sendQuery(WARNINGS_QUERY, _ -> {})
+              : null;
+      channel.sendQuery(INSERT_ID_QUERY, id -> finish(connection, reply, warnings, id, onFinished));
+    } else {
       channel.sendQuery(
-          INSERT_ID_QUERY,
-          last ->
-              finish(
-                  channel, last, onFinished, () -> setReport(reply, warnings, readInsertId(last))));
+          WARNINGS_QUERY, warnings -> finish(connection, reply, warnings, null, onFinished));
     }
     channel.flush();
   }
 
   private static void finish(
-      MysqlChannel channel,
-      Reply last,
-      Consumer<@Nullable IOException> onFinished,
-      Runnable onSuccess) {
-    IOException failure = last.findFailure();
-    if (failure == null) {
-      onSuccess.run();
-      onFinished.accept(null);
-    } else {
+      PooledConnection connection,
+      Reply reply,
+      @Nullable Reply warnings,
+      @Nullable Reply id,
+      Consumer<@Nullable IOException> onFinished) {
+    IOException failure = requireNonNull(id == null ? warnings : id).findFailure();
+    if (failure != null) {
       IOException cause = new IOException(failure.getMessage(), failure);
-      channel.close(cause);
+      connection.getChannel().close(cause);
       onFinished.accept(cause);
+      return;
     }
+    // An error reports no change, so the next success does.
+    boolean hasChangedState = reply.hasChangedState() || (warnings != null && warnings.hasChangedState());
+    if (hasChangedState) {
+      connection.setUnknownState(true);
+    }
+    setReport(reply, warnings, id == null ? null : readInsertId(id), hasChangedState);
+    onFinished.accept(null);
   }
 
   private static long readInsertId(Reply reply) {
     return Long.parseUnsignedLong(reply.decodeRows().getFirst().getOrDefault("id", "0"));
   }
 
-  static void setReport(Reply reply, @Nullable Reply warnings, @Nullable Long lastInsertId) {
+  static void setReport(Reply reply, @Nullable Reply warnings, @Nullable Long lastInsertId, boolean hasChangedState) {
     byte[] text =
         warnings == null || warnings.findFailure() != null ? null : warnings.takeContent();
-    reply.setReport(new SessionReport(text, lastInsertId, List.of(), false).encode());
+    reply.setReport(new SessionReport(text, lastInsertId, hasChangedState, List.of(), false).encode());
   }
 
   /** A failed insert keeps the id of its first row. */

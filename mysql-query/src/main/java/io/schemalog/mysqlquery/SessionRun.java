@@ -60,6 +60,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
   private @Nullable StatementRun run;
   private @Nullable Runnable formerHolder;
   private boolean isHolding;
+  private boolean hadUnknownState;
   private boolean beginsTransaction;
   private boolean isCancelled;
   private boolean isTransactionAbandoned;
@@ -228,6 +229,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     // The run releases the connection after most failures, but the cleanup must precede that.
     formerHolder = open.connection.findHolder();
     isHolding = true;
+    hadUnknownState = open.connection.hasUnknownState();
     open.connection.setHolder(() -> {});
     MysqlChannel channel = open.connection.getChannel();
     boolean needsAutocommit = exchange.mode() != SessionExchange.Mode.DIRECT_WITHOUT_AUTOCOMMIT;
@@ -259,6 +261,9 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     run = null;
     MysqlChannel channel = requireNonNull(transaction).connection.getChannel();
     boolean isOpen = stillOpen != null;
+    if (exchange.isAssignment()) {
+      transaction.connection.setUnknownState(hadUnknownState);
+    }
     if (!(response instanceof QueryResponse.LastChunk last)) {
       sendRequired(channel, exchange.cleanup());
       channel.flush();
@@ -298,6 +303,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
         new SessionReport(
                 report.warnings(),
                 report.lastInsertId(),
+ report.hasChangedState(),
                 results.stream().map(Reply::takeContent).toList(),
                 reservation != null && reservation.isOpen())
             .encode());

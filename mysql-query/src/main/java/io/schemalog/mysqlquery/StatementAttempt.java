@@ -257,7 +257,7 @@ final class StatementAttempt implements TableGuard.Listener {
         prepareIfNeeded();
         return;
       }
-      FollowUp.setReport(reply, warnings, null);
+      FollowUp.setReport(reply, warnings, null, /* hasChangedState= */ false);
     }
     finishWith(reply);
   }
@@ -272,7 +272,7 @@ final class StatementAttempt implements TableGuard.Listener {
       return;
     }
     FollowUp.run(
-        channel,
+        connection,
         reply,
         isWrite,
         failure -> {

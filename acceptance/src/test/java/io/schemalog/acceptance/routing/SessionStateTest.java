@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import java.util.concurrent.Callable;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -37,6 +38,12 @@ class SessionStateTest {
         "CREATE TABLE local_stock (id INT PRIMARY KEY, n INT)",
         "CREATE TABLE local_sum (n INT)",
         "CREATE TRIGGER add_up BEFORE INSERT ON local_sum FOR EACH ROW SET @total = @total + NEW.n",
+        "CREATE TABLE local_marked (n INT NOT NULL, label TEXT)",
+        "CREATE TRIGGER mark BEFORE INSERT ON local_marked FOR EACH ROW SET @mark = 5, time_zone = '+03:00'",
+        "CREATE TABLE local_seen (n INT, label TEXT)",
+        "CREATE TRIGGER see BEFORE INSERT ON local_seen FOR EACH ROW SET NEW.label = CONCAT_WS(' ', @mark, @@time_zone)",
+        "CREATE FUNCTION set_mark() RETURNS INT NO SQL BEGIN SET @mark = 5; RETURN 1; END",
+        "CREATE VIEW marking AS SELECT set_mark() AS n",
         "CREATE VIEW codes AS SELECT LOWER(code) AS code FROM currency",
         "CREATE VIEW stock_view AS SELECT * FROM local_stock",
         "CREATE FUNCTION count_codes() RETURNS INT READS SQL DATA RETURN (SELECT COUNT(*) FROM currency)",
@@ -130,6 +137,36 @@ class SessionStateTest {
           INSERT INTO local_sum VALUES (2), (3)
           SELECT @total
           """);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO local_marked (n) VALUES (1)", "!INSERT INTO local_marked (n) VALUES (NULL)", "SELECT * FROM marking"})
+  void stateThatATriggerOrAViewSetsReachesNoOtherSession(String statement) throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0");
+        SessionPair other = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript(statement);
+      assertThat(executeText(pair.routed, "SELECT @mark")).startsWith("error 1235");
+      pair.compareScript("SET @mark = 0\n" + statement + "\nSELECT @mark");
+      for (int round = 0; round < 4; round++) {
+        pair.compareScript(statement);
+        other.compareScript("INSERT INTO local_seen (n) VALUES (1)\nSELECT DISTINCT label FROM local_seen");
+      }
+    }
+  }
+
+  @Test
+  void ordinaryStatementsKeepTheirConnections() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      Callable<Long> countLogins =
+          () -> Long.parseLong(fleet.queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Connections'").getFirst().split("\\|", -1)[1]);
+      long formerCount = countLogins.call();
+      for (int round = 0; round < 100; round++) {
+        pair.comparePrepared("INSERT INTO local_seen (n) SELECT ? + %d FROM codes WHERE FALSE".formatted(round), 1);
+        pair.comparePrepared("DELETE FROM item WHERE seller_id = 0 AND id = ? + " + round, 1);
+        pair.compareScript("SET @a = 1\nINSERT INTO local_seen (n) VALUES (@a)\nSELECT @unset");
+      }
+      assertThat(countLogins.call() - formerCount).isLessThan(50);
     }
   }
 

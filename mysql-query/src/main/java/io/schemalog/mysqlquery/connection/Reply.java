@@ -19,6 +19,7 @@ public final class Reply {
   static final int HEADER_LENGTH = 4;
   static final int MAX_FRAME_PAYLOAD = 0xFFFFFF;
   private static final int SESSION_STATE_CHANGED = 1 << 14;
+  private static final int SESSION_TRACK_STATE_CHANGE = 2;
   private static final int SESSION_TRACK_GTIDS = 3;
 
   private final boolean isForPrepare;
@@ -33,6 +34,7 @@ public final class Reply {
 
   private @Nullable IOException failure;
   private int statusFlags;
+  private boolean hasChangedState;
   private int warningCount;
   private long insertId;
   private byte[] report = ResultPackets.NO_BYTES;
@@ -60,6 +62,11 @@ public final class Reply {
 
   public boolean isInTransaction() {
     return (statusFlags & StatusFlag.IN_TRANSACTION) != 0;
+  }
+
+  /** Returns whether a variable or a temporary table has changed since the previous success. */
+  public boolean hasChangedState() {
+    return hasChangedState;
   }
 
   public int getWarningCount() {
@@ -232,6 +239,7 @@ public final class Reply {
         packet.skip(1);
         gtid = packet.readLengthEncodedString();
       } else {
+        hasChangedState |= type == SESSION_TRACK_STATE_CHANGE;
         packet.skip(length);
       }
     }

@@ -34,6 +34,7 @@ public final class PooledConnection {
   private SessionSetup.Facts facts;
   private @Nullable Runnable holder;
   private int warningCountdown;
+  private boolean hasUnknownState;
   private boolean isReusable = true;
 
   PooledConnection(
@@ -77,6 +78,15 @@ public final class PooledConnection {
     } else {
       holder.run();
     }
+  }
+
+  public boolean hasUnknownState() {
+    return hasUnknownState;
+  }
+
+  /** While it has such state, as a trigger can leave, no other client gets the connection. */
+  public void setUnknownState(boolean isPresent) {
+    hasUnknownState = isPresent;
   }
 
   public @Nullable Runnable findHolder() {
@@ -234,7 +244,7 @@ public final class PooledConnection {
   }
 
   boolean isReusable() {
-    return isReusable && channel.isOpen();
+    return isReusable && !hasUnknownState && channel.isOpen();
   }
 
   SessionSetup.Facts getFacts() {

@@ -19,7 +19,7 @@ final class SessionSetup {
   private static final String OWN_SETTINGS =
       """
       SET autocommit = 1, completion_type = 0, sql_quote_show_create = 1,
-        session_track_gtids = OWN_GTID, session_track_schema = 0, session_track_state_change = 0,
+        session_track_gtids = OWN_GTID, session_track_schema = 0, session_track_state_change = 1,
         session_track_system_variables = '', session_track_transaction_info = OFF,
         wait_timeout = %d\
       """

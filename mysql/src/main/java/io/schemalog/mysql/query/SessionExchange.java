@@ -11,6 +11,7 @@ import java.util.List;
  * @param reservationId the reserved connection that runs the statement, or {@link #NO_RESERVATION}.
  *     It is numbered like a transaction, and a rollback of that number closes the connection.
  * @param createsReservation true for the first statement only, so that lost state is noticed
+ * @param isAssignment whether the statement is a SET of variables that {@code cleanup} resets
  * @param prologue gives the connection the session's values, unless it is empty
  * @param queries read the values after the statement, for {@link SessionReport#results}
  * @param cleanup removes the values from the connection; not empty if {@code prologue} is not
@@ -19,6 +20,7 @@ public record SessionExchange(
     long reservationId,
     boolean createsReservation,
     Mode mode,
+    boolean isAssignment,
     byte[] prologue,
     List<byte[]> queries,
     byte[] cleanup) {
@@ -39,6 +41,7 @@ public record SessionExchange(
     writer.writeVarLong(reservationId);
     writer.writeBoolean(createsReservation);
     writer.writeString(mode.name());
+    writer.writeBoolean(isAssignment);
     writer.writeBytes(prologue);
     writer.writeList(queries, (query, target) -> target.writeBytes(query));
     writer.writeBytes(cleanup);
@@ -51,6 +54,7 @@ public record SessionExchange(
         reader.readVarLong(),
         reader.readBoolean(),
         Mode.valueOf(reader.readString()),
+        reader.readBoolean(),
         reader.readBytes(),
         reader.readList(ByteReader::readBytes),
         reader.readBytes());

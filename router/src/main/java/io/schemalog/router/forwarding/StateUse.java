@@ -27,12 +27,13 @@ import org.jspecify.annotations.Nullable;
 public record StateUse(
     Set<Trait> traits,
     Set<String> variables,
+    Set<String> readVariables,
     Set<String> assignedVariables,
     List<LockName> lockNames,
     @Nullable TextTemplate template,
     @Nullable TextTemplate queryTemplate) {
   public static final StateUse NONE =
-      new StateUse(Set.of(), Set.of(), Set.of(), List.of(), null, null);
+      new StateUse(Set.of(), Set.of(), Set.of(), Set.of(), List.of(), null, null);
 
   private static final Pattern UNQUOTED_VARIABLE = Pattern.compile("[\\w.$\\x80-\\xFF]+");
   private static final Pattern VALID_VARIABLE = Pattern.compile("[ -~]{0,63}[!-~]");
@@ -53,7 +54,7 @@ public record StateUse(
   public record LockName(@Nullable String value, int parameterIndex) {}
 
   StateUse withQueryTemplate(@Nullable TextTemplate added) {
-    return new StateUse(traits, variables, assignedVariables, lockNames, template, added);
+    return new StateUse(traits, variables, readVariables, assignedVariables, lockNames, template, added);
   }
 
   public boolean has(Trait trait) {
@@ -110,6 +111,7 @@ public record StateUse(
     /** The uses of user variables, by name. */
     private final Map<String, List<TextTemplate.Edit>> variableEdits = new HashMap<>();
 
+    private final Set<String> readVariables = new HashSet<>();
     private final Set<String> assignedVariables = new HashSet<>();
 
     private int parameterCount;
@@ -141,6 +143,8 @@ public record StateUse(
               || (isSet && cursor.isAt("=") && (previous.matches("SET") || previous.matches(",")))
               || cursor.isAt(":", "=")) {
             assignedVariables.add(name);
+          } else {
+            readVariables.add(name);
           }
           boolean allowsLiteral = isRowInsert || previous.matches("=");
           variableEdits
@@ -164,7 +168,8 @@ public record StateUse(
           : new StateUse(
               traits,
               variables,
-              assignedVariables,
+              readVariables,
+ assignedVariables,
               lockNames,
               edits.isEmpty() ? null : new TextTemplate(text, cursor.getDialect(), edits),
               null);

@@ -43,6 +43,7 @@ public final class SessionLink {
       int shard,
       @Nullable String confinement,
       SessionExchange.Mode mode,
+      boolean isAssignment,
       byte[] prologue,
       List<byte[]> queries,
       byte[] cleanup) {
@@ -53,6 +54,7 @@ public final class SessionLink {
             -1,
             null,
             SessionExchange.Mode.WRAPPED,
+            /* isAssignment= */ false,
             QueryRequest.NO_SESSION,
             List.of(),
             QueryRequest.NO_SESSION);
@@ -210,6 +212,7 @@ public final class SessionLink {
             reservation == null ? SessionExchange.NO_RESERVATION : reservation.id,
             creates,
             use.mode(),
+ use.isAssignment(),
             use.prologue(),
             use.queries(),
             use.cleanup())

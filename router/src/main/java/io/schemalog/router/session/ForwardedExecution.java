@@ -211,6 +211,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
               shard,
               null,
               state.getMode(isLocked, transaction != null),
+ /* isAssignment= */ false,
               ResultPackets.NO_BYTES,
               List.of(),
               ResultPackets.NO_BYTES);
@@ -312,6 +313,10 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     boolean isComplete = stateListener == null || stateListener.onFinished(errorNumber == 0);
     if (!link.getReports().isEmpty()) {
       state.values.applyReports(link.getReports(), warningCount);
+      if (!use.isAssignment()
+          && link.getReports().stream().anyMatch(report -> report.hasChangedState() && !report.isReserved())) {
+        state.values.variables.onHiddenAssignment();
+      }
     }
     session.queries.onQueryFinished(
         errorNumber == 0 ? kind.isWrite() : errorNumber == SqlError.CONFLICT.number());

@@ -414,12 +414,13 @@ final class ForwardingSession implements SessionHandler {
 
   /** Continues once the session has the variables {@code names}, which a routine may have set. */
   private void readRoutineVariables(List<String> names, Runnable continuation) {
+    state.values.variables.checkKnown(names);
     if (state.reserved.getRoutineShard() < 0
         || state.values.variables.getNames().containsAll(names)) {
       continuation.run();
       return;
     }
-    StateUse use = new StateUse(Set.of(), Set.copyOf(names), Set.of(), List.of(), null, null);
+    StateUse use = new StateUse(Set.of(), Set.copyOf(names), Set.of(), Set.of(), List.of(), null, null);
     runStateful(
         ForwardedExecution.createStep(this, target, _ -> continuation.run()),
         new StatefulSql(

@@ -111,6 +111,7 @@ final class StatefulRun {
             shard,
             confinement,
             state.getMode(isDirect, transaction != null),
+ statement.kind() == Kind.EXPRESSIONS && !use.assignedVariables().isEmpty(),
             transfer == null ? ResultPackets.NO_BYTES : transfer.formatPrologue(),
             queries,
             transfer == null ? ResultPackets.NO_BYTES : transfer.formatCleanup()),
@@ -207,6 +208,7 @@ final class StatefulRun {
             : use.variables().stream()
                 .filter(name -> !variables.getNames().contains(name))
                 .toList();
+    variables.checkKnown(use.readVariables());
     if (!unknownNames.isEmpty()) {
       require(Need.EXISTING, reserved.getRoutineShard(), "a variable that a routine may have set");
     }
@@ -299,6 +301,13 @@ final class StatefulRun {
       SessionReport report = link.getReports().getLast();
       if (callsRoutine() && report.isReserved()) {
         reserved.addRoutineShard(shard);
+      } else if (report.isReserved() && report.hasChangedState() && statement.kind() == Kind.PLAIN) {
+        // A trigger or a view has used the connection as a routine does.
+        if (link.getShard() >= 0) {
+          reserved.addRoutineShard(link.getShard());
+        } else {
+          values.variables.onHiddenAssignment();
+        }
       } else if (statement.kind() == Kind.LOCK_TABLES && isSuccess) {
         reserved.setTableLockShard(shard);
       } else if (statement.kind() == Kind.UNLOCK_TABLES && isSuccess) {

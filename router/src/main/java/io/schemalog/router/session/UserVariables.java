@@ -19,6 +19,7 @@ final class UserVariables {
   private final Set<String> lostNames = new HashSet<>(0);
 
   private int totalBytes;
+  private boolean hasHiddenAssignment;
 
   /** Returns {@code @name} for a statement. */
   static String quote(String name) {
@@ -43,6 +44,23 @@ final class UserVariables {
               .formatted(name, MAX_TOTAL_BYTES));
     }
     return values.getOrDefault(name, UserValue.UNSET);
+  }
+
+  /** Records that a trigger or a view may have set variables that the session does not have. */
+  void onHiddenAssignment() {
+    hasHiddenAssignment = true;
+  }
+
+  /** Throws error 1235 if one of {@code names} may have had a value that is lost. */
+  void checkKnown(Collection<String> names) {
+    for (String name : names) {
+      if (hasHiddenAssignment && !values.containsKey(name)) {
+        throw new SqlException(
+            SqlError.NOT_SUPPORTED,
+            "A trigger or a view may have assigned @%s, which a router notices only for a variable that the session has set; set it before that statement"
+                .formatted(name));
+      }
+    }
   }
 
   /** Throws error 9008 unless all of {@code names} can exist. */
