@@ -1,10 +1,11 @@
 package io.schemalog.mysqlquery;
 
 import static java.util.Objects.requireNonNull;
-import io.schemalog.mysqlquery.pool.PooledConnection;
+
 import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.PooledConnection;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -27,7 +28,10 @@ final class FollowUp {
 
   /** Returns whether {@link #run} has anything to read. */
   static boolean isNeeded(Reply reply, boolean isWrite) {
-    return reply.getWarningCount() > 0 || reply.findFailure() != null || reply.hasChangedState() || mayHaveInsertId(reply, isWrite);
+    return reply.getWarningCount() > 0
+        || reply.findFailure() != null
+        || reply.hasChangedState()
+        || mayHaveInsertId(reply, isWrite);
   }
 
   /**
@@ -66,7 +70,8 @@ final class FollowUp {
       return;
     }
     // An error reports no change, so the next success does.
-    boolean hasChangedState = reply.hasChangedState() || (warnings != null && warnings.hasChangedState());
+    boolean hasChangedState =
+        reply.hasChangedState() || (warnings != null && warnings.hasChangedState());
     if (hasChangedState) {
       connection.setUnknownState(true);
     }
@@ -78,10 +83,12 @@ final class FollowUp {
     return Long.parseUnsignedLong(reply.decodeRows().getFirst().getOrDefault("id", "0"));
   }
 
-  static void setReport(Reply reply, @Nullable Reply warnings, @Nullable Long lastInsertId, boolean hasChangedState) {
+  static void setReport(
+      Reply reply, @Nullable Reply warnings, @Nullable Long lastInsertId, boolean hasChangedState) {
     byte[] text =
         warnings == null || warnings.findFailure() != null ? null : warnings.takeContent();
-    reply.setReport(new SessionReport(text, lastInsertId, hasChangedState, List.of(), false).encode());
+    reply.setReport(
+        new SessionReport(text, lastInsertId, hasChangedState, List.of(), false).encode());
   }
 
   /** A failed insert keeps the id of its first row. */

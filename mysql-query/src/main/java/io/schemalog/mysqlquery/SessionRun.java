@@ -193,7 +193,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       connection.changeSettings(
           settings,
           () -> confirmIfDirect(connection),
-          _ -> respond(createRollbackResponse(), false));
+          failure -> respond(createRollbackResponse(failure), false));
     }
   }
 
@@ -283,7 +283,9 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
         status -> {
           if (status.findFailure() != null) {
             channel.quit();
-            respond(isDirect ? createUnknownOutcome() : createRollbackResponse(), false);
+            respond(
+                isDirect ? createUnknownOutcome() : createRollbackResponse(status.findFailure()),
+                false);
           } else if (isDirect) {
             concludeDirect(addResults(last, results, status.isInTransaction()), status);
           } else {
@@ -303,7 +305,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
         new SessionReport(
                 report.warnings(),
                 report.lastInsertId(),
- report.hasChangedState(),
+                report.hasChangedState(),
                 results.stream().map(Reply::takeContent).toList(),
                 reservation != null && reservation.isOpen())
             .encode());
@@ -399,7 +401,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
 
   private static void sendRequired(MysqlChannel channel, byte[] sql) {
     if (sql.length > 0) {
-      channel.sendRequiredQuery(sql, "Copying the session's variables");
+      channel.sendRequiredQuery(sql, "Copying or checking the session's state");
     }
   }
 
@@ -411,12 +413,14 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     return new QueryResponse.Failed(getId(), new SqlException(SqlError.CONNECTION_ABORTED, reason));
   }
 
-  private QueryResponse createRollbackResponse() {
+  private QueryResponse createRollbackResponse(Exception cause) {
     return new QueryResponse.RolledBack(
         getId(),
         new SqlException(
             SqlError.NO_PRIMARY,
-            "The statement or its transaction was rolled back: its connection to MySQL has ended; retry it"));
+            "The statement or its transaction was rolled back: "
+                + cause.getMessage()
+                + "; retry it"));
   }
 
   /** The state that the statement has left is unknown too, so the connection is not kept. */

@@ -135,6 +135,17 @@ final class RoutedFleet implements AutoCloseable {
     return connection;
   }
 
+  /** Ends the connections of {@code account} on the primary of {@code shard}. */
+  void killConnections(int shard, String account) throws SQLException {
+    String query = "SELECT id FROM information_schema.processlist WHERE user = '" + account + "'";
+    try (Connection connection = connectDirectly(shard)) {
+      for (String id : TestCluster.queryRows(connection, query)) {
+        // The connection may have ended by itself.
+        var _ = SessionPair.executeText(connection, "KILL " + id);
+      }
+    }
+  }
+
   List<String> queryDirectly(int shard, String sql) throws SQLException {
     try (Connection connection = connectDirectly(shard)) {
       return TestCluster.queryRows(connection, sql);

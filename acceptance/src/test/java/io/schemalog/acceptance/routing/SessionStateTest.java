@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import java.util.concurrent.Callable;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.schemalog.acceptance.RequiresTool;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,6 +57,14 @@ class SessionStateTest {
           SELECT * FROM currency ORDER BY 1 LIMIT row_count;
           SELECT REPEAT(a.code, 9000) AS large FROM currency a, currency b ORDER BY 1;
           SELECT COUNT(*), 'hidden' INTO total, @hidden FROM currency;
+        END\
+        """,
+        "CREATE DEFINER = shop FUNCTION twice(n INT) RETURNS INT DETERMINISTIC RETURN n * 2",
+        """
+        CREATE DEFINER = shop PROCEDURE put_pair(new_id INT)
+        BEGIN
+          INSERT INTO local_stock (id, n) VALUES (new_id, 0);
+          INSERT INTO local_stock (id, n) VALUES (new_id + 1, 0);
         END\
         """,
         """
@@ -141,7 +149,12 @@ class SessionStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INSERT INTO local_marked (n) VALUES (1)", "!INSERT INTO local_marked (n) VALUES (NULL)", "SELECT * FROM marking"})
+  @ValueSource(
+      strings = {
+        "INSERT INTO local_marked (n) VALUES (1)",
+        "!INSERT INTO local_marked (n) VALUES (NULL)",
+        "SELECT * FROM marking"
+      })
   void stateThatATriggerOrAViewSetsReachesNoOtherSession(String statement) throws Exception {
     try (SessionPair pair = new SessionPair(fleet, "orders:0");
         SessionPair other = new SessionPair(fleet, "orders:0")) {
@@ -150,7 +163,8 @@ class SessionStateTest {
       pair.compareScript("SET @mark = 0\n" + statement + "\nSELECT @mark");
       for (int round = 0; round < 4; round++) {
         pair.compareScript(statement);
-        other.compareScript("INSERT INTO local_seen (n) VALUES (1)\nSELECT DISTINCT label FROM local_seen");
+        other.compareScript(
+            "INSERT INTO local_seen (n) VALUES (1)\nSELECT DISTINCT label FROM local_seen");
       }
     }
   }
@@ -159,12 +173,19 @@ class SessionStateTest {
   void ordinaryStatementsKeepTheirConnections() throws Exception {
     try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
       Callable<Long> countLogins =
-          () -> Long.parseLong(fleet.queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Connections'").getFirst().split("\\|", -1)[1]);
+          () ->
+              Long.parseLong(
+                  fleet
+                      .queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Connections'")
+                      .getFirst()
+                      .split("\\|", -1)[1]);
       long formerCount = countLogins.call();
       for (int round = 0; round < 100; round++) {
-        pair.comparePrepared("INSERT INTO local_seen (n) SELECT ? + %d FROM codes WHERE FALSE".formatted(round), 1);
+        pair.comparePrepared(
+            "INSERT INTO local_seen (n) SELECT ? + %d FROM codes WHERE FALSE".formatted(round), 1);
         pair.comparePrepared("DELETE FROM item WHERE seller_id = 0 AND id = ? + " + round, 1);
-        pair.compareScript("SET @a = 1\nINSERT INTO local_seen (n) VALUES (@a)\nSELECT @unset");
+        pair.compareScript("CALL put_pair(%d)".formatted(1000 + 2 * round));
+        pair.compareScript("SET @a = 1\nINSERT INTO local_seen (n) VALUES (@a)");
       }
       assertThat(countLogins.call() - formerCount).isLessThan(50);
     }
@@ -412,6 +433,46 @@ class SessionStateTest {
       pair.compareScript(
           "REPLACE INTO local_stock VALUES (2, 2)\nCALL hide_stock()\n" + verb + " local_stock");
       assertThat(other.compare("SELECT n FROM local_stock WHERE id = 2")).isEqualTo("[n][2]");
+    }
+  }
+
+  @Test
+  void routineWithoutStateNeedsNoReservedConnection() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript(
+          """
+          CALL put_pair(201)
+          !CALL put_pair(200)
+          SET autocommit = 0
+          CALL put_pair(204)
+          ROLLBACK
+          SELECT id FROM local_stock WHERE id BETWEEN 200 AND 209
+          """);
+      // The loss of a reserved connection would end the session.
+      executeText(pair.routed, "COMMIT");
+      fleet.killConnections(0, "shop");
+      assertThat(queryRows(pair.routed, "SELECT 1")).containsExactly("1");
+      assertThat(executeText(pair.routed, "SELECT @unset")).isEqualTo("[@unset][null]");
+    }
+  }
+
+  @Test
+  void functionWithoutTablesRunsOnAnyShardUntilItChanges() throws Exception {
+    String query = "SELECT halve(id) FROM item WHERE seller_id = 131";
+    String creation =
+        "CREATE DEFINER = shop FUNCTION halve(n INT) RETURNS INT DETERMINISTIC RETURN ";
+    fleet.executeDirectly(creation + "n DIV 2");
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          INSERT INTO item VALUES (131, twice(4), 'a')
+          SELECT twice(id), twice(2) FROM item WHERE seller_id = 131
+          """);
+      assertThat(queryRows(pair.routed, query)).containsExactly("4");
+      fleet.executeDirectly("DROP FUNCTION halve", creation + "(SELECT COUNT(*) FROM item)");
+      assertThat(executeText(pair.routed, query))
+          .containsPattern("error (9002 .*function has changed|1235)");
+      assertThat(executeText(pair.routed, query)).startsWith("error 1235");
     }
   }
 

@@ -108,11 +108,11 @@ class SharedConnectionTest {
         assertThat(queryRows(connection, query)).containsExactly("1970-01-01 05:31:00|7");
         assertThat(queryRows(connection, "SELECT TIMESTAMPDIFF(MINUTE, UTC_TIMESTAMP(), NOW())"))
             .containsExactly("330");
-        killPooledConnections();
+        fleet.killConnections(0, "shop");
       }
     } finally {
       fleet.executeOnShard(0, "SET GLOBAL init_connect = ''");
-      killPooledConnections();
+      fleet.killConnections(0, "shop");
     }
   }
 
@@ -374,13 +374,6 @@ class SharedConnectionTest {
         .queryDirectly(
             0, "SELECT id FROM information_schema.processlist WHERE state LIKE '%metadata lock'")
         .size();
-  }
-
-  private static void killPooledConnections() throws Exception {
-    String query = "SELECT id FROM information_schema.processlist WHERE user = 'shop'";
-    try (Connection administrator = fleet.connectDirectly(0)) {
-      queryRows(administrator, query).forEach(id -> executeText(administrator, "KILL " + id));
-    }
   }
 
   private static void waitUntil(Callable<Boolean> condition) throws Exception {

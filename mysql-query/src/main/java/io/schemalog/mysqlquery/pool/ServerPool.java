@@ -82,6 +82,7 @@ public final class ServerPool {
   }
 
   final SideEffectInspector sideEffects;
+  private final ProgramVariables programVariables;
   final StatementBudget statements = new StatementBudget(this::listIdleCaches);
   private final Address address;
   private final String database;
@@ -126,6 +127,7 @@ public final class ServerPool {
     this.address = address;
     this.database = sources.database();
     this.sideEffects = new SideEffectInspector(address, sources, loop, dialer, history);
+    this.programVariables = new ProgramVariables(address, database, loop, dialer);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -215,6 +217,9 @@ public final class ServerPool {
       scheduleDispatch();
     } else {
       connection.getChannel().quit();
+      if (connection.hasUnknownState()) {
+        programVariables.refresh();
+      }
     }
   }
 
@@ -474,6 +479,7 @@ public final class ServerPool {
           channel.quit();
           failOpening(settings, failure);
         };
+    programVariables.sendCreation(channel);
     Reply selfTest = SessionSetup.sendInitialSettings(channel);
     SessionSetup.applySettings(
         channel,

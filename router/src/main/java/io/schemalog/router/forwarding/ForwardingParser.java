@@ -119,7 +119,7 @@ public record ForwardingParser(
                 statement.tables().isEmpty()
                     ? null
                     : StateUse.scan(query, dialect, /* isRowInsert= */ false).template()),
-        findRoutine(statement),
+        listRoutines(statement),
         List.of());
   }
 
@@ -178,8 +178,8 @@ public record ForwardingParser(
 
   private ClientStatement classifyDml(byte[] sql, String text, DmlStatement statement) {
     ForwardedSql forwarded = createSql(statement);
-    String routine = findRoutine(statement);
-    if (routine == null
+    List<String> routines = listRoutines(statement);
+    if (routines.isEmpty()
         && statement.listConnectionFunctions().isEmpty()
         && !statement.hasFeature(DmlStatement.Feature.SYSTEM_VARIABLE)
         && !statement.hasFeature(DmlStatement.Feature.USER_VARIABLE)
@@ -195,14 +195,20 @@ public record ForwardingParser(
             && insert.query() == null
             && statement.tables().size() == 1;
     StateUse use = StateUse.scan(new String(sql, ISO_8859_1), dialect, isRowInsert);
-    return routine == null && use.equals(StateUse.NONE)
+    return routines.isEmpty() && use.equals(StateUse.NONE)
         ? forwarded
-        : new StatefulSql(StatefulSql.Kind.PLAIN, forwarded, sql, use, routine, List.of());
+        : new StatefulSql(StatefulSql.Kind.PLAIN, forwarded, sql, use, routines, List.of());
   }
 
-  private static @Nullable String findRoutine(DmlStatement statement) {
-    List<String> routines = statement.listStoredFunctions();
-    return routines.isEmpty() ? null : routines.getFirst();
+  private List<String> listRoutines(DmlStatement statement) {
+    return statement.listStoredFunctions().stream().map(this::removeDatabase).toList();
+  }
+
+  /** Returns {@code routine} without its qualifier, if that is the routed database. */
+  String removeDatabase(String routine) {
+    return routine.regionMatches(true, 0, database + ".", 0, database.length() + 1)
+        ? routine.substring(database.length() + 1)
+        : routine;
   }
 
   private ForwardedSql createSql(DmlStatement statement) {

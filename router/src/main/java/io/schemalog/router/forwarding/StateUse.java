@@ -54,7 +54,8 @@ public record StateUse(
   public record LockName(@Nullable String value, int parameterIndex) {}
 
   StateUse withQueryTemplate(@Nullable TextTemplate added) {
-    return new StateUse(traits, variables, readVariables, assignedVariables, lockNames, template, added);
+    return new StateUse(
+        traits, variables, readVariables, assignedVariables, lockNames, template, added);
   }
 
   public boolean has(Trait trait) {
@@ -169,7 +170,7 @@ public record StateUse(
               traits,
               variables,
               readVariables,
- assignedVariables,
+              assignedVariables,
               lockNames,
               edits.isEmpty() ? null : new TextTemplate(text, cursor.getDialect(), edits),
               null);

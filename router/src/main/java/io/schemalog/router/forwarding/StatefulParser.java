@@ -39,10 +39,14 @@ final class StatefulParser {
       return parser.analyzeAs(
           Kind.EXPRESSIONS, text, text.substring(0, start) + "SELECT" + text.substring(start + 2));
     } else if (cursor.accept("CALL")) {
-      String routine = decodeName(cursor.readTableName().name());
+      TableName name = cursor.readTableName();
+      String routine =
+          parser.removeDatabase(
+              decodeName(
+                  name.database() == null ? name.name() : name.database() + "." + name.name()));
       StateUse use = StateUse.scan(text, parser.dialect(), /* isRowInsert= */ false);
       ForwardedSql opaque = ForwardedSql.ofOpaque(PlanKind.UPDATE, countParameters());
-      return new StatefulSql(Kind.CALL, opaque, sql, use, routine, List.of());
+      return new StatefulSql(Kind.CALL, opaque, sql, use, List.of(routine), List.of());
     } else if (cursor.isAt("LOCK", "TABLE") || cursor.isAt("LOCK", "TABLES")) {
       return StatefulSql.of(Kind.LOCK_TABLES, ForwardedSql.ofInternalRead(), sql);
     } else if (cursor.accept("UNLOCK", "TABLE") || cursor.accept("UNLOCK", "TABLES")) {
@@ -142,7 +146,7 @@ final class StatefulParser {
         query.sql().withKind(PlanKind.UPDATE),
         sql,
         query.use(),
-        query.routine(),
+        query.routines(),
         List.of(table));
   }
 
@@ -162,7 +166,8 @@ final class StatefulParser {
 
   private StatefulSql createChange(Kind kind, List<String> tables) {
     // As a read it would be rolled back, which DDL ignores, and it locks no shard's rows.
-    return new StatefulSql(kind, ForwardedSql.ofInternalRead(), sql, StateUse.NONE, null, tables);
+    return new StatefulSql(
+        kind, ForwardedSql.ofInternalRead(), sql, StateUse.NONE, List.of(), tables);
   }
 
   private String readTable() {

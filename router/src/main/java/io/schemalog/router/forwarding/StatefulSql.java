@@ -1,14 +1,13 @@
 package io.schemalog.router.forwarding;
 
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that uses or changes the state of its session.
  *
  * @param sql its tables and conditions, which choose the shard
  * @param text what MySQL runs, unless the use has a template
- * @param routine a stored routine that it calls, if any
+ * @param routines the stored routines that it calls
  * @param temporaryTables those that it creates, changes, drops or copies
  */
 public record StatefulSql(
@@ -16,7 +15,7 @@ public record StatefulSql(
     ForwardedSql sql,
     byte[] text,
     StateUse use,
-    @Nullable String routine,
+    List<String> routines,
     List<String> temporaryTables)
     implements ClientStatement {
   /** The kinds that a session treats differently. */
@@ -42,6 +41,6 @@ public record StatefulSql(
 
   /** Returns a statement whose text shows no use of state. */
   public static StatefulSql of(Kind kind, ForwardedSql sql, byte[] text) {
-    return new StatefulSql(kind, sql, text, StateUse.NONE, null, List.of());
+    return new StatefulSql(kind, sql, text, StateUse.NONE, List.of(), List.of());
   }
 }

@@ -212,7 +212,7 @@ public final class SessionLink {
             reservation == null ? SessionExchange.NO_RESERVATION : reservation.id,
             creates,
             use.mode(),
- use.isAssignment(),
+            use.isAssignment(),
             use.prologue(),
             use.queries(),
             use.cleanup())

@@ -211,7 +211,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
               shard,
               null,
               state.getMode(isLocked, transaction != null),
- /* isAssignment= */ false,
+              /* isAssignment= */ false,
               ResultPackets.NO_BYTES,
               List.of(),
               ResultPackets.NO_BYTES);
@@ -314,7 +314,8 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     if (!link.getReports().isEmpty()) {
       state.values.applyReports(link.getReports(), warningCount);
       if (!use.isAssignment()
-          && link.getReports().stream().anyMatch(report -> report.hasChangedState() && !report.isReserved())) {
+          && link.getReports().stream()
+              .anyMatch(report -> report.hasChangedState() && !report.isReserved())) {
         state.values.variables.onHiddenAssignment();
       }
     }

@@ -30,6 +30,7 @@ final class ForwardingContext {
   /** A name that is no longer a view then only lacks a guard that its statement does not need. */
   private static final Duration MAX_VIEW_AGE = Duration.ofMinutes(1);
 
+  final RoutineLookup routines = new RoutineLookup();
   private final QueryRouter router;
   private final SessionRegistry sessions;
   final ShapeCache shapes = new ShapeCache();

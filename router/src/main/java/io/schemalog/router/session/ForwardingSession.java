@@ -420,7 +420,8 @@ final class ForwardingSession implements SessionHandler {
       continuation.run();
       return;
     }
-    StateUse use = new StateUse(Set.of(), Set.copyOf(names), Set.of(), Set.of(), List.of(), null, null);
+    StateUse use =
+        new StateUse(Set.of(), Set.copyOf(names), Set.of(), Set.of(), List.of(), null, null);
     runStateful(
         ForwardedExecution.createStep(this, target, _ -> continuation.run()),
         new StatefulSql(
@@ -428,7 +429,7 @@ final class ForwardingSession implements SessionHandler {
             ForwardedSql.ofInternalRead(),
             NO_OPERATION,
             use,
-            null,
+            List.of(),
             List.of()),
         state.values.variables::putAll);
   }
@@ -655,7 +656,7 @@ final class ForwardingSession implements SessionHandler {
       return;
     }
     Runnable run = () -> runStateful(started, statement, state.values.variables::putAll);
-    if ((isWrite || statement.routine() != null) && !state.isInTransaction()) {
+    if ((isWrite || !statement.routines().isEmpty()) && !state.isInTransaction()) {
       confirmNamedLocks(run);
     } else {
       run.run();
@@ -671,7 +672,15 @@ final class ForwardingSession implements SessionHandler {
             this,
             statement.sql(),
             started.target,
-            view -> new StatefulRun(started, statement, variableConsumer).start(view))
+            view -> {
+              StatefulRun run = new StatefulRun(started, statement, variableConsumer);
+              if (started.isDescription()) {
+                run.start(view, null);
+              } else {
+                context.routines.findRoutines(
+                    this, statement, started.target, routines -> run.start(view, routines));
+              }
+            })
         .start();
   }
 

@@ -66,7 +66,7 @@ final class SessionValues {
   }
 
   /** With {@code keepsVariables}, as for a routine that may assign them, it replaces none. */
-  TextTemplate.Source createSource(boolean keepsVariables) {
+  TextTemplate.Source createSource(boolean keepsVariables, boolean isWrite) {
     return new TextTemplate.Source() {
       @Override
       public String formatValue(SessionValue value) {
@@ -79,7 +79,8 @@ final class SessionValues {
           return null;
         }
         if (!variables.getNames().contains(name)) {
-          return UNSET_VARIABLE;
+          // A write would create it.
+          return isWrite ? null : UNSET_VARIABLE;
         }
         // A literal can confine a statement to a shard, and only a signed one has the same type.
         UserValue value = variables.getValue(name);

@@ -53,6 +53,7 @@ final class StatefulRun {
   private int shard = -1;
   private @Nullable String confinement;
   private @Nullable ValueTransfer transfer;
+  private RoutineLookup.@Nullable Routines routines;
   private boolean readsValues;
 
   /** {@code variableConsumer} gets the user variables as they are after the statement. */
@@ -72,8 +73,9 @@ final class StatefulRun {
     this.variableConsumer = variableConsumer;
   }
 
-  /** {@code view} is a view that the statement names, if any. */
-  void start(@Nullable String view) {
+  /** {@code view} is a view that the statement names, if any, and {@code called} its routines. */
+  void start(@Nullable String view, RoutineLookup.@Nullable Routines called) {
+    routines = called;
     requireTemporaryTables();
     requireReservations(view);
     byte[] text = addValues(view);
@@ -110,8 +112,8 @@ final class StatefulRun {
             need,
             shard,
             confinement,
-            state.getMode(isDirect, transaction != null),
- statement.kind() == Kind.EXPRESSIONS && !use.assignedVariables().isEmpty(),
+            state.getMode(isDirect, transaction != null && need != Need.NONE),
+            statement.kind() == Kind.EXPRESSIONS && !use.assignedVariables().isEmpty(),
             transfer == null ? ResultPackets.NO_BYTES : transfer.formatPrologue(),
             queries,
             transfer == null ? ResultPackets.NO_BYTES : transfer.formatCleanup()),
@@ -124,13 +126,25 @@ final class StatefulRun {
         text,
         new Target(
             shard >= 0 && sql.getTables().isEmpty() ? shard : target.shard(),
-            target.replica() && need == Need.NONE),
+            target.replica() && need == Need.NONE && !isDirect),
         transaction,
         usesTables);
   }
 
+  /** Returns whether the statement calls a routine that does more than compute a value. */
   private boolean callsRoutine() {
-    return statement.routine() != null && !isDescription;
+    return routines != null
+        && (statement.kind() == Kind.CALL || routines.body().usesTables() || leavesState());
+  }
+
+  private boolean leavesState() {
+    return routines != null && routines.body().leavesState();
+  }
+
+  /** Returns whether its routines could tell a pooled connection from the session's own. */
+  private boolean needsOwnConnection() {
+    return leavesState()
+        || (routines != null && routines.body().endsTransactions() && !state.isAutocommit());
   }
 
   private void requireTemporaryTables() {
@@ -158,9 +172,11 @@ final class StatefulRun {
       execution.requireOneShard("The view '" + view + "'");
     }
     if (callsRoutine()) {
+      int only = execution.requireOneShard("The stored routine " + statement.routines().getFirst());
+      boolean hasReservation = reserved.link.getReservedShards().contains(only);
       require(
-          Need.ANY,
-          execution.requireOneShard("The stored routine " + statement.routine()),
+          needsOwnConnection() ? Need.ANY : hasReservation ? Need.EXISTING : Need.NONE,
+          only,
           "its routine");
       // A routine can drop or change any of them.
       reserved.temporaryTables.forEach((name, table) -> {
@@ -214,7 +230,7 @@ final class StatefulRun {
     }
     if (!use.variables().isEmpty()
         || !use.traits().isEmpty()
-        || callsRoutine()
+        || routines != null
         || (usesAll && !variables.isEmpty())
         || (statement.kind() == Kind.SHOW_VARIABLES && !isDescription)) {
       variables.checkCapacity(use.variables());
@@ -222,6 +238,9 @@ final class StatefulRun {
       transfer.addUnknownVariables(unknownNames);
       transfer.addVariables(use.variables());
       transfer.addVariables(usesAll ? List.copyOf(variables.getNames()) : List.of());
+      if (routines != null && !callsRoutine() && execution.findOnlyShard() < 0) {
+        transfer.addCheck(routines.check());
+      }
       readsValues = usesAll || use.has(Trait.CHANGES_VALUES) || !unknownNames.isEmpty();
       if (statement.kind() == Kind.SHOW_VARIABLES) {
         transfer.addSystemVariables();
@@ -238,7 +257,8 @@ final class StatefulRun {
     }
     refreshedTables.forEach(
         table -> queries.add(ReservedState.formatTableQuery(table, parser.characterSet())));
-    return fillText(values.createSource(callsRoutine() || !unknownNames.isEmpty()));
+    return fillText(
+        values.createSource(leavesState() || !unknownNames.isEmpty(), sql.getKind().isWrite()));
   }
 
   private byte[] fillText(TextTemplate.Source source) {
@@ -296,12 +316,17 @@ final class StatefulRun {
   private boolean onFinished(boolean isSuccess) {
     SessionLink link = reserved.link;
     boolean isComplete = true;
+    if (routines != null && !isSuccess) {
+      routines.invalidation().run();
+    }
     if (!link.getReports().isEmpty() && !isDescription) {
       // A savepoint may have been created first.
       SessionReport report = link.getReports().getLast();
-      if (callsRoutine() && report.isReserved()) {
+      if (report.isReserved() && (leavesState() || (callsRoutine() && report.hasChangedState()))) {
         reserved.addRoutineShard(shard);
-      } else if (report.isReserved() && report.hasChangedState() && statement.kind() == Kind.PLAIN) {
+      } else if (report.isReserved()
+          && report.hasChangedState()
+          && statement.kind() == Kind.PLAIN) {
         // A trigger or a view has used the connection as a routine does.
         if (link.getShard() >= 0) {
           reserved.addRoutineShard(link.getShard());

@@ -61,14 +61,14 @@ final class TableLookup {
             ForwardedSql.ofInternalRead(),
             NO_OPERATION,
             StateUse.NONE,
-            null,
+            List.of(),
             names);
     new StatefulRun(
             ForwardedExecution.createStep(
                 session, new Target(shard, false), _ -> continuation.run()),
             probe,
             _ -> {})
-        .start(null);
+        .start(null, null);
   }
 
   private void findView() {

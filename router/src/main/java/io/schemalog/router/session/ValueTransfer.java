@@ -46,6 +46,11 @@ final class ValueTransfer {
     names.addAll(added);
   }
 
+  /** Evaluates {@code check}, which is NULL or fails, after the statement and before its commit. */
+  void addCheck(String check) {
+    resets.add("@schemalog = " + check);
+  }
+
   /** Copies the system variables that only the router has, for a statement outside transactions. */
   void addSystemVariables() {
     addSetting("autocommit", values.formatValue(SessionValue.AUTOCOMMIT), "1");
