@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import java.util.List;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -71,6 +72,7 @@ class SessionStateTest {
         CREATE PROCEDURE create_pick()
         BEGIN CREATE TEMPORARY TABLE pick (id INT); INSERT INTO pick VALUES (4); END\
         """,
+        "CREATE DEFINER = shop PROCEDURE set_modes() SET time_zone = '+04:00', autocommit = 0",
         "CREATE PROCEDURE hide_stock() CREATE TEMPORARY TABLE local_stock (hiding INT)",
         """
         CREATE PROCEDURE commit_and_fail(new_id INT)
@@ -133,6 +135,37 @@ class SessionStateTest {
       pair.comparePrepared("SET @n = ?, max_execution_time = ?", "text", 9000);
       pair.compareScript("SELECT @n, @@max_execution_time");
       other.compareScript("SELECT @seller, @name, @n, @rank, @@max_execution_time");
+    }
+  }
+
+  @Test
+  void statementOnSeveralShardsGetsTheSessionsValues() throws Exception {
+    String rows = " FROM item WHERE seller_id IN (140, 141)";
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          SET @name = 'b', @one = 1, last_insert_id = 3
+          INSERT INTO item VALUES (140, 1, 'a'), (140, 2, 'b')
+          INSERT INTO item VALUES (141, 3, 'b')
+          CREATE TEMPORARY TABLE reserving (id INT)
+          BEGIN
+          SELECT id, @name, @unset, ROW_COUNT(), twice(id) %1$s AND name = @name ORDER BY id
+          SELECT FOUND_ROWS() + 0
+          SELECT MAX(id + LAST_INSERT_ID()), SUM(@one), COUNT(*) + @one %1$s
+          SELECT name + 1 %1$s
+          SHOW COUNT(*) WARNINGS
+          """
+              .formatted(rows));
+      pair.comparePrepared("SELECT id, @name" + rows + " AND id > ? ORDER BY id", 1);
+      for (String sql :
+          List.of(
+              "SET @n = (SELECT COUNT(*)" + rows + ")",
+              "SELECT @n := id" + rows,
+              "SELECT SQL_CALC_FOUND_ROWS id" + rows,
+              "CREATE TEMPORARY TABLE copied SELECT *" + rows,
+              "SELECT GET_LOCK('each', 0)" + rows)) {
+        assertThat(executeText(pair.routed, sql)).as(sql).startsWith("error 9006");
+      }
     }
   }
 
@@ -275,8 +308,7 @@ class SessionStateTest {
           """
           SET autocommit = 0, wait_timeout = 77, long_query_time = 1.5, tmp_table_size = 1024 * 1024
           SET optimizer_switch = 'index_merge=off', collation_server = latin1_bin
-          SET optimizer_switch = 'mrr=off', character_set_server = ascii, timestamp = 86400
-          SELECT UTC_DATE()
+          SET optimizer_switch = 'mrr=off', character_set_server = ascii
           SET SESSION TRANSACTION READ ONLY
           !SET no_such_variable = 1
           """
@@ -433,6 +465,13 @@ class SessionStateTest {
       pair.compareScript(
           "REPLACE INTO local_stock VALUES (2, 2)\nCALL hide_stock()\n" + verb + " local_stock");
       assertThat(other.compare("SELECT n FROM local_stock WHERE id = 2")).isEqualTo("[n][2]");
+    }
+  }
+
+  @Test
+  void systemVariableThatAProcedureSetsLasts() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript("CALL set_modes()\nSELECT FROM_UNIXTIME(0)\nSELECT count_codes()");
     }
   }
 

@@ -51,7 +51,7 @@ public final class ReplayedSettings {
           """
           binlog_.*|character_set_database|collation_database|debug.*|gtid_next.*\
           |immediate_server_version|insert_id|optimizer_trace.*|original_.*|profiling.*|pseudo_.*\
-          |rand_seed.|resultset_metadata|session_track_.*|show_.*|.*\\W.*\
+          |rand_seed.|resultset_metadata|session_track_.*|show_.*|timestamp|.*\\W.*\
           """);
 
   /** The variables that can only keep the value that every connection has. */
@@ -210,7 +210,7 @@ public final class ReplayedSettings {
           throw ForwardingParser.createRefusal("A numeric " + name);
         }
         literals.put(name, assignment.value());
-      } else if (isDefault || (name.equals("timestamp") && assignment.value().equals("0"))) {
+      } else if (isDefault) {
         literals.remove(name);
       } else if (name.equals(ISOLATION)) {
         if (!ISOLATION_LEVELS.contains(assignment.getWord())) {

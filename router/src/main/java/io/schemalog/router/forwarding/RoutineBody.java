@@ -17,9 +17,14 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
   /** That of a routine whose body is not visible. */
   public static final RoutineBody UNKNOWN = new RoutineBody(true, true, true);
 
+  /** With the system variables that routines usually set, whose names locals seldom have. */
   private static final Pattern STATE =
       Pattern.compile(
-          "(?i)@|(?<![a-z_])(CALL|PREPARE|EXECUTE|TEMPORARY|\\w+_LOCKS?|autocommit)\\b");
+          """
+          (?i)@|(?<![a-z_])(CALL|PREPARE|EXECUTE|TEMPORARY|(GET|RELEASE|IS)_\\w*LOCKS?\
+          |SET\\s+(SESSION|LOCAL|NAMES)|autocommit|time_zone|\\w+_(checks|max_len|wait_timeout)\
+          |sql_(?!calc_)\\w+|character_set_\\w+|collation_\\w+|lc_\\w+|transaction_isolation)\\b\
+          """);
 
   private static final Pattern TRANSACTION_CONTROL =
       createWordPattern(

@@ -116,6 +116,7 @@ public final class SessionLink {
             use.shard(),
             use.confinement(),
             use.mode(),
+            use.isAssignment(),
             addAssignment(
                 use.prologue(),
                 "timestamp = %d.%06d".formatted(time.getEpochSecond(), time.getNano() / 1000)),

@@ -200,9 +200,9 @@ final class StatefulRun {
       // Another connection would wait for the session's own lock.
       require(Need.EXISTING, lockShard, "LOCK TABLES");
     } else if (need == Need.NONE
-        && !sql.getTables().isEmpty()
+        && statement.kind() != Kind.SHOW_VARIABLES
         && reserved.hasRunRoutineOn(execution.findOnlyShard())) {
-      // Triggers and views can use what a routine has left.
+      // A routine may have set system variables, or left state for triggers and views.
       require(Need.EXISTING, execution.findOnlyShard(), "its database name");
     }
     if (need != Need.NONE && !sql.getTables().isEmpty() && execution.findOnlyShard() >= 0) {

@@ -1,0 +1,48 @@
+# Session state on shared connections
+
+## Problem
+
+Sessions share MySQL's connections, so the first router refused whatever a connection remembers: user variables, temporary tables, locks,
+routines, most system variables, and `LAST_INSERT_ID()` inside an expression. It predicted from an insert's text whether MySQL had generated
+an id, and showed no warning's text. `mysqldump` and migration locks could not run.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Reserve a connection for any state, as planned | Not built. A connection is on one shard, and `SET @a = 1` does not say which. Every `mysqldump` header and `SET @saved = ...` would also use up one of a few dozen reservations. |
+| Copy values to a connection for one statement, and reserve only for what cannot be copied | Chosen. Variables hold on all shards and survive a failover. |
+| Reset a reserved connection with `COM_RESET_CONNECTION` | Not built: it also drops the guard's pins and the settings, which are most of a new connection's cost. The connection is closed. |
+
+A statement with state goes through `StatefulRun` in the router and `SessionRun` in the executor, which wraps the ordinary run as an open
+transaction. Other statements pay one lookup for each table, which finds views.
+
+FIGURES
+
+## Decisions
+
+| Decision | Reason |
+|---|---|
+| `LAST_INSERT_ID()` is read after each write whose reply has an id or an error, and reset to 0. | The reply also has explicit ids and those of updated rows, and a failed insert keeps its first row's. It costs such a write a round trip. |
+| `ROW_COUNT()`, `FOUND_ROWS()` and `CONNECTION_ID()` are replaced in the text, with an alias for MySQL's label. | No unprivileged statement can set them. |
+| A read with unexpected warnings runs again, and the next 16 on its connection have `SHOW WARNINGS` before the sentinel. | The sentinel clears the warnings, and asking always would cost every read a statement. |
+| `EXECUTE` becomes a text statement with literals. | It is then routed and guarded like any other. |
+| Routines and statements under `LOCK TABLES` run unwrapped and unguarded, on a named shard. | `BEGIN` releases table locks, and a procedure can commit. The shard was chosen without any definition, so there is no plan to guard. |
+| A routine's body is searched for words, not parsed. | `information_schema` drops the escapes of its strings, so quotes cannot be trusted. |
+| A lost reservation closes the client's connection. | Error 9002 tells a client to retry, which it would do without its lock. |
+
+## What failed
+
+The tests run each statement through a router and on an unsharded database, and compare the outcomes.
+
+- **Wrong guess: that NULL stands for an unset variable.** An unset one takes its type from its context, so `IFNULL(@n, 0) + 1` was a `DOUBLE`
+  instead of a `BIGINT`, and NULL keeps the collation of the former value. No statement removes a variable, so a read of an unset one is renamed
+  to one that is never set. A statement that both reads and first assigns a variable still sees a binary NULL.
+- **Wrong guess: that `session_track_state_change` reports exactly the assignments.** It misses `:=`, `INTO` and `GET_LOCK`. It also reports a write
+  that only reads a missing variable, which MySQL creates for the binary log, so an audit trigger cost a connection for each write. New connections
+  now create the variables that stored programs name.
+- Random sessions found that the statement after a `SAVEPOINT` lost its insert id: the router's own savepoint step had reported first.
+- A tester's procedure hid a shared table behind a temporary one, and `TRUNCATE` then emptied the shared one. After a routine, the router now asks the
+  reserved connection about each name before it uses it.
+- `mysqldump --routines orders:0` omitted all routines, since it asks for the database `orders:0`. Metadata statements now get the real name.
+- A view over sharded tables could be routed by pushing conditions into its definition. The analysis pushes none into derived tables, so it is refused.
