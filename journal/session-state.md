@@ -40,7 +40,8 @@ The tests run each statement through a router and on an unsharded database, and 
   to one that is never set. A statement that both reads and first assigns a variable still sees a binary NULL.
 - **Wrong guess: that `session_track_state_change` reports exactly the assignments.** It misses `:=`, `INTO` and `GET_LOCK`. It also reports a write
   that only reads a missing variable, which MySQL creates for the binary log, so an audit trigger cost a connection for each write. New connections
-  now create the variables that stored programs name.
+  now create the variables that stored programs name. If a trigger or function has an unreported form, they are reset after each write. The list is read
+  every 10 s, so a new trigger can pass a value to another session's trigger for that long. Reading it with each pin would miss views, which have none.
 - Random sessions found that the statement after a `SAVEPOINT` lost its insert id: the router's own savepoint step had reported first.
 - A tester's procedure hid a shared table behind a temporary one, and `TRUNCATE` then emptied the shared one. After a routine, the router now asks the
   reserved connection about each name before it uses it.

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -325,6 +326,36 @@ class SharedConnectionTest {
       Futures.sleep(QueryRequest.TRANSACTION_IDLE_TIMEOUT.multipliedBy(2));
       pair.compareScript(
           "BEGIN\nINSERT INTO item (seller_id, id) VALUES (7, 1)\nCOMMIT\nSELECT RELEASE_LOCK('idle')");
+    }
+  }
+
+  @Test
+  @Order(LAST)
+  void assignmentThatMysqlDoesNotReportReachesNoOtherSession() throws Exception {
+    fleet.executeOnShard(
+        1,
+        "CREATE TABLE quiet (n INT, former INT)",
+        "CREATE TRIGGER pass BEFORE INSERT ON quiet FOR EACH ROW BEGIN SET NEW.former = @passed; SELECT NEW.n INTO @passed; END");
+    try (Connection first = fleet.connect("orders:1");
+        Connection second = fleet.connect("orders:1")) {
+      // Each executor looks for such programs periodically.
+      Callable<Boolean> isNoticed =
+          () -> {
+            try (Connection probe = fleet.connect("orders:1")) {
+              executeText(probe, "UPDATE quiet SET n = 0 WHERE FALSE");
+              return executeText(probe, "SELECT @passed").startsWith("error 1235");
+            }
+          };
+      AtomicInteger count = new AtomicInteger();
+      waitUntil(() -> {
+        count.set(isNoticed.call() ? count.get() + 1 : 0);
+        return count.get() == 16;
+      });
+      for (int round = 0; round < 4; round++) {
+        executeText(first, "INSERT INTO quiet (n) VALUES (1)");
+        executeText(second, "INSERT INTO quiet (n) VALUES (2)");
+      }
+      assertThat(queryRows(first, "SELECT COUNT(*), COUNT(former) FROM quiet")).containsExactly("8|0");
     }
   }
 

@@ -35,6 +35,7 @@ public final class PooledConnection {
   private @Nullable Runnable holder;
   private int warningCountdown;
   private boolean hasUnknownState;
+  private boolean mayHaveRunProgram;
   private boolean isReusable = true;
 
   PooledConnection(
@@ -77,6 +78,23 @@ public final class PooledConnection {
       pool.release(this);
     } else {
       holder.run();
+    }
+  }
+
+  /**
+   * Records a statement that may have run a trigger or a view's function, and returns whether one
+   * could have changed state without MySQL's report.
+   */
+  public boolean markProgramRun() {
+    mayHaveRunProgram = true;
+    pool.programVariables.refresh();
+    return pool.programVariables.hasUnreportedChanges();
+  }
+
+  void resetProgramState() {
+    if (mayHaveRunProgram) {
+      mayHaveRunProgram = false;
+      pool.programVariables.sendReset(channel);
     }
   }
 

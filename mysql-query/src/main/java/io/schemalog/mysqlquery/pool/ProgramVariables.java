@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import java.util.List;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.mysql.wire.ClientLogin;
@@ -13,21 +14,27 @@ import java.util.Map;
 import java.util.regex.Pattern;
 
 /**
- * Creates the user variables that triggers and functions name on each new connection. A write that
- * reads a missing one creates it, which MySQL reports like an assignment, so each such write would
- * otherwise cost its connection. Owned by the event loop.
+ * The user variables that triggers and functions name. A write that reads a missing one creates it,
+ * which MySQL reports like an assignment, so each new connection gets them. MySQL reports no
+ * assignment by {@code INTO} or {@code :=}, so if a program has one, they are reset after each
+ * statement that may have run it. Owned by the event loop.
  */
 final class ProgramVariables {
   private static final Duration MIN_REFRESH_INTERVAL = Duration.ofSeconds(10);
   private static final int MAX_COUNT = 256;
   private static final Pattern VARIABLE = Pattern.compile("(?<!@)@[`'\"]?([\\w.$]{1,64})");
 
+  private static final Pattern UNREPORTED_CHANGE =
+      Pattern.compile("(?is)@[^\\s,;]+\\s*:=|\\bINTO\\b[^;(]*@|\\bGET_LOCK\\b");
+
   private static final String QUERY =
       """
       SELECT CAST(ACTION_STATEMENT AS BINARY) AS body FROM information_schema.TRIGGERS
-        WHERE TRIGGER_SCHEMA = DATABASE() AND ACTION_STATEMENT LIKE '%@%'
+        WHERE TRIGGER_SCHEMA = DATABASE() AND ACTION_STATEMENT REGEXP '(?i)@|GET_LOCK'
       UNION SELECT CAST(ROUTINE_DEFINITION AS BINARY) FROM information_schema.ROUTINES
-        WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_DEFINITION LIKE '%@%'\
+        WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_DEFINITION REGEXP '(?i)@|GET_LOCK'
+          AND (ROUTINE_TYPE = 'FUNCTION' OR EXISTS (SELECT 1 FROM information_schema.TRIGGERS
+            WHERE TRIGGER_SCHEMA = DATABASE() AND ACTION_STATEMENT REGEXP '(?i)CALL'))\
       """;
 
   private final Address address;
@@ -35,9 +42,13 @@ final class ProgramVariables {
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private String assignments = "";
+  private boolean hasUnreportedChanges;
   private long nextRefreshNanos;
+  private final Runnable onChange;
 
-  ProgramVariables(Address address, String database, EventLoop loop, MysqlDialer dialer) {
+  /** {@code onChange} is called when other variables need resetting. */
+  ProgramVariables(Address address, String database, EventLoop loop, MysqlDialer dialer, Runnable onChange) {
+    this.onChange = onChange;
     this.address = address;
     this.database = database;
     this.loop = loop;
@@ -51,7 +62,19 @@ final class ProgramVariables {
     }
   }
 
-  /** Reads the names with the cluster's own account. After a failure, the former ones stay. */
+  boolean hasUnreportedChanges() {
+    return hasUnreportedChanges;
+  }
+
+  /** Removes what a program may have left without a report, if there is such a program. */
+  void sendReset(MysqlChannel channel) {
+    if (hasUnreportedChanges) {
+      sendCreation(channel);
+      channel.sendRequiredQuery("DO RELEASE_ALL_LOCKS()");
+    }
+  }
+
+  /** Reads the names with the cluster's own account, unless they are recent. After a failure, the former ones stay. */
   void refresh() {
     if (loop.nanoTime() - nextRefreshNanos < 0) {
       return;
@@ -66,16 +89,28 @@ final class ProgramVariables {
               QUERY,
               reply -> {
                 channel.quit();
-                assignments = reply.findFailure() == null ? formatAssignments(reply) : assignments;
+                if (reply.findFailure() == null) {
+ readBodies(reply);
+}
               });
           channel.flush();
         },
         _ -> {});
   }
 
-  private static String formatAssignments(Reply bodies) {
-    return bodies.decodeRows().stream()
-        .flatMap(row -> VARIABLE.matcher(row.getOrDefault("body", "")).results())
+  private void readBodies(Reply reply) {
+    List<String> bodies = reply.decodeRows().stream().map(row -> row.getOrDefault("body", "")).toList();
+    String formerAssignments = hasUnreportedChanges ? assignments : null;
+    assignments = formatAssignments(bodies);
+    hasUnreportedChanges = bodies.stream().anyMatch(UNREPORTED_CHANGE.asPredicate());
+    if (hasUnreportedChanges && !assignments.equals(formerAssignments)) {
+      onChange.run();
+    }
+  }
+
+  private static String formatAssignments(List<String> bodies) {
+    return bodies.stream()
+        .flatMap(body -> VARIABLE.matcher(body).results())
         .map(match -> "@`" + match.group(1) + "` = NULL")
         .distinct()
         .limit(MAX_COUNT)

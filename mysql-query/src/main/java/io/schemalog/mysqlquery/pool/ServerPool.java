@@ -82,7 +82,7 @@ public final class ServerPool {
   }
 
   final SideEffectInspector sideEffects;
-  private final ProgramVariables programVariables;
+  final ProgramVariables programVariables;
   final StatementBudget statements = new StatementBudget(this::listIdleCaches);
   private final Address address;
   private final String database;
@@ -127,7 +127,7 @@ public final class ServerPool {
     this.address = address;
     this.database = sources.database();
     this.sideEffects = new SideEffectInspector(address, sources, loop, dialer, history);
-    this.programVariables = new ProgramVariables(address, database, loop, dialer);
+    this.programVariables = new ProgramVariables(address, database, loop, dialer, this::resetProgramState);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -209,17 +209,25 @@ public final class ServerPool {
     disconnect(new IOException(address + " is no longer used"));
   }
 
+  private void resetProgramState() {
+    for (PooledConnection connection : connections) {
+      connection.markProgramRun();
+      if (idleConnections.contains(connection)) {
+        connection.resetProgramState();
+        connection.getChannel().flush();
+      }
+    }
+  }
+
   void release(PooledConnection connection) {
     if (connection.isReusable()) {
+      connection.resetProgramState();
       connection.statements.trimTexts();
       connection.getChannel().flush();
       idleConnections.add(connection);
       scheduleDispatch();
     } else {
       connection.getChannel().quit();
-      if (connection.hasUnknownState()) {
-        programVariables.refresh();
-      }
     }
   }
 
