@@ -17,8 +17,6 @@ an id, and showed no warning's text. `mysqldump` and migration locks could not r
 A statement with state goes through `StatefulRun` in the router and `SessionRun` in the executor, which wraps the ordinary run as an open
 transaction. Other statements pay one lookup for each table, which finds views.
 
-FIGURES
-
 ## Decisions
 
 | Decision | Reason |

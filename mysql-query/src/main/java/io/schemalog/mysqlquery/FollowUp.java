@@ -75,7 +75,11 @@ final class FollowUp {
     if (hasChangedState) {
       connection.setUnknownState(true);
     }
-    setReport(reply, warnings, id == null ? null : readInsertId(id), hasChangedState || SessionReport.decode(reply.getReport()).hasChangedState());
+    setReport(
+        reply,
+        warnings,
+        id == null ? null : readInsertId(id),
+        hasChangedState || SessionReport.decode(reply.getReport()).hasChangedState());
     onFinished.accept(null);
   }
 

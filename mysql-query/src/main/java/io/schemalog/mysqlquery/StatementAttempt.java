@@ -268,7 +268,9 @@ final class StatementAttempt implements TableGuard.Listener {
     }
     boolean isWrite = statement.kind().isWrite();
     // A statement on a view has no guarded table.
-    if ((isWrite || guard.tables().isEmpty()) && connection.markProgramRun() && statement.kind() == Kind.WRITE) {
+    if ((isWrite || guard.tables().isEmpty())
+        && connection.markProgramRun()
+        && statement.kind() == Kind.WRITE) {
       FollowUp.setReport(reply, null, null, /* hasChangedState= */ true);
     }
     if (isDisconnection(reply) || !FollowUp.isNeeded(reply, isWrite)) {

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import java.util.List;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.schemalog.acceptance.RequiresTool;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -355,7 +355,8 @@ class SharedConnectionTest {
         executeText(first, "INSERT INTO quiet (n) VALUES (1)");
         executeText(second, "INSERT INTO quiet (n) VALUES (2)");
       }
-      assertThat(queryRows(first, "SELECT COUNT(*), COUNT(former) FROM quiet")).containsExactly("8|0");
+      assertThat(queryRows(first, "SELECT COUNT(*), COUNT(former) FROM quiet"))
+          .containsExactly("8|0");
     }
   }
 

@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery.pool;
 
-import java.util.List;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.mysql.wire.ClientLogin;
@@ -10,6 +9,7 @@ import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 
@@ -47,7 +47,8 @@ final class ProgramVariables {
   private final Runnable onChange;
 
   /** {@code onChange} is called when other variables need resetting. */
-  ProgramVariables(Address address, String database, EventLoop loop, MysqlDialer dialer, Runnable onChange) {
+  ProgramVariables(
+      Address address, String database, EventLoop loop, MysqlDialer dialer, Runnable onChange) {
     this.onChange = onChange;
     this.address = address;
     this.database = database;
@@ -74,7 +75,10 @@ final class ProgramVariables {
     }
   }
 
-  /** Reads the names with the cluster's own account, unless they are recent. After a failure, the former ones stay. */
+  /**
+   * Reads the names with the cluster's own account, unless they are recent. After a failure, the
+   * former ones stay.
+   */
   void refresh() {
     if (loop.nanoTime() - nextRefreshNanos < 0) {
       return;
@@ -90,8 +94,8 @@ final class ProgramVariables {
               reply -> {
                 channel.quit();
                 if (reply.findFailure() == null) {
- readBodies(reply);
-}
+                  readBodies(reply);
+                }
               });
           channel.flush();
         },
@@ -99,7 +103,8 @@ final class ProgramVariables {
   }
 
   private void readBodies(Reply reply) {
-    List<String> bodies = reply.decodeRows().stream().map(row -> row.getOrDefault("body", "")).toList();
+    List<String> bodies =
+        reply.decodeRows().stream().map(row -> row.getOrDefault("body", "")).toList();
     String formerAssignments = hasUnreportedChanges ? assignments : null;
     assignments = formatAssignments(bodies);
     hasUnreportedChanges = bodies.stream().anyMatch(UNREPORTED_CHANGE.asPredicate());

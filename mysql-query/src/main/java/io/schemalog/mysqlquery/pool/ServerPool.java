@@ -127,7 +127,8 @@ public final class ServerPool {
     this.address = address;
     this.database = sources.database();
     this.sideEffects = new SideEffectInspector(address, sources, loop, dialer, history);
-    this.programVariables = new ProgramVariables(address, database, loop, dialer, this::resetProgramState);
+    this.programVariables =
+        new ProgramVariables(address, database, loop, dialer, this::resetProgramState);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;

@@ -356,10 +356,15 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     }
   }
 
-  /** {@code refusal} may name columns, so it is only for an account that may run the statement. */
   private void checkPrivileges(SqlException refusal) {
-    ForwardedExecution step = createStep(session, target, _ -> connection.sendError(refusal));
-    step.markAsDescription();
-    step.start(requireNonNull(started), text, target, null, /* usesRows= */ false);
+    var _ =
+        session.context.forward(
+            new ForwardedQuery(
+                requireNonNull(started),
+                NO_ARGUMENTS,
+                state.getSettings().getEncoding(),
+                new StatementPayload(StatementPayload.Kind.DESCRIBE, text, null)),
+            new QueryOptions(target, null, false, 0),
+            new PrivilegeCheck(connection, refusal));
   }
 }
