@@ -7,8 +7,9 @@
 # Usage: benchmarks/capacity.sh [OPTION OF 'cluster up']...    for example --set tls=always
 #
 #   RATES='30000 100000 200000' benchmarks/capacity.sh
-#   SCHEMALOG=../other-checkout/bin/schemalog RATES='30000 50000' benchmarks/capacity.sh
+#   SCHEMALOG=../other-checkout/bin/schemalog RATES='30000:20 50000' benchmarks/capacity.sh
 #
+# A rate is measured for SECONDS_PER_RUN, or for the seconds that follow its colon.
 # GENERATOR selects the build that drives the load; it must be of the cluster's release. CLUSTER names
 # a cluster directory to keep, so that later runs skip loading the tables, and OUTPUT_DIRECTORY one for
 # the reports. PROBE is a command, such as a profiler, that starts with each measurement and receives
@@ -21,7 +22,6 @@ consumer_count=${CONSUMERS:-2}
 connection_count=${CONNECTIONS:-2048}
 rates=${RATES:-30000 100000 200000}
 workload=${WORKLOAD:-steady}
-seconds=${SECONDS_PER_RUN:-60}
 warm_up_seconds=${WARM_UP_SECONDS:-15}
 # The audit reads every table in this time.
 start_delay_seconds=${START_DELAY_SECONDS:-10}
@@ -140,12 +140,14 @@ mapfile -t server_pids < <(list_node_pids shard)
 mapfile -t router_pids < <(list_node_pids router)
 
 # Cold JVMs would otherwise build a backlog that outlasts the first warm-up.
-"$generator" bench run "${cluster[@]}" --rate $((${rates%% *} / 4)) --workload "$workload" --no-audit \
+"$generator" bench run "${cluster[@]}" --rate $((${rates%%[: ]*} / 4)) --workload "$workload" --no-audit \
   --warm-up 0s --duration "${warm_up_seconds}s" >/dev/null
 
 exit_status=0
 run_index=0
-for rate in $rates; do
+for entry in $rates; do
+  IFS=: read -r rate seconds <<<"$entry"
+  seconds=${seconds:-${SECONDS_PER_RUN:-60}}
   measure_rate "$rate" "${OUTPUT_DIRECTORY:-$temporary_directory}/$((run_index++))-$rate"
 done
 printf '\nLatencies are p50/p99/p99.9; rss_mb is of servers + routers.\n'
