@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,7 @@ public final class PollScheduler {
 
   private final Map<IoThread, LoopState> loops = new ConcurrentHashMap<>();
   private final AtomicBoolean isStarted = new AtomicBoolean();
+  private IntPredicate allowedCores = _ -> true;
   private @Nullable CpuTicks previousTicks;
 
   private PollScheduler() {}
@@ -106,7 +108,10 @@ public final class PollScheduler {
   private double measureMachineShare() {
     CpuTicks previous = previousTicks;
     try {
-      previousTicks = CpuTicks.read(PROC_DIRECTORY, CpuTicks.readAllowedCores(PROC_DIRECTORY));
+      if (previous == null) {
+        allowedCores = CpuTicks.readAllowedCores(PROC_DIRECTORY);
+      }
+      previousTicks = CpuTicks.read(PROC_DIRECTORY, allowedCores);
     } catch (UncheckedIOException _) {
       // The system is not Linux, or the process has no free file descriptor.
       return 0;
