@@ -354,6 +354,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   }
 
   private void concludeWithoutServer(Exception cause) {
+    monitor.expectChange();
     if (hasSentChunk || !(isAutocommit() || request.beginsTransaction())) {
       SqlException error = createRollback(cause);
       respond(

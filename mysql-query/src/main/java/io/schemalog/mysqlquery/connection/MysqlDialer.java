@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens connections to MySQL. Reading credentials and resolving names happen off the loop. */
 public final class MysqlDialer {
-  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(10);
+  /** Leaves a statement time for another login within the default {@code query_timeout}. */
+  private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(4);
 
   /**
    * What a connection needs from the cluster's files.

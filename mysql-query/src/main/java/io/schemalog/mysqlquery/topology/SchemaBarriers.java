@@ -39,12 +39,14 @@ final class SchemaBarriers {
     return schemaIndex <= executedIndexesByUuid.getOrDefault(uuid, 0L);
   }
 
-  /** Records that the change {@code schemaIndex} is saved. */
-  void recordChange(long schemaIndex) {
-    if (schemaIndex > lastIndex) {
-      lastIndex = schemaIndex;
-      barriersByIndex.put(schemaIndex, new Barrier(pollNumbers.getAsLong()));
+  /** Records that the change {@code schemaIndex} is saved, and returns whether it is new. */
+  boolean recordChange(long schemaIndex) {
+    if (schemaIndex <= lastIndex) {
+      return false;
     }
+    lastIndex = schemaIndex;
+    barriersByIndex.put(schemaIndex, new Barrier(pollNumbers.getAsLong()));
+    return true;
   }
 
   /** Records the {@code report} of the primary, whose variables were read after {@code number}. */

@@ -21,6 +21,11 @@ import org.jspecify.annotations.Nullable;
  * answer valid is a confirmation by the replicas. Owned by the event loop.
  */
 public final class ShardMonitor {
+  /** Otherwise the polls of hundreds of shards would cost as much as their statements. */
+  private static final Duration STEADY_POLL_INTERVAL = Duration.ofMillis(500);
+
+  private static final Duration UNSTEADY_TIME = Duration.ofSeconds(2);
+
   private static final int PROGRESS_SAMPLE_COUNT = 20;
 
   /** A server that may run a statement. */
@@ -48,6 +53,8 @@ public final class ShardMonitor {
   private List<Server> replicas = List.of();
   private List<ServerProbe> probes = List.of();
   private int confirmationCount;
+  private long changeNanos;
+  private long pollNanos;
   private int replicaRotation;
   private @Nullable Server primary;
 
@@ -61,6 +68,7 @@ public final class ShardMonitor {
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
+    this.changeNanos = loop.nanoTime();
     this.maxReplicaLag = maxReplicaLag;
     this.onServerSilent = onServerSilent;
     this.confirmations = new Confirmations(loop, timeout);
@@ -81,13 +89,24 @@ public final class ShardMonitor {
               .toList();
       confirmations.setProbes(probes);
     }
+    long now = loop.nanoTime();
+    boolean isPollDue =
+        primary == null
+            || now - changeNanos < UNSTEADY_TIME.toNanos()
+            || now - pollNanos
+                >= Math.min(
+                    STEADY_POLL_INTERVAL.toNanos(),
+                    maxReplicaLag.toNanos() / PROGRESS_SAMPLE_COUNT);
+    pollNanos = isPollDue ? now : pollNanos;
     for (ServerProbe probe : probes) {
       if (probe.isSilentFor(timeout)) {
         IOException cause = new IOException(probe.address + " has not answered for " + timeout);
         probe.disconnect(cause);
         onServerSilent.accept(probe.address, cause);
       }
-      probe.refresh();
+      if (isPollDue || probe.findReport() == null) {
+        probe.refresh();
+      }
     }
     primary = selectPrimary();
     recordProgress();
@@ -103,7 +122,14 @@ public final class ShardMonitor {
 
   /** Records a saved change. The earlier that is, the sooner a replica is known to have it. */
   public void recordChange(long schemaIndex) {
-    barriers.recordChange(schemaIndex);
+    if (barriers.recordChange(schemaIndex)) {
+      expectChange();
+    }
+  }
+
+  /** Makes each {@link #refresh} of the next seconds poll the servers. */
+  public void expectChange() {
+    changeNanos = loop.nanoTime();
   }
 
   /**
@@ -164,6 +190,7 @@ public final class ShardMonitor {
 
   private void onPolled(ServerProbe probe, boolean hasNewRole) {
     if (hasNewRole) {
+      expectChange();
       primary = selectPrimary();
     }
     confirmations.recordAnswer(probe);
