@@ -214,7 +214,17 @@ final class RolloutDriver {
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
     int endIndex =
         listUnsaved(shards.subList(0, canaryCount)).isEmpty() ? shards.size() : canaryCount;
-    List<ShardProgress> targets = listUnsaved(shards.subList(0, endIndex));
+    List<ShardProgress> targets = new ArrayList<>(listUnsaved(shards.subList(0, endIndex)));
+    for (ShardProgress target : List.copyOf(targets)) {
+      if (ScriptPlacement.mustPrecedeOthers(context, plan, target.shard())) {
+        Optional<SqlException> error = migrateShard(target, /* isPaced= */ false, endIndex);
+        if (error.isPresent()) {
+          lease.setStatus(RolloutStatus.FAILED, error.get());
+          return;
+        }
+        targets.remove(target);
+      }
+    }
     RolloutPace pace = epoch > FIRST_EPOCH ? store.getPace(id, plan.spec()) : plan.spec().pace();
     ReplicaLagGate gate = new ReplicaLagGate(context, lease, pace.maxReplicaLag());
     boolean isPaced = !pace.duration().isZero();

@@ -64,6 +64,17 @@ record ScriptPlacement(RolloutContext context) {
         .toList();
   }
 
+  /**
+   * Returns whether {@code shard} runs a client's statement before the others. A foreign key of a
+   * table that only it has can make it refuse one with which they would discard rows.
+   */
+  static boolean mustPrecedeOthers(RolloutContext context, RolloutPlan plan, int shard) {
+    return plan.spec().origin() == RolloutSpec.Origin.SESSION
+        && context.placement().entries().stream()
+            .anyMatch(entry -> entry.rule().equals(new PlacementRule.OnShard(shard)))
+        && plan.getScript(shard).steps().stream().anyMatch(MysqlPreconditions::needsDefinitionLock);
+  }
+
   /** Throws error 1235 if the only statement of {@code plan} removes a usable sharding column. */
   static void checkShardingColumn(RolloutContext context, RolloutPlan plan) {
     int shard = plan.scriptsByShard().firstKey();

@@ -135,6 +135,20 @@ class RoutedDdlTest {
   }
 
   @Test
+  void foreignKeyOfAnUnshardedTableProtectsTheRowsOfAllShards() throws Exception {
+    try (Connection connection = fleet.connectAs("owner", "orders")) {
+      execute(
+          connection,
+          "CREATE TABLE vendor (seller_id INT PRIMARY KEY)",
+          "CREATE TABLE local_claim (id INT, FOREIGN KEY (id) REFERENCES vendor (seller_id))",
+          "INSERT INTO vendor VALUES (1)");
+      assertError(connection, "TRUNCATE vendor", 1701, "foreign key");
+      assertError(connection, "DROP TABLE vendor", 3730, "foreign key");
+      assertThat(fleet.queryDirectly(1, "TABLE vendor")).containsExactly("1");
+    }
+  }
+
+  @Test
   void namedShardChangesAlone() throws Exception {
     try (Connection named = fleet.connectAs("owner", "orders:1")) {
       execute(named, "CREATE TABLE canary (seller_id INT)");

@@ -76,16 +76,36 @@ class SpreadWriteTest {
 
   @Test
   void commitThatFailsOnOneShardSaysThatItWasPartial() throws Exception {
-    try (Connection connection = fleet.connect("orders")) {
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        Connection connection = fleet.connect("orders");
+        Connection backup = fleet.connectDirectly(1)) {
       execute(connection, "BEGIN", "INSERT INTO sale VALUES (21, 1), (22, 1)");
-      fleet.executeOnShard(1, "SET GLOBAL read_only = ON");
+      execute(backup, "FLUSH LOCAL TABLES WITH READ LOCK");
+      Future<?> commit =
+          threads.submit(() -> assertError(connection, "COMMIT", 9007, "was committed on the others"));
       try {
-        assertError(connection, "COMMIT", 9007, "was committed on the others");
+        waitUntil(() -> commit.isDone() || isRunning(1, "COMMIT"));
+        execute(backup, "SET GLOBAL read_only = ON", "UNLOCK TABLES");
+        commit.get();
       } finally {
-        fleet.executeOnShard(1, "SET GLOBAL read_only = OFF");
+        execute(backup, "UNLOCK TABLES", "SET GLOBAL read_only = OFF");
       }
       assertThat(queryRows(connection, "SELECT seller_id FROM sale WHERE seller_id IN (21, 22)"))
           .containsExactly("21");
+    }
+  }
+
+  @Test
+  void transactionThatOneShardHasLostCommitsOnNone() throws Exception {
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "BEGIN", "INSERT INTO sale VALUES (24, 1)");
+      execute(connection, "INSERT INTO sale VALUES (25, 1)");
+      String thread =
+          fleet.queryDirectly(1, "SELECT trx_mysql_thread_id FROM information_schema.innodb_trx WHERE trx_rows_modified > 0").getFirst();
+      fleet.executeOnShard(1, "KILL " + thread);
+      waitUntil(() -> fleet.queryDirectly(1, "SELECT 1 FROM information_schema.processlist WHERE id = " + thread).isEmpty());
+      assertError(connection, "COMMIT", 9002, "rolled back");
+      assertThat(queryAllShards("SELECT * FROM sale WHERE seller_id IN (24, 25) FOR SHARE")).isEmpty();
     }
   }
 
@@ -127,6 +147,10 @@ class SpreadWriteTest {
     assertThat(queryAllShards("SELECT * FROM ref_tag").stream().distinct()).hasSize(9);
     assertThat(queryAllShards("SELECT uses FROM ref_tag WHERE name = 'shared'"))
         .containsExactly("23", "23", "23");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO ref_tag SET name = ('set')");
+      assertThat(queryAllShards("SELECT * FROM ref_tag").stream().distinct()).hasSize(10);
+    }
     try (Connection connection = fleet.connect("orders:1")) {
       // The connections do not keep the statement's time.
       assertThat(queryRows(connection, "SELECT NOW(6) > MAX(changed) FROM ref_tag"))
@@ -263,13 +287,7 @@ class SpreadWriteTest {
       execute(reader, "BEGIN", "SELECT * FROM sale WHERE seller_id = 2");
       execute(writer, "BEGIN", "INSERT INTO tenant_note VALUES (20, 'kept')");
       Future<?> move = threads.submit(() -> moveTenant(20, 1, 2));
-      waitUntil(() ->
-          move.isDone()
-              || !fleet
-                  .queryDirectly(
-                      0,
-                      "SELECT 1 FROM information_schema.processlist WHERE info LIKE 'UPDATE local_tenant%'")
-                  .isEmpty());
+      waitUntil(() -> move.isDone() || isRunning(0, "UPDATE local_tenant"));
       execute(writer, "COMMIT");
       move.get();
       assertThat(fleet.queryDirectly(2, "SELECT note FROM tenant_note WHERE tenant = 20"))
@@ -297,6 +315,12 @@ class SpreadWriteTest {
       fleet.executeOnShard(source, "DELETE" + condition);
       return notes.size();
     }
+  }
+
+  private static boolean isRunning(int shard, String prefix) throws SQLException {
+    return !fleet
+        .queryDirectly(shard, "SELECT 1 FROM information_schema.processlist WHERE user <> 'system user' AND info LIKE '" + prefix + "%'")
+        .isEmpty();
   }
 
   private static List<String> queryAllShards(String sql) throws SQLException {

@@ -200,6 +200,8 @@ final class ForwardedCall extends ShardCall {
       source.extendKeepAlive();
       branch.established = true;
       branch.needsCommit |= query.sql().getKind() != PlanKind.SELECT;
+      branch.settings = query.settings();
+      requireNonNull(transaction).placement = planner.getPlacement();
       branch.hasWritten |= query.sql().getKind().isWrite();
     } else if (branch != null && branch.established) {
       requireNonNull(transaction).rollBack();

@@ -154,6 +154,26 @@ public final class QueryRouter {
   }
 
   public void commit(Transaction transaction, Consumer<Outcome> listener) {
+    if (!BranchProbe.isNeeded(transaction)) {
+      commitBranches(transaction, listener);
+      return;
+    }
+    scheduleTick();
+    BranchProbe.probeBranches(
+        this,
+        transaction,
+        failure -> {
+          if (failure == null) {
+            commitBranches(transaction, listener);
+          } else {
+            transaction.rollBack();
+            context.metrics().countError(failure.error());
+            listener.accept(new Outcome.Failed(failure));
+          }
+        });
+  }
+
+  private void commitBranches(Transaction transaction, Consumer<Outcome> listener) {
     List<Transaction.Branch> branches = transaction.end();
     List<Transaction.Branch> written =
         branches.stream().filter(branch -> branch.needsCommit).toList();

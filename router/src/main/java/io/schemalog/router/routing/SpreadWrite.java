@@ -1,5 +1,8 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.protocol.query.QueryRequest;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -36,6 +39,8 @@ final class SpreadWrite {
   /** A longer statement is planned off the loop. */
   private static final int MAX_INLINE_LENGTH = 8 << 10;
 
+  private static final Duration KEEP_ALIVE_INTERVAL = QueryRequest.TRANSACTION_IDLE_TIMEOUT.dividedBy(3);
+
   /** The errors with which MySQL itself can report that it has ended a transaction. */
   private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1205, 1213);
 
@@ -54,6 +59,11 @@ final class SpreadWrite {
   private final ShardFanOut writes;
   private final List<ShortReply> errors = new ArrayList<>();
   private final List<WriteSummary> summaries = new ArrayList<>();
+
+  /** A branch runs one call at a time. */
+  private final Map<Integer, CompletableFuture<?>> latestCalls = new HashMap<>();
+
+  private EventLoop.@Nullable Timer keepAliveTimer;
   private boolean isInterrupted;
 
   /**
@@ -121,6 +131,7 @@ final class SpreadWrite {
 
   private CompletableFuture<ShortReply> execute(Planned planned) {
     List<Integer> shards = planned.plan.shards();
+    keepBranchesAlive();
     return createSavepoints(shards)
         .thenCompose(_ -> {
           if (options.session() != null) {
@@ -135,6 +146,7 @@ final class SpreadWrite {
           errors.add(ShortReply.of(RoutingErrors.toSqlException(failure)));
           return null;
         })
+        .thenCompose(_ -> finishCalls())
         .thenCompose(_ -> undoIfFailed())
         .thenApply(_ -> errors.isEmpty() ? summarize(planned.plan) : chooseError(planned));
   }
@@ -286,17 +298,40 @@ final class SpreadWrite {
       ForwardedQuery part,
       PlacementRouter.@Nullable Route partRoute) {
     CompletableFuture<ShortReply> result = new CompletableFuture<>();
-    try {
-      calls.startCall(shard, part, partRoute, ShortReply.createReceiver(result));
-    } catch (SqlException refusal) {
-      result.complete(ShortReply.of(refusal));
-    }
-    return result.thenApply(reply -> {
-      if (!reply.isSuccess()) {
-        errors.add(reply);
+    var _ =
+        latestCalls
+            .getOrDefault(shard, completedFuture(null))
+            .thenRun(() -> calls.startCall(shard, part, partRoute, ShortReply.createReceiver(result)))
+            .exceptionally(refusal -> {
+              result.complete(ShortReply.of(RoutingErrors.toSqlException(refusal)));
+              return null;
+            });
+    CompletableFuture<ShortReply> recorded =
+        result.thenApply(reply -> {
+          if (!reply.isSuccess()) {
+            errors.add(reply);
+          }
+          return reply;
+        });
+    latestCalls.put(shard, recorded);
+    return recorded;
+  }
+
+  /** While one shard runs a long part, the others would roll back theirs as idle. */
+  private void keepBranchesAlive() {
+    keepAliveTimer = router.getContext().loop().schedule(KEEP_ALIVE_INTERVAL, () -> {
+      keepBranchesAlive();
+      for (int shard : List.copyOf(transaction.getShards())) {
+        if (latestCalls.getOrDefault(shard, completedFuture(null)).isDone()) {
+          var _ = runStep(shard, "DO 0");
+        }
       }
-      return reply;
     });
+  }
+
+  private CompletableFuture<?> finishCalls() {
+    requireNonNull(keepAliveTimer).cancel();
+    return CompletableFuture.allOf(latestCalls.values().toArray(CompletableFuture<?>[]::new));
   }
 
   private Function<Sql, ForwardedQuery> createEncoder() {

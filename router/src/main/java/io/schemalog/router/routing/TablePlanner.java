@@ -61,6 +61,10 @@ final class TablePlanner {
     this.requiresVersions = route != null && route.destination() instanceof Destination.ManyShards;
   }
 
+  PlacementRouter getPlacement() {
+    return placement;
+  }
+
   /** Requires a version of every table, whatever the route. */
   void requireVersions() {
     requiresVersions = true;

@@ -1,5 +1,7 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.ReadMode;
 import java.util.List;
@@ -31,6 +33,9 @@ public final class Transaction {
 
     /** Whether it has written or locked rows. */
     boolean needsCommit;
+
+    /** The encoded connection settings of its latest statement on MySQL. */
+    byte[] settings = ResultPackets.NO_BYTES;
 
     /** Whether it has run a write on MySQL. */
     boolean hasWritten;
@@ -69,6 +74,9 @@ public final class Transaction {
   private final TableUses tableUses = new TableUses();
   private final Savepoints savepoints = new Savepoints();
   private boolean ended;
+
+  /** Null until it has had a statement on MySQL. */
+  @Nullable PlacementRouter placement;
 
   /** Whether it has taken the snapshots of the lookup tables. */
   boolean hasLookupSnapshots;

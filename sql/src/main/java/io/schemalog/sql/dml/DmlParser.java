@@ -151,6 +151,9 @@ public final class DmlParser {
     List<Row> rows = List.of();
     Query query = null;
     if (cursor.accept("SET")) {
+      if (state.details != null) {
+        state.details.assignmentsStart = state.getStart();
+      }
       List<Assignment> assignments = parseAssignments();
       columnNames = assignments.stream().map(assignment -> assignment.column().name()).toList();
       rows = List.of(new Row(assignments.stream().map(Assignment::value).toList()));

@@ -61,6 +61,9 @@ public final class SyntaxDetails {
   /** The offset of the parenthesis that ends an insert's column list, or -1. */
   int columnListEnd = -1;
 
+  /** The offset of the first assignment of an {@code INSERT ... SET}, or -1. */
+  int assignmentsStart = -1;
+
   boolean hasWriteLimit;
 
   private final Map<Modifier, Set<Expression>> modified = new EnumMap<>(Modifier.class);
@@ -72,6 +75,10 @@ public final class SyntaxDetails {
    */
   public @Nullable Span findSpan(Expression expression) {
     return spans.get(expression);
+  }
+
+  public int getAssignmentsStart() {
+    return assignmentsStart;
   }
 
   public int getColumnListEnd() {

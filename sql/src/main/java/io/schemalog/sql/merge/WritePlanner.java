@@ -173,6 +173,13 @@ public final class WritePlanner {
    * firstValue}.
    */
   public Sql addGeneratedValues(GeneratedColumn column, long firstValue, long increment) {
+    int length = statement.source().sql().length();
+    if (column.index < 0 && details.getAssignmentsStart() >= 0) {
+      return Sql.concatenate(
+          text.copy(0, details.getAssignmentsStart()),
+          " `%s` = %s, ".formatted(column.name, Long.toUnsignedString(firstValue)),
+          text.copy(details.getAssignmentsStart(), length));
+    }
     List<Object> parts = new ArrayList<>();
     int offset = 0;
     if (column.index < 0) {
@@ -191,7 +198,7 @@ public final class WritePlanner {
       offset = replaced.end();
       value += increment;
     }
-    parts.add(text.copy(offset, statement.source().sql().length()));
+    parts.add(text.copy(offset, length));
     return Sql.concatenate(parts.toArray());
   }
 
@@ -325,10 +332,10 @@ public final class WritePlanner {
     if (rows.isEmpty()
         || (skipsRows && rows.size() > 1)
         || (index < 0
-            ? details.getColumnListEnd() < 0 || !name.matches("[\\w$ ]+")
+            ? insert.columnNames().isEmpty() || !name.matches("[\\w$ ]+")
             : !rows.stream().allMatch(row -> isGenerated(row, index)))) {
       throw createRefusal(
-          "the copies of a reference table could get other values of its AUTO_INCREMENT column '%s'. Give them in all rows of VALUES or in none; IGNORE and upserts can generate only one"
+          "the copies of a reference table could get other values of its AUTO_INCREMENT column '%s'. Give them in all rows or, with a column list, in none; IGNORE and upserts can generate only one"
               .formatted(name));
     }
     return new GeneratedColumn(name, index, rows.size());
