@@ -48,8 +48,23 @@ statements (seeds 1 and 5) showed no difference. A written case did:
 The text does not show them, so the executor reads them with the cluster's account when it pins a table for a placed write, and refuses those that
 could change a sharding column or use other shards' rows. A new trigger or referring foreign key invalidates the pin, so the check costs nothing per
 statement. **Wrong guess:** that a cascade cannot misplace a row, since it stays on one server. A tester's foreign key from a sharding column to
-another unique column did, with `ON UPDATE CASCADE`. Cascades are followed through any number of tables, but a key that is added later below the
-first level, or that names a renamed sharding column, is not noticed.
+another unique column did, with `ON UPDATE CASCADE`.
+
+**Second wrong guess:** that the written table's pin is enough. A foreign key that is added two levels down invalidates only its own parent. The sentinel now
+names every table that the check has reached. A sentinel that writes would make MySQL track those tables itself, but needs one form and privilege for each kind of write.
+The check also compared a key's column with the rule's name, and so missed a renamed one. It now takes the column from the history, and the pin ends when that changes.
+
+A trigger's statements are bound like a client's, with `NEW` and `OLD` as outer tables. A use is local if its key equals theirs, which is the same induction as above.
+The pin keeps the finding instead of failing, so that a plain `INSERT`, which causes no cascade, still runs. A pin for each kind of write would take a third prepared statement a table.
+
+## Renamed tables
+
+`RENAME TABLE item TO local_item` made routers read only shard 0. Placing by the first name would be wrong if the rule was written after the rename, and for every
+online copy, so the table is refused while a former name has another rule. Servers compute that set, which is normally empty. Sending all former names instead
+would put thousands into each snapshot of a fleet that uses gh-ost.
+
+What remains: a direct swap of two equal-shaped tables of different rules is noticed by single-shard statements only once it is saved. Both definitions are
+unchanged, and only the log tells the tables apart, so closing this would make every new pin wait for the leader, also on tables that never change.
 
 ## DDL on the sharding column
 

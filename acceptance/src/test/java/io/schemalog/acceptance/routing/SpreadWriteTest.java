@@ -82,7 +82,8 @@ class SpreadWriteTest {
       execute(connection, "BEGIN", "INSERT INTO sale VALUES (21, 1), (22, 1)");
       execute(backup, "FLUSH LOCAL TABLES WITH READ LOCK");
       Future<?> commit =
-          threads.submit(() -> assertError(connection, "COMMIT", 9007, "was committed on the others"));
+          threads.submit(
+              () -> assertError(connection, "COMMIT", 9007, "was committed on the others"));
       try {
         waitUntil(() -> commit.isDone() || isRunning(1, "COMMIT"));
         execute(backup, "SET GLOBAL read_only = ON", "UNLOCK TABLES");
@@ -101,11 +102,19 @@ class SpreadWriteTest {
       execute(connection, "BEGIN", "INSERT INTO sale VALUES (24, 1)");
       execute(connection, "INSERT INTO sale VALUES (25, 1)");
       String thread =
-          fleet.queryDirectly(1, "SELECT trx_mysql_thread_id FROM information_schema.innodb_trx WHERE trx_rows_modified > 0").getFirst();
+          fleet
+              .queryDirectly(
+                  1,
+                  "SELECT trx_mysql_thread_id FROM information_schema.innodb_trx WHERE trx_rows_modified > 0")
+              .getFirst();
       fleet.executeOnShard(1, "KILL " + thread);
-      waitUntil(() -> fleet.queryDirectly(1, "SELECT 1 FROM information_schema.processlist WHERE id = " + thread).isEmpty());
+      waitUntil(() ->
+          fleet
+              .queryDirectly(1, "SELECT 1 FROM information_schema.processlist WHERE id = " + thread)
+              .isEmpty());
       assertError(connection, "COMMIT", 9002, "rolled back");
-      assertThat(queryAllShards("SELECT * FROM sale WHERE seller_id IN (24, 25) FOR SHARE")).isEmpty();
+      assertThat(queryAllShards("SELECT * FROM sale WHERE seller_id IN (24, 25) FOR SHARE"))
+          .isEmpty();
     }
   }
 
@@ -319,7 +328,11 @@ class SpreadWriteTest {
 
   private static boolean isRunning(int shard, String prefix) throws SQLException {
     return !fleet
-        .queryDirectly(shard, "SELECT 1 FROM information_schema.processlist WHERE user <> 'system user' AND info LIKE '" + prefix + "%'")
+        .queryDirectly(
+            shard,
+            "SELECT 1 FROM information_schema.processlist WHERE user <> 'system user' AND info LIKE '"
+                + prefix
+                + "%'")
         .isEmpty();
   }
 

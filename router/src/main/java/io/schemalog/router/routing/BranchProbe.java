@@ -39,10 +39,14 @@ final class BranchProbe {
       int shard = branch.shard.getNumber();
       CompletableFuture<ShortReply> reply = new CompletableFuture<>();
       calls.startCall(
-          shard, ForwardedQuery.ofInternalRead("DO 0", branch.settings), null, ShortReply.createReceiver(reply));
+          shard,
+          ForwardedQuery.ofInternalRead("DO 0", branch.settings),
+          null,
+          ShortReply.createReceiver(reply));
       result =
           result.thenCombine(
-              reply, (earlier, own) -> earlier != null || own.isSuccess() ? earlier : createLoss(shard));
+              reply,
+              (earlier, own) -> earlier != null || own.isSuccess() ? earlier : createLoss(shard));
     }
     var _ = result.thenAccept(listener);
   }
@@ -57,6 +61,7 @@ final class BranchProbe {
   private static SqlException createLoss(int shard) {
     return new SqlException(
         SqlError.NO_PRIMARY,
-        "The transaction was rolled back on all shards, since shard %d has lost its part; retry it".formatted(shard));
+        "The transaction was rolled back on all shards, since shard %d has lost its part; retry it"
+            .formatted(shard));
   }
 }

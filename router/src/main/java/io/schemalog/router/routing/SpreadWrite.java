@@ -1,8 +1,5 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.protocol.transport.EventLoop;
-import io.schemalog.protocol.query.QueryRequest;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,11 +8,14 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.Refusals;
+import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.merge.StatementEncoder;
 import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.sql.merge.Sql;
 import io.schemalog.sql.merge.WritePlanner;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,7 +39,8 @@ final class SpreadWrite {
   /** A longer statement is planned off the loop. */
   private static final int MAX_INLINE_LENGTH = 8 << 10;
 
-  private static final Duration KEEP_ALIVE_INTERVAL = QueryRequest.TRANSACTION_IDLE_TIMEOUT.dividedBy(3);
+  private static final Duration KEEP_ALIVE_INTERVAL =
+      QueryRequest.TRANSACTION_IDLE_TIMEOUT.dividedBy(3);
 
   /** The errors with which MySQL itself can report that it has ended a transaction. */
   private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1205, 1213);
@@ -301,7 +302,8 @@ final class SpreadWrite {
     var _ =
         latestCalls
             .getOrDefault(shard, completedFuture(null))
-            .thenRun(() -> calls.startCall(shard, part, partRoute, ShortReply.createReceiver(result)))
+            .thenRun(
+                () -> calls.startCall(shard, part, partRoute, ShortReply.createReceiver(result)))
             .exceptionally(refusal -> {
               result.complete(ShortReply.of(RoutingErrors.toSqlException(refusal)));
               return null;
@@ -319,14 +321,20 @@ final class SpreadWrite {
 
   /** While one shard runs a long part, the others would roll back theirs as idle. */
   private void keepBranchesAlive() {
-    keepAliveTimer = router.getContext().loop().schedule(KEEP_ALIVE_INTERVAL, () -> {
-      keepBranchesAlive();
-      for (int shard : List.copyOf(transaction.getShards())) {
-        if (latestCalls.getOrDefault(shard, completedFuture(null)).isDone()) {
-          var _ = runStep(shard, "DO 0");
-        }
-      }
-    });
+    keepAliveTimer =
+        router
+            .getContext()
+            .loop()
+            .schedule(
+                KEEP_ALIVE_INTERVAL,
+                () -> {
+                  keepBranchesAlive();
+                  for (int shard : List.copyOf(transaction.getShards())) {
+                    if (latestCalls.getOrDefault(shard, completedFuture(null)).isDone()) {
+                      var _ = runStep(shard, "DO 0");
+                    }
+                  }
+                });
   }
 
   private CompletableFuture<?> finishCalls() {

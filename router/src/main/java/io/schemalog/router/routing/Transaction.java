@@ -1,9 +1,9 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.router.forwarding.PlacementRouter;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
