@@ -17,8 +17,9 @@ transaction, so more is cheap. Reference tables add a problem of their own: the 
 later commit would have been partial, also after any part that ran for over 60 s. Routers now probe all branches before the first commit, at the cost of a round
 trip, and keep idle branches alive during a statement.
 
-The first shard runs its part alone. With all parts at once, two updates of one reference row can each win on one shard and wait for the lock timeout. With one
-shard after another, 256 shards would take 256 round trips.
+The shards run their parts in ascending order. With all parts at once, two updates of one reference row can each win on one shard and wait for the lock timeout.
+**Wrong guess:** that it is enough for the first shard to run alone. A tester's inserts into shards (0, 1) and (1, 0) deadlocked through a waiting `ALTER` on each, and
+blocked the table for 60 s. Starting at the lowest shard still leaves (0, 1, 2) against (1, 2). Only a total order excludes a cycle; it costs a round trip for each shard.
 
 ## Equal copies
 
@@ -39,7 +40,7 @@ report changed rows, or the statement is undone.
 6,000 generated statements (seed 2) on three shards, as text and prepared and with savepoints, gave the row counts, errors and rows of one database.
 No statement failed among Django's 418, Active Record's 329, SQLAlchemy's 49, sysbench's 980 and the order-entry workload's 2,080.
 
-Medians in ms of one client, three shards, on a machine with a load of about 100 on 32 cores, before the probe was added:
+Medians in ms of one client, three shards, on a machine with a load of about 100 on 32 cores, before the probe and the total order:
 
 | Statement | Several shards | One shard | Directly, unconfirmed |
 |---|---|---|---|

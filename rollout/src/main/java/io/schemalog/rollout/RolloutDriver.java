@@ -217,7 +217,7 @@ final class RolloutDriver {
     List<ShardProgress> targets = new ArrayList<>(listUnsaved(shards.subList(0, endIndex)));
     for (ShardProgress target : List.copyOf(targets)) {
       if (ScriptPlacement.mustPrecedeOthers(context, plan, target.shard())) {
-        Optional<SqlException> error = migrateShard(target, /* isPaced= */ false, endIndex);
+        Optional<SqlException> error = migrateShard(target, /* storesProgress= */ false, endIndex);
         if (error.isPresent()) {
           lease.setStatus(RolloutStatus.FAILED, error.get());
           return;

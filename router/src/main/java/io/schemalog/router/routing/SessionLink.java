@@ -124,6 +124,13 @@ public final class SessionLink {
             addAssignment(use.cleanup(), "timestamp = DEFAULT"));
   }
 
+  /** Gives the latest call's generated id precedence over those of the earlier ones. */
+  void preferLatestReport() {
+    if (!reports.isEmpty()) {
+      reports.addFirst(reports.removeLast());
+    }
+  }
+
   /** Keeps the first report with warnings, since the others are about copies of the same rows. */
   void discardRepeatedWarnings() {
     reports.removeAll(

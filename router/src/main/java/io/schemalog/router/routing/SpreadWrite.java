@@ -25,15 +25,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A write on several MySQL shards, in a transaction. It takes effect on all of them or on none, and
  * only the later commit can be partial. Owned by the event loop.
  *
- * <p>The first shard runs its part alone. That orders concurrent changes of a reference table,
- * which could otherwise deadlock across servers, and generates the values for the other copies.
+ * <p>The shards run their parts one after another, in ascending order. Two writes therefore cannot
+ * wait for each other's locks on different servers, where MySQL would not notice the deadlock.
  */
 final class SpreadWrite {
   /** A longer statement is planned off the loop. */
@@ -134,14 +133,7 @@ final class SpreadWrite {
     List<Integer> shards = planned.plan.shards();
     keepBranchesAlive();
     return createSavepoints(shards)
-        .thenCompose(_ -> {
-          if (options.session() != null) {
-            options.session().fixTimestamp(Instant.now());
-          }
-          return write(planned, shards.subList(0, 1));
-        })
-        .thenCompose(_ -> copyGeneratedValues(planned))
-        .thenCompose(_ -> write(planned, shards.subList(1, shards.size())))
+        .thenCompose(_ -> writeInOrder(planned))
         .thenRun(() -> checkVersions(planned))
         .exceptionally(failure -> {
           errors.add(ShortReply.of(RoutingErrors.toSqlException(failure)));
@@ -170,25 +162,41 @@ final class SpreadWrite {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<?> write(Planned planned, List<Integer> shards) {
+  private CompletableFuture<?> writeInOrder(Planned planned) {
+    if (options.session() != null) {
+      options.session().fixTimestamp(Instant.now());
+    }
+    List<Integer> shards = planned.plan.shards();
+    CompletableFuture<?> previous =
+        write(planned, shards.getFirst()).thenCompose(_ -> copyGeneratedValues(planned));
+    for (int shard : shards.subList(1, shards.size())) {
+      previous = previous.thenCompose(_ -> write(planned, shard));
+    }
+    return previous;
+  }
+
+  private CompletableFuture<?> write(Planned planned, int shard) {
     if (isInterrupted && errors.isEmpty()) {
       errors.add(ShortReply.of(Refusals.createInterrupted()));
     }
-    // The earlier steps may have waited for locks, which query_timeout does not limit.
+    if (!errors.isEmpty()) {
+      return completedFuture(null);
+    }
+    // The earlier parts may have waited for locks, which query_timeout does not limit.
     writes.setDeadlineNanos(getNewDeadlineNanos());
-    return runOnEach(
-        errors.isEmpty() ? shards : List.of(),
-        shard ->
-            run(writes, shard, planned.parts.getOrDefault(shard, query), route)
-                .thenAccept(reply -> {
-                  if (reply.isSuccess()) {
-                    addSummary(planned.plan, shard, WriteSummary.decode(reply.content()));
-                  }
-                }));
+    return run(writes, shard, planned.parts.getOrDefault(shard, query), route)
+        .thenAccept(reply -> {
+          if (reply.isSuccess()) {
+            addSummary(planned.plan, shard, WriteSummary.decode(reply.content()));
+          }
+        });
   }
 
   private void addSummary(WritePlanner.Plan plan, int shard, WriteSummary summary) {
     summaries.add(summary);
+    if (summary.insertId() != 0 && plan.rowShards().indexOf(shard) == 0 && options.session() != null) {
+      options.session().preferLatestReport();
+    }
     if (plan.assignedShard() >= 0 && plan.assignedShard() != shard && summary.affectedRows() > 0) {
       throw WritePlanner.createRefusal(
           "it would move rows from shard %d to shard %d; delete and insert them"
@@ -281,12 +289,6 @@ final class SpreadWrite {
       return transaction.isEnded() && ROLLBACK_ERRORS.contains(reply.getErrorNumber()) ? 0 : 3;
     }
     return failure.error().isRetryable() || failure.error() == SqlError.CONNECTION_ABORTED ? 1 : 2;
-  }
-
-  private static CompletableFuture<?> runOnEach(
-      List<Integer> shards, IntFunction<CompletableFuture<?>> call) {
-    return CompletableFuture.allOf(
-        shards.stream().map(call::apply).toArray(CompletableFuture<?>[]::new));
   }
 
   private CompletableFuture<ShortReply> runStep(int shard, String sql) {

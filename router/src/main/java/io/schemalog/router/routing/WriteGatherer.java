@@ -99,7 +99,9 @@ final class WriteGatherer {
 
   private static String describe(CallOutcome failure) {
     return switch (failure) {
-      case Outcome.Failed failed -> failed.error().getMessage();
+      case Outcome.Failed failed ->
+          // Retrying would repeat the parts that have succeeded.
+          failed.error().getMessage().replaceFirst("; retry( it)?$", "");
       case CallOutcome.Unplannable unplannable -> unplannable.error().getMessage();
       case CallOutcome.Misrouted misrouted -> misrouted.error().getMessage();
       default -> throw new IllegalArgumentException("not a failure: " + failure);

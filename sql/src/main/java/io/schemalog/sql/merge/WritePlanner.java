@@ -45,7 +45,7 @@ public final class WritePlanner {
   /**
    * What the shards run.
    *
-   * @param shards in the order of their execution, which begins with the shard of the first row
+   * @param shards in ascending order
    * @param rowShards the shard of each row of an insert that is split, and otherwise empty
    * @param isCopied whether each shard makes the whole change, to its copy of a reference table
    * @param generatedColumn null unless the first copy generates values that the others must get
@@ -113,7 +113,7 @@ public final class WritePlanner {
       if (routing.listPlacedTables().size() > 1) {
         throw createRefusal("the values of its rows need a table that is no reference table");
       }
-      return new Plan(rowShards.stream().distinct().toList(), rowShards, false, null, -1);
+      return new Plan(many.shards(), rowShards, false, null, -1);
     }
     if (!rowShards.isEmpty()) {
       throw createRefusal("it copies rows to another shard");
