@@ -102,10 +102,13 @@ class SpreadWriteTest {
     try (ExecutorService threads = Executors.newCachedThreadPool();
         Connection connection = fleet.connectAs("owner", "orders");
         Connection holder = fleet.connectDirectly(1)) {
-      execute(connection, "CREATE TABLE bid (id INT AUTO_INCREMENT PRIMARY KEY, seller_id INT UNIQUE)");
+      execute(
+          connection, "CREATE TABLE bid (id INT AUTO_INCREMENT PRIMARY KEY, seller_id INT UNIQUE)");
       fleet.executeOnShard(2, "INSERT INTO bid VALUES (700, 5)");
       execute(holder, "BEGIN", "INSERT INTO bid (seller_id) VALUES (1)");
-      Future<?> insert = threads.submit(() -> execute(connection, "INSERT INTO bid (seller_id) VALUES (2), (1), (0)"));
+      Future<?> insert =
+          threads.submit(
+              () -> execute(connection, "INSERT INTO bid (seller_id) VALUES (2), (1), (0)"));
       waitUntil(() -> insert.isDone() || isRunning(1, "INSERT INTO bid"));
       fleet.executeOnShard(2, "SELECT * FROM bid FOR UPDATE NOWAIT");
       execute(holder, "ROLLBACK");

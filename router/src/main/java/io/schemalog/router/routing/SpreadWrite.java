@@ -194,7 +194,9 @@ final class SpreadWrite {
 
   private void addSummary(WritePlanner.Plan plan, int shard, WriteSummary summary) {
     summaries.add(summary);
-    if (summary.insertId() != 0 && plan.rowShards().indexOf(shard) == 0 && options.session() != null) {
+    if (summary.insertId() != 0
+        && plan.rowShards().indexOf(shard) == 0
+        && options.session() != null) {
       options.session().preferLatestReport();
     }
     if (plan.assignedShard() >= 0 && plan.assignedShard() != shard && summary.affectedRows() > 0) {
