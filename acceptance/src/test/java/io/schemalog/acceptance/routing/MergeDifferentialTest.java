@@ -144,6 +144,9 @@ final class MergeDifferentialTest {
           SELECT EXISTS (SELECT 1 FROM a WHERE id = 17) AS anon_1
           SELECT EXISTS(SELECT * FROM a WHERE id < 0)
           SELECT EXISTS (SELECT n FROM a GROUP BY n HAVING COUNT(*) > 8 LIMIT 1) found
+          (SELECT n, ci AS name FROM a WHERE id < 30) UNION (SELECT n, ci FROM b) ORDER BY name DESC, 1 LIMIT 9;
+          SELECT e, dt FROM a UNION ALL SELECT e, dt FROM b UNION SELECT 'none', dm FROM b
+          SELECT id, d FROM a WHERE ci = 'é' OR n = 1 UNION ALL SELECT -id, n FROM b ORDER BY d, id
           SELECT 1 AS one FROM a WHERE id = 17 LIMIT 1
           SELECT n, COUNT(*) FROM a GROUP BY n ORDER BY NULL
           SELECT 1 FROM a ORDER BY RAND() LIMIT 3
@@ -258,7 +261,7 @@ final class MergeDifferentialTest {
       // Only a temporary table gives the integer branch the scale of the result.
       return new BigDecimal(text).stripTrailingZeros().toPlainString();
     }
-    if (!sql.matches(".*(GROUP BY|DISTINCT|MIN|MAX).*")) {
+    if (!sql.matches(".*(GROUP BY|DISTINCT|UNION|MIN|MAX).*")) {
       return text;
     }
     String folded = text.toLowerCase(Locale.ROOT).replace("ß", "ss").replace("ae", "a");

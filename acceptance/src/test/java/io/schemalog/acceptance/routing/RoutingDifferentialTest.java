@@ -1,5 +1,8 @@
 package io.schemalog.acceptance.routing;
 
+import io.schemalog.sql.merge.MergePlanner;
+import io.schemalog.sql.merge.MergePlan;
+import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -69,6 +72,7 @@ final class RoutingDifferentialTest {
   private static final List<Connection> shards = new ArrayList<>();
   private static ReferenceMySql server;
   private static Connection whole;
+  private static int concatenatedCount;
 
   @BeforeAll
   static void createDatabases(@TempDir Path directory) throws Exception {
@@ -108,6 +112,7 @@ final class RoutingDifferentialTest {
       comparedCount += compareIfConfined(generator.generateStatement()) ? 1 : 0;
     }
     assertThat(comparedCount).isGreaterThan(STATEMENT_COUNT / 10);
+    assertThat(concatenatedCount).isGreaterThan(STATEMENT_COUNT / 20);
   }
 
   @Test
@@ -242,7 +247,8 @@ final class RoutingDifferentialTest {
     if (!(destination instanceof Destination.AnyShard)) {
       assertThat(findShapeShard(sql)).as(sql).isIn(null, destination);
     }
-    if (destination instanceof Destination.ManyShards) {
+    if (destination instanceof Destination.ManyShards many) {
+      concatenatedCount += !statement.isWrite() && compareIfColocated(statement, many) ? 1 : 0;
       return false;
     }
     int shard = destination instanceof Destination.OneShard(int only) ? only : sql.length() % 3;
@@ -258,6 +264,33 @@ final class RoutingDifferentialTest {
       expected = expected.stream().filter(row -> belongsOn(row, shard)).toList();
     }
     assertThat(actual).as("%s on shard %d", sql, shard).isEqualTo(expected);
+    return true;
+  }
+
+  /** If the shards' rows need no combining, they are together those of the whole database. */
+  private static boolean compareIfColocated(DmlStatement statement, Destination.ManyShards many)
+      throws SQLException {
+    String sql = statement.source().sql();
+    MergePlan plan;
+    List<String> expected;
+    try {
+      plan =
+          new MergePlanner(statement, sql.getBytes(UTF_8), "orders", PLACEMENT)
+              .getPlan(
+                  TABLES.stream()
+                      .collect(Collectors.toMap(name -> name, RoutingDifferentialTest::findTable)));
+      expected = runAndRollBack(whole, sql, false);
+    } catch (SqlException | SQLException refusedOrInvalid) {
+      return false;
+    }
+    if (plan.grouping() != null) {
+      return false;
+    }
+    List<String> actual = new ArrayList<>();
+    for (int shard : many.shards()) {
+      actual.addAll(execute(shards.get(shard), plan.shardSql().text()));
+    }
+    assertThat(actual.stream().sorted().toList()).as(sql).isEqualTo(expected);
     return true;
   }
 

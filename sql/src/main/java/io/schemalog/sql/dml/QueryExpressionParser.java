@@ -89,9 +89,12 @@ final class QueryExpressionParser {
     int start = state.getStart();
     List<Query.Term> terms = new ArrayList<>(List.of(parseTerm()));
     boolean isUnionAll = true;
+    boolean isUnion = true;
+    boolean isDistinct = false;
     while (cursor.isAtAny("UNION", "EXCEPT", "INTERSECT")) {
       isUnionAll &= cursor.isAt("UNION", "ALL");
-      cursor.readToken();
+      isUnion &= cursor.readToken().matches("UNION");
+      isDistinct = !cursor.isAt("ALL");
       cursor.acceptAny("DISTINCT", "ALL");
       terms.add(parseTerm());
     }
@@ -109,6 +112,7 @@ final class QueryExpressionParser {
           new SyntaxDetails.QueryClauses(
               new Span(start, termsEnd),
               isUnionAll,
+              isUnion && isDistinct,
               limit.size() < 2 ? null : limit.getFirst(),
               limit.isEmpty() ? null : limit.getLast(),
               state.getEnd() > lockingStart ? new Span(lockingStart, state.getEnd()) : null));

@@ -33,11 +33,13 @@ public final class SyntaxDetails {
    *
    * @param body from the first token to the end of the last term
    * @param isUnionAll whether it has no other set operator
+   * @param isUnionDistinct whether it has only unions, of which the last removes duplicates
    * @param locking its {@code FOR UPDATE} and the like, or null
    */
   public record QueryClauses(
       Span body,
       boolean isUnionAll,
+      boolean isUnionDistinct,
       @Nullable Expression offset,
       @Nullable Expression count,
       @Nullable Span locking) {}

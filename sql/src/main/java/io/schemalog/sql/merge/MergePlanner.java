@@ -51,8 +51,12 @@ public final class MergePlanner {
     } else if (statement.hasFeature(Feature.INTO)) {
       throw createRefusal("SELECT ... INTO");
     }
-    this.query = (Query) DmlParser.parseAgain(statement, details);
-    this.text = new SourceText(statement.source(), encoded);
+    Query written = (Query) DmlParser.parseAgain(statement, details);
+    SourceText writtenText = new SourceText(statement.source(), encoded);
+    UnionWrapper union = UnionWrapper.create(written, details, statement.source(), writtenText);
+    this.query = union == null ? written : (Query) DmlParser.parseAgain(union.statement(), details);
+    this.text =
+        union == null ? writtenText : new SourceText(union.statement().source(), union.encoded());
     this.database = database;
     this.placement = placement;
     if (statement.hasFeature(Feature.USER_VARIABLE) && statement.source().sql().contains(":=")) {
@@ -166,7 +170,7 @@ public final class MergePlanner {
       }
     }
     if (query.orderBy().stream().anyMatch(key -> !key.equals(new Expression.Literal(null)))) {
-      throw createRefusal("ORDER BY after UNION, TABLE or parentheses");
+      throw createRefusal("ORDER BY after TABLE or parentheses");
     }
     SyntaxDetails.QueryClauses clauses = details.getClauses(query);
     if (query.terms().size() == 1

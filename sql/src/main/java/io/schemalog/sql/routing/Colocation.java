@@ -53,6 +53,9 @@ final class Colocation {
 
   private final Set<String> recursiveTables = new HashSet<>();
 
+  /** Those of a derived table whose duplicates the merge removes, if there is one. */
+  private SyntaxDetails.@Nullable QueryClauses deduplicatedClauses;
+
   Colocation(QueryBinder binder, SyntaxDetails details) {
     this.binder = binder;
     this.details = details;
@@ -70,6 +73,16 @@ final class Colocation {
     Group group;
     if (query.terms().size() == 1 && query.terms().getFirst() instanceof Query.Select select) {
       addCommonTables(query);
+      SyntaxDetails.SelectClauses clauses = details.findClauses(select);
+      if (clauses != null
+          && clauses.isDistinct()
+          && select.where() == null
+          && select.groupBy().isEmpty()
+          && select.laterExpressions().isEmpty()
+          && select.items().stream().allMatch(item -> item.value() instanceof ColumnReference)
+          && select.from() instanceof TableReference.Derived table) {
+        deduplicatedClauses = details.getClauses(table.query());
+      }
       group = visitSelect(select, query.orderBy(), new Group());
     } else {
       group = visitTerms(query, new Group());
@@ -172,10 +185,14 @@ final class Colocation {
       visitSubqueries(query.orderBy(), Scope.EMPTY, anchors);
     }
     if (shardedCount > 0
-        && (shardedCount < query.terms().size() || !details.getClauses(query).isUnionAll())) {
-      throw createRefusal("a set operation other than UNION ALL of sharded tables");
+        && (shardedCount < query.terms().size() || !isConcatenation(details.getClauses(query)))) {
+      throw createRefusal("a set operation other than a UNION of sharded tables, or one inside a query");
     }
     return shardedCount == 0 ? null : united;
+  }
+
+  private boolean isConcatenation(SyntaxDetails.QueryClauses clauses) {
+    return clauses.isUnionAll() || (clauses.isUnionDistinct() && clauses.equals(deduplicatedClauses));
   }
 
   private @Nullable Group visitInnerSelect(
