@@ -173,10 +173,13 @@ final class MergedReadTest {
     createTable(prefix + "_a", "x INT, y INT", "1, 2", "1, 2");
     createTable(prefix + "_b", "x INT, y INT", "2, 1", "2, 1");
     String read = "SELECT x, @@port FROM " + prefix + "_a WHERE seller_id = 0";
+    String mergedRead = "SELECT x, @@port FROM " + prefix + "_a ORDER BY seller_id LIMIT 1";
     List<LocalMysql> replicas = fleet.shards.getFirst().getReplicas();
     try (Connection connection = fleet.connect("orders@replica")) {
       fleet.shards.getFirst().waitForReplicas();
       waitForRow(connection, read, "1|" + replicas.getFirst().getPort());
+      // The replica that is to be stopped must have served, and so pinned, the merged read.
+      waitForRow(connection, mergedRead, "1|" + replicas.getFirst().getPort());
       replicas.getFirst().execute("STOP REPLICA SQL_THREAD");
       try {
         fleet.executeOnShard(0, swap, "ALTER TABLE " + prefix + "_b ADD saved INT");
@@ -188,6 +191,10 @@ final class MergedReadTest {
         waitForRow(connection, read, "2|" + replicas.getLast().getPort());
         for (int attempt = 0; attempt < 20; attempt++) {
           assertThat(queryRows(connection, read).getFirst()).startsWith("2|");
+        }
+        for (int attempt = 0; attempt < 20; attempt++) {
+          // The other shard has not swapped, so only the stopped replica could agree with it.
+          assertError(connection, mergedRead, 9001, "");
         }
       } finally {
         replicas.getFirst().execute("START REPLICA SQL_THREAD");
