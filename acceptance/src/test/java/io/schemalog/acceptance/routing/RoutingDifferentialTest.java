@@ -1,8 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.sql.merge.MergePlanner;
-import io.schemalog.sql.merge.MergePlan;
-import java.util.stream.Collectors;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,6 +21,8 @@ import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.dml.DmlParser;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Functions;
+import io.schemalog.sql.merge.MergePlan;
+import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.RoutingPlan;
@@ -38,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;

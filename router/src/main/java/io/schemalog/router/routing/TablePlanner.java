@@ -115,10 +115,10 @@ final class TablePlanner {
     if (definition == null) {
       return new PlannedTable(table, PlannedTable.ABSENT, 0);
     }
-      // Equal definitions do not show that a replica has executed a swap. Any other request
-      // announces the latest change, so that the executor is ready for the next replica read.
-      long schemaIndex =
-          view == null ? 0 : isForReplica ? view.getLastChangedIndex(table) : view.schemaIndex();
+    // Equal definitions do not show that a replica has executed a swap. Any other request
+    // announces the latest change, so that the executor is ready for the next replica read.
+    long schemaIndex =
+        view == null ? 0 : isForReplica ? view.getLastChangedIndex(table) : view.schemaIndex();
     if (!requiresVersions && (definition.equals(saved) || !isPlacedByColumn(table))) {
       return new PlannedTable(table, getFingerprint(definition), schemaIndex);
     }

@@ -186,13 +186,15 @@ final class Colocation {
     }
     if (shardedCount > 0
         && (shardedCount < query.terms().size() || !isConcatenation(details.getClauses(query)))) {
-      throw createRefusal("a set operation other than a UNION of sharded tables, or one inside a query");
+      throw createRefusal(
+          "a set operation other than a UNION of sharded tables, or one inside a query");
     }
     return shardedCount == 0 ? null : united;
   }
 
   private boolean isConcatenation(SyntaxDetails.QueryClauses clauses) {
-    return clauses.isUnionAll() || (clauses.isUnionDistinct() && clauses.equals(deduplicatedClauses));
+    return clauses.isUnionAll()
+        || (clauses.isUnionDistinct() && clauses.equals(deduplicatedClauses));
   }
 
   private @Nullable Group visitInnerSelect(
