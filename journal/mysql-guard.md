@@ -40,7 +40,7 @@ Commit 94b91330 is the first executor. It chooses the simplest form that is righ
 `-Dguard.swaps=3000` it accepted 14,147 statements, with no wrong read or row. Its control without the guard finds wrong reads within 20 swaps.
 
 **Wrong guess:** that the definition in a refusal can be planned on. It has no lineage, so after a swap of names the placement would follow the
-wrong column. A router uses it only where no sharding column decides the shard.
+wrong column. A router uses it only where no sharding column decides the shard, and otherwise a [pending version](pending-versions.md).
 
 ## What a tester found
 
