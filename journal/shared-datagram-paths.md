@@ -63,4 +63,4 @@ The host delayed the virtual CPUs in the earlier build's second and third rows (
 
 `SharedPathSimulationTest` loses, delays and replays datagrams while connections close and servers restart; 5,000 seeds pass. Its first failure was its own: it counted the
 messages in transit to a restarted server as lost. `bench faults` ran for 70 s on packed servers with TLS and shared paths (kills, pauses, old and empty disks), and for 70 s with partitions
-and datagram faults, without a violation.
+and datagram faults, without a violation. So did 45 s on MySQL, with the executors in packed servers.
