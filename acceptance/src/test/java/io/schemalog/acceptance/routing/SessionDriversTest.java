@@ -43,7 +43,7 @@ class SessionDriversTest {
 
   @BeforeAll
   static void startFleet() throws Exception {
-    fleet = new RoutedFleet(directory);
+    fleet = new RoutedFleet(directory).withOptions("--set=query_executors=servers");
     SessionPair.startFleet(
         fleet,
         "CREATE TABLE item (seller_id INT, id INT, data BLOB, PRIMARY KEY (seller_id, id))",
@@ -240,6 +240,18 @@ class SessionDriversTest {
               "DELETE FROM currency")) {
         assertThat(executeText(connection, sql)).as(sql).isEqualTo("error 1142");
       }
+    }
+  }
+
+  @Test
+  void lossOfItsServerEndsOnlyASessionWithAReservedConnection() throws Exception {
+    try (Connection reserving = fleet.connect("orders:1");
+        Connection other = fleet.connect("orders:1")) {
+      assertThat(executeText(reserving, "CREATE TEMPORARY TABLE lost (id INT)")).isEqualTo("count 0");
+      assertThat(executeText(other, "SET @kept = 'value'")).isEqualTo("count 0");
+      fleet.runCommand("cluster", "restart", "shard1-a", "shard1-b", "shard1-c").requireSuccess();
+      assertThat(executeText(reserving, "SELECT * FROM lost")).startsWith("error 1152");
+      assertThat(queryRows(other, "SELECT DISTINCT @kept FROM currency")).containsExactly("value");
     }
   }
 

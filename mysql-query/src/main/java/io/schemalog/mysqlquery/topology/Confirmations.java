@@ -68,6 +68,11 @@ final class Confirmations {
   }
 
   void confirmSaved(String uuid, long sequence, Listener listener) {
+    if (hasQuorum(probe -> probe.hasSaved(uuid, sequence))) {
+      // No poll would follow, as after a routine that has written nothing.
+      loop.execute(() -> listener.onConfirmation(true));
+      return;
+    }
     newestSaveNumber = createNumber();
     saveChecks.add(new SaveCheck(uuid, sequence, loop.nanoTime(), listener));
     schedulePolls();
