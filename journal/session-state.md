@@ -41,6 +41,9 @@ The tests run each statement through a router and on an unsharded database, and 
   now create the variables that stored programs name. If a trigger or function has an unreported form, they are reset after each write. The list is read
   every 10 s, so a new trigger can pass a value to another session's trigger for that long. Reading it with each pin would miss views, which have none.
 - Random sessions found that the statement after a `SAVEPOINT` lost its insert id: the router's own savepoint step had reported first.
+- They also found that a prepared statement remembers its arguments' types: after an execution with a number, `code = ?` compared `'EUR'` as 0, and matched
+  every row. Sessions share prepared statements, so one whose types change is now prepared again. `EXECUTE` does not imitate that memory, and the random test casts its argument.
+- A `CALL` that wrote nothing took 100 ms: it waited for the replicas' next report of a transaction that they already had.
 - A tester's procedure hid a shared table behind a temporary one, and `TRUNCATE` then emptied the shared one. After a routine, the router now asks the
   reserved connection about each name before it uses it.
 - `mysqldump --routines orders:0` omitted all routines, since it asks for the database `orders:0`. Metadata statements now get the real name.

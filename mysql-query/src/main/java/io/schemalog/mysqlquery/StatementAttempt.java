@@ -196,6 +196,10 @@ final class StatementAttempt implements TableGuard.Listener {
 
   private void sendStatement() {
     byte[] arguments = statement.arguments();
+    if (prepared != null && arguments != null && !prepared.tryBindTypes(arguments)) {
+      connection.replaceStatement(statement.sql(), prepared, /* isSentinel= */ false, this::start);
+      return;
+    }
     Consumer<Reply> onReply = isProven() ? this::finishProvenStatement : _ -> {};
     Reply reply =
         prepared == null || arguments == null

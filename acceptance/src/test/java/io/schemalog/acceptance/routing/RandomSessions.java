@@ -87,7 +87,7 @@ final class RandomSessions {
       ?SELECT RELEASE_LOCK('<lock>')
       SELECT IS_USED_LOCK('<lock>') = CONNECTION_ID()
       DO RELEASE_ALL_LOCKS()
-      PREPARE <name> FROM 'SELECT id FROM item WHERE seller_id = <seller> AND name > HEX(?) ORDER BY id'
+      PREPARE <name> FROM 'SELECT id FROM item WHERE seller_id = <seller> AND name > HEX(CAST(? AS CHAR)) ORDER BY id'
       EXECUTE <name> USING @<name>
       DEALLOCATE PREPARE <name>\
       """

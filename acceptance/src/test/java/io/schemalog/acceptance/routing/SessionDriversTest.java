@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.routing;
 
+import io.schemalog.protocol.cluster.NodeName;
+import java.time.Duration;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -249,7 +251,9 @@ class SessionDriversTest {
         Connection other = fleet.connect("orders:1")) {
       assertThat(executeText(reserving, "CREATE TEMPORARY TABLE lost (id INT)")).isEqualTo("count 0");
       assertThat(executeText(other, "SET @kept = 'value'")).isEqualTo("count 0");
-      fleet.runCommand("cluster", "restart", "shard1-a", "shard1-b", "shard1-c").requireSuccess();
+      NodeName.serversOf(1).forEach(fleet.getNodes()::kill);
+      fleet.getNodes().startAll();
+      fleet.getNodes().waitUntilServing(Duration.ofMinutes(2));
       assertThat(executeText(reserving, "SELECT * FROM lost")).startsWith("error 1152");
       assertThat(queryRows(other, "SELECT DISTINCT @kept FROM currency")).containsExactly("value");
     }

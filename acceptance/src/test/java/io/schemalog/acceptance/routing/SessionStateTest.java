@@ -613,18 +613,20 @@ class SessionStateTest {
     }
   }
 
-  @Test
-  void lostLockClosesTheSessionBeforeItWrites() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"INSERT INTO item VALUES (111, 1, 'a')", "TRUNCATE currency"})
+  void lostLockClosesTheSessionBeforeItWrites(String write) throws Exception {
     try (Connection connection = fleet.connect("orders")) {
-      executeText(connection, "DO GET_LOCK('lost', 0)");
+      executeText(connection, "DO GET_LOCK('lost', 600)");
       String owner = fleet.queryDirectly(0, "SELECT IS_USED_LOCK('lost')").getFirst();
       fleet.executeOnShard(0, "KILL " + owner, "DO GET_LOCK('lost', 600)");
 
-      assertThat(executeText(connection, "INSERT INTO item VALUES (111, 1, 'a')"))
+      assertThat(executeText(connection, write))
           .startsWith("error 1152")
           .contains("temporary tables and locks");
       assertThat(connection.isValid(0)).isFalse();
       assertThat(fleet.queryDirectly(1, "SELECT id FROM item WHERE seller_id = 111")).isEmpty();
+      assertThat(fleet.queryDirectly(1, "SELECT code FROM currency")).hasSize(3);
     }
   }
 }

@@ -49,7 +49,7 @@ class SharedConnectionTest {
     fleet =
         new RoutedFleet(directory)
             .withRules(
-                "{tables: [label], column: name, function: hash, collation: utf8mb4_0900_ai_ci}");
+                "{tables: [label], column: name, function: hash, collation: utf8mb4_0900_ai_ci}", "{tables: [elsewhere], shard: 1}");
     SessionPair.startFleet(
         fleet,
         "CREATE TABLE item (seller_id INT, id INT, name VARCHAR(8), added TIMESTAMP NULL, PRIMARY KEY (seller_id, id))",
@@ -157,6 +157,22 @@ class SharedConnectionTest {
       assertThat(ansi.comparePrepared(text, "1")).endsWith("[EUR1]");
       assertThat(plain.comparePrepared(text, "1")).endsWith("[1]");
       assertThat(executeText(plain.routed, "SET sql_mode = 1048576")).startsWith("error 1235");
+    }
+  }
+
+  @Test
+  void argumentKeepsItsTypeAfterAnotherSessionHasBoundANumber() throws SQLException {
+    String count = "SELECT COUNT(*) FROM currency WHERE code = ?";
+    try (SessionPair numeric = new SessionPair(fleet, "orders:0");
+        SessionPair textual = new SessionPair(fleet, "orders:0");
+        PreparedStatement byText = textual.routed.prepareStatement(count)) {
+      byText.setString(1, "EUR");
+      for (int round = 0; round < 12; round++) {
+        assertThat(numeric.comparePrepared(count, 0)).endsWith("[3]");
+        ResultSet rows = byText.executeQuery();
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getInt(1)).isOne();
+      }
     }
   }
 

@@ -39,6 +39,7 @@ public final class Reply {
   private long insertId;
   private byte[] report = ResultPackets.NO_BYTES;
   private int statementId;
+  private int parameterCount;
   private @Nullable String gtid;
 
   Reply(boolean isForPrepare, Consumer<Reply> onComplete) {
@@ -84,6 +85,10 @@ public final class Reply {
 
   public void setReport(byte[] encoded) {
     report = encoded;
+  }
+
+  public int getParameterCount() {
+    return parameterCount;
   }
 
   public int getStatementId() {
@@ -206,7 +211,9 @@ public final class Reply {
     if (isForPrepare) {
       if (packetCount == 1) {
         statementId = packet.readInt4();
-        expectedPacketCount = 1 + packet.readInt2() + packet.readInt2();
+        int columnCount = packet.readInt2();
+        parameterCount = packet.readInt2();
+        expectedPacketCount = 1 + columnCount + parameterCount;
       }
       return packetCount == expectedPacketCount;
     }

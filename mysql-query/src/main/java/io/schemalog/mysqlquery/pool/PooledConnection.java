@@ -222,7 +222,7 @@ public final class PooledConnection {
             return;
           }
           if (reply.findFailure() == null && findStatement(sql) == null) {
-            statements.putStatement(sql, new PreparedSql(reply.getStatementId(), false, 0));
+            statements.putStatement(sql, new PreparedSql(reply, false, 0));
           } else if (reply.findFailure() == null) {
             channel.sendCloseStatement(reply.getStatementId());
           }
@@ -248,7 +248,7 @@ public final class PooledConnection {
           if (reply.findFailure() == null) {
             statements.putStatement(
                 sql,
-                new PreparedSql(reply.getStatementId(), isSentinel, current.replacementCount + 1));
+                new PreparedSql(reply, isSentinel, current.replacementCount + 1));
           } else if (isSentinel) {
             replaceStatement(sql, current, false, onDone);
             return;

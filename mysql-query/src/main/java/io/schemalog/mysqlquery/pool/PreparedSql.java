@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
+import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysqlquery.connection.Reply;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.mysql.server.ResultPackets;
@@ -31,18 +33,44 @@ public final class PreparedSql {
   public final int statementId;
   public final boolean isSentinel;
   final int replacementCount;
+
+  /** One more than the type that each parameter has had, or 0 while it has had none. */
+  private final int[] argumentTypes;
+
   private long executionCount;
   private boolean hasObstacle;
   private @Nullable List<PlannedTable> guardedTables;
 
-  PreparedSql(int statementId, boolean isSentinel, int replacementCount) {
-    this.statementId = statementId;
+  PreparedSql(Reply preparation, boolean isSentinel, int replacementCount) {
+    this.statementId = preparation.getStatementId();
+    this.argumentTypes = new int[preparation.getParameterCount()];
     this.isSentinel = isSentinel;
     this.replacementCount = replacementCount;
   }
 
   static byte[] formatSentinel(byte[] sql) {
     return ResultPackets.concatenate(SENTINEL_PREFIX, sql);
+  }
+
+  /**
+   * Records the types of {@code arguments}, and returns false if earlier ones had others. Once a
+   * parameter has had a number, MySQL converts its strings to numbers, also another client's.
+   */
+  public boolean tryBindTypes(byte[] arguments) {
+    int offset = (argumentTypes.length + 7) / 8 + 1;
+    for (int index = 0; index < argumentTypes.length; index++, offset += 2) {
+      int code = arguments[offset] & 0xFF;
+      if (code != FieldType.NULL) {
+        boolean isInteger = code == FieldType.TINY || code == FieldType.SHORT || code == FieldType.LONG;
+        // The second byte has the flag of an unsigned number.
+        int type = 1 + (isInteger ? FieldType.LONGLONG : code) + ((arguments[offset + 1] & 0xFF) << 8);
+        if (argumentTypes[index] != 0 && argumentTypes[index] != type) {
+          return false;
+        }
+        argumentTypes[index] = type;
+      }
+    }
+    return true;
   }
 
   /** Returns whether an execution gets error 1064 unless MySQL has {@code tables}. */

@@ -1,5 +1,6 @@
 package io.schemalog.router.forwarding;
 
+import io.schemalog.plan.PlanKind;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
@@ -35,6 +36,11 @@ public record ForwardingParser(
 
   /** The first words after {@code SHOW [EXTENDED] [FULL]} that are followed by FROM and a table. */
   private static final String[] TABLE_SHOWS = {"COLUMNS", "FIELDS", "INDEX", "INDEXES", "KEYS"};
+
+  /** Those that any shard can answer. */
+  private static final String[] SERVER_SHOWS = {
+    "CHARACTER", "CHARSET", "COLLATION", "ENGINES", "GRANTS", "PLUGINS", "PRIVILEGES", "VARIABLES"
+  };
 
   /** Of the others, the router answers some, and the rest describe a pooled connection. */
   private static final String[] OTHER_SHOWS = {
@@ -264,6 +270,7 @@ public record ForwardingParser(
   private @Nullable ClientStatement parseShow(byte[] sql, TokenCursor cursor) {
     String table = null;
     boolean showsSessionVariables = false;
+    boolean describesServer = false;
     if (cursor.acceptAny("DESCRIBE", "DESC", "EXPLAIN")
         || cursor.accept("SHOW", "CREATE", "TABLE")) {
       table = cursor.readTableName().name();
@@ -271,6 +278,7 @@ public record ForwardingParser(
       cursor.accept("EXTENDED");
       boolean isGlobal = cursor.accept("GLOBAL");
       cursor.acceptAny("FULL", "SESSION");
+      describesServer = cursor.isAtAny(SERVER_SHOWS);
       if (cursor.acceptAny(TABLE_SHOWS)) {
         cursor.expectAny("FROM", "IN");
         table = cursor.readTableName().name();
@@ -296,7 +304,7 @@ public record ForwardingParser(
       }
       parameterCount += token.matches("?") ? 1 : 0;
     }
-    ForwardedSql show = ForwardedSql.ofShow(table == null ? null : foldName(table), parameterCount);
+    ForwardedSql show = describesServer ? ForwardedSql.ofOpaque(PlanKind.SELECT, parameterCount) : ForwardedSql.ofShow(table == null ? null : foldName(table), parameterCount);
     return showsSessionVariables
         ? StatefulSql.of(StatefulSql.Kind.SHOW_VARIABLES, show, sql)
         : show;
