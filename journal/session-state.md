@@ -17,6 +17,17 @@ an id, and showed no warning's text. `mysqldump` and migration locks could not r
 A statement with state goes through `StatefulRun` in the router and `SessionRun` in the executor, which wraps the ordinary run as an open
 transaction. Other statements pay one lookup for each table, which finds views.
 
+Medians in ms for one Connector/J client, in two one-second runs after one of warm-up. Four cores of an overloaded machine ran the client, nodes and six
+mysqld, so only large ratios mean anything. MySQL itself took 0.03 to 0.2 ms.
+
+| Statement | Run 1 | Run 2 |
+|---|---|---|
+| Point select | 0.5 | 1.1 |
+| The same, reading a user variable | 1.9 | 2.6 |
+| The same, calling a function whose body is checked | 2.8 | 6.8 |
+| `BEGIN; INSERT; ROLLBACK`, without and with a generated id | 1.6, 2.3 | 0.9, 1.9 |
+| `GET_LOCK` and `RELEASE_LOCK`, which cost a connection | 6.8 | 7.5 |
+
 ## Decisions
 
 | Decision | Reason |

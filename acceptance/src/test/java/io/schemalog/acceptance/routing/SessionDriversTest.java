@@ -1,7 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.protocol.cluster.NodeName;
-import java.time.Duration;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SessionPair.executeText;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.protocol.cluster.NodeName;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Files;
@@ -23,6 +22,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -249,7 +249,8 @@ class SessionDriversTest {
   void lossOfItsServerEndsOnlyASessionWithAReservedConnection() throws Exception {
     try (Connection reserving = fleet.connect("orders:1");
         Connection other = fleet.connect("orders:1")) {
-      assertThat(executeText(reserving, "CREATE TEMPORARY TABLE lost (id INT)")).isEqualTo("count 0");
+      assertThat(executeText(reserving, "CREATE TEMPORARY TABLE lost (id INT)"))
+          .isEqualTo("count 0");
       assertThat(executeText(other, "SET @kept = 'value'")).isEqualTo("count 0");
       NodeName.serversOf(1).forEach(fleet.getNodes()::kill);
       fleet.getNodes().startAll();

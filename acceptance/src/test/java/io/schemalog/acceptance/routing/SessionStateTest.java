@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -41,8 +40,8 @@ class SessionStateTest {
         "CREATE TRIGGER add_up BEFORE INSERT ON local_sum FOR EACH ROW SET @total = @total + NEW.n",
         "CREATE TABLE local_marked (n INT NOT NULL, label TEXT)",
         "CREATE TRIGGER mark BEFORE INSERT ON local_marked FOR EACH ROW SET @mark = 5, time_zone = '+03:00'",
-        "CREATE TABLE local_seen (n INT, label TEXT)",
-        "CREATE TRIGGER see BEFORE INSERT ON local_seen FOR EACH ROW SET NEW.label = CONCAT_WS(' ', @mark, @@time_zone)",
+        "CREATE TABLE local_seen (n INT, label TEXT, thread_id INT)",
+        "CREATE TRIGGER see BEFORE INSERT ON local_seen FOR EACH ROW SET NEW.label = CONCAT_WS(' ', @mark, @@time_zone), NEW.thread_id = CONNECTION_ID()",
         "CREATE FUNCTION set_mark() RETURNS INT NO SQL BEGIN SET @mark = 5; RETURN 1; END",
         "CREATE VIEW marking AS SELECT set_mark() AS n",
         "CREATE VIEW codes AS SELECT LOWER(code) AS code FROM currency",
@@ -205,22 +204,15 @@ class SessionStateTest {
   @Test
   void ordinaryStatementsKeepTheirConnections() throws Exception {
     try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
-      Callable<Long> countLogins =
-          () ->
-              Long.parseLong(
-                  fleet
-                      .queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Connections'")
-                      .getFirst()
-                      .split("\\|", -1)[1]);
-      long formerCount = countLogins.call();
       for (int round = 0; round < 100; round++) {
         pair.comparePrepared(
             "INSERT INTO local_seen (n) SELECT ? + %d FROM codes WHERE FALSE".formatted(round), 1);
         pair.comparePrepared("DELETE FROM item WHERE seller_id = 0 AND id = ? + " + round, 1);
         pair.compareScript("CALL put_pair(%d)".formatted(1000 + 2 * round));
-        pair.compareScript("SET @a = 1\nINSERT INTO local_seen (n) VALUES (@a)");
+        pair.compareScript("SET @a = 1\nINSERT INTO local_seen (n) VALUES (@a + 1)");
       }
-      assertThat(countLogins.call() - formerCount).isLessThan(50);
+      assertThat(fleet.queryDirectly(0, "SELECT DISTINCT thread_id FROM local_seen WHERE n = 2"))
+          .hasSizeBetween(1, 50);
     }
   }
 

@@ -49,7 +49,8 @@ class SharedConnectionTest {
     fleet =
         new RoutedFleet(directory)
             .withRules(
-                "{tables: [label], column: name, function: hash, collation: utf8mb4_0900_ai_ci}", "{tables: [elsewhere], shard: 1}");
+                "{tables: [label], column: name, function: hash, collation: utf8mb4_0900_ai_ci}",
+                "{tables: [elsewhere], shard: 1}");
     SessionPair.startFleet(
         fleet,
         "CREATE TABLE item (seller_id INT, id INT, name VARCHAR(8), added TIMESTAMP NULL, PRIMARY KEY (seller_id, id))",
@@ -307,8 +308,8 @@ class SharedConnectionTest {
   void reservationsAreBoundedAndEndWithTheirState() throws Exception {
     List<Connection> holders = new ArrayList<>();
     try (Connection other = fleet.connect("orders")) {
-      fleet.executeOnShard(0, "SET GLOBAL max_connections = 600");
-      // More than all servers of a shard may reserve.
+      fleet.executeOnShard(0, "SET GLOBAL max_connections = 300");
+      // More than all executors together may reserve.
       for (int index = 0; index < 200; index++) {
         holders.add(fleet.connect("orders"));
         assertThat(executeText(holders.getLast(), "SELECT GET_LOCK('brief', 600) AS locked"))
@@ -323,9 +324,11 @@ class SharedConnectionTest {
         }
       }
       assertThat(outcomes.getLast()).contains("sessions have reserved a connection");
-      assertThat(outcomes).hasSizeGreaterThan(32);
+      assertThat(outcomes).hasSizeGreaterThan(8);
       assertThat(queryRows(other, "SELECT COUNT(*) FROM local_stock")).hasSize(1);
-      executeText(holders.getFirst(), "DROP TEMPORARY TABLE held");
+      holders
+          .subList(0, outcomes.size() - 1)
+          .forEach(holder -> executeText(holder, "DROP TEMPORARY TABLE held"));
       assertThat(executeText(other, "CREATE TEMPORARY TABLE held (id INT)")).isEqualTo("count 0");
     } finally {
       for (Connection holder : holders) {

@@ -247,8 +247,7 @@ public final class PooledConnection {
         reply -> {
           if (reply.findFailure() == null) {
             statements.putStatement(
-                sql,
-                new PreparedSql(reply, isSentinel, current.replacementCount + 1));
+                sql, new PreparedSql(reply, isSentinel, current.replacementCount + 1));
           } else if (isSentinel) {
             replaceStatement(sql, current, false, onDone);
             return;

@@ -1,10 +1,10 @@
 package io.schemalog.mysqlquery.pool;
 
-import io.schemalog.mysql.wire.FieldType;
-import io.schemalog.mysqlquery.connection.Reply;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.mysql.server.ResultPackets;
+import io.schemalog.mysql.wire.FieldType;
+import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.protocol.query.PlannedTable;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -61,9 +61,11 @@ public final class PreparedSql {
     for (int index = 0; index < argumentTypes.length; index++, offset += 2) {
       int code = arguments[offset] & 0xFF;
       if (code != FieldType.NULL) {
-        boolean isInteger = code == FieldType.TINY || code == FieldType.SHORT || code == FieldType.LONG;
+        boolean isInteger =
+            code == FieldType.TINY || code == FieldType.SHORT || code == FieldType.LONG;
         // The second byte has the flag of an unsigned number.
-        int type = 1 + (isInteger ? FieldType.LONGLONG : code) + ((arguments[offset + 1] & 0xFF) << 8);
+        int type =
+            1 + (isInteger ? FieldType.LONGLONG : code) + ((arguments[offset + 1] & 0xFF) << 8);
         if (argumentTypes[index] != 0 && argumentTypes[index] != type) {
           return false;
         }

@@ -1,12 +1,12 @@
 package io.schemalog.router.forwarding;
 
-import io.schemalog.plan.PlanKind;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.CharacterSet;
+import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.dml.DmlParser;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
@@ -304,7 +304,10 @@ public record ForwardingParser(
       }
       parameterCount += token.matches("?") ? 1 : 0;
     }
-    ForwardedSql show = describesServer ? ForwardedSql.ofOpaque(PlanKind.SELECT, parameterCount) : ForwardedSql.ofShow(table == null ? null : foldName(table), parameterCount);
+    ForwardedSql show =
+        describesServer
+            ? ForwardedSql.ofOpaque(PlanKind.SELECT, parameterCount)
+            : ForwardedSql.ofShow(table == null ? null : foldName(table), parameterCount);
     return showsSessionVariables
         ? StatefulSql.of(StatefulSql.Kind.SHOW_VARIABLES, show, sql)
         : show;

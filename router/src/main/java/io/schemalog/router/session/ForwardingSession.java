@@ -364,7 +364,9 @@ final class ForwardingSession implements SessionHandler {
             // It runs on another connection, which would wait for the session's own lock.
             throw ForwardingParser.createRefusal("A schema change under LOCK TABLES");
           }
-          confirmNamedLocks(() -> new ForwardedDdl(this, context, state, connection, selected, () -> closed).execute(ddl));
+          confirmNamedLocks(() ->
+              new ForwardedDdl(this, context, state, connection, selected, () -> closed)
+                  .execute(ddl));
         }
       }
       case ClientStatement.Empty _ -> connection.sendOk(0, 0);
