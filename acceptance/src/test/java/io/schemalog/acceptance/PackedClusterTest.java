@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An operator converts a cluster to the packed layout and back, and handles single servers. */
 final class PackedClusterTest {
@@ -91,6 +93,15 @@ final class PackedClusterTest {
     assertThat(run("status --json").output()).contains("\"open_rollouts\":null");
     run("cluster up --servers-per-process 1").requireSuccess();
     addAndCountRows();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"--shards 8, 1", "--shards 9, 9", "--shards 9 --servers-per-process 1, 1"})
+  void packsANewClusterAboveEightShards(String options, int expectedServersPerProcess) {
+    run("cluster init --hosts 127.0.0.1 " + options).requireSuccess();
+
+    assertThat(getNodes().getDirectory().config().settings().get(Settings.SERVERS_PER_PROCESS))
+        .isEqualTo(expectedServersPerProcess);
   }
 
   @Test
