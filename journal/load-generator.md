@@ -75,3 +75,18 @@ including the first comparison with the baseline, may have measured the generato
 Six consumers that meet their first schema change probably take all cores for a moment. The stalls returned in later runs with 15 to
 20 s of warm-up (30 to 91 ms) and with 50 s (12 and 25 ms), but not with 70 s (one run). Their cause is not established. At full size,
 with 1.5 consumers a machine, the send delay's p99 was 4 to 7 ms.
+
+## What is left of its CPU
+
+A profile of one thread on stand-ins (async-profiler, 12,000 requests a second offered, 34 µs each, on a busy machine whose cluster was overloaded):
+
+| Part of the thread | Share |
+|---|---|
+| `sendto`, which on loopback includes the receiver's TCP input | 29% |
+| `epoll_pwait2`, with its timer and context switches | 15% |
+| `recvfrom` | 6% |
+| Checking every value | 4% |
+| A table's first statements, drawing requests, assembling packets | 3% each |
+
+Half is the kernel's work for one exchange on one of many connections, and no other part has over 5%. Nothing was changed. A poll interval should save part of the 15%, but would add its own delay to
+every measured latency; it was not tried.
