@@ -27,7 +27,12 @@ Direct DDL waits for those, since its OK would then promise nothing.
   The harness's replicas apply serially. `bench fleet` keeps MySQL's default.
 - **`sync_relay_log=1` on every second shard,** to cover both kinds of confirmation, made writes wait 2 to 3 s on a shared disk, which counts as a blocked query. It is now an option.
 - A former primary that restarts writable breaks the manual's step 4. The fleet persists `super_read_only` on every server, and clears it only in memory.
-- Three demos at once on four cores all report blocked queries, as the stand-ins' demo does without CPU. The demo on MySQL has half the rate.
+- **A cold start counted as blocking.** In two long runs on a machine with a load average above 70, writes took 2.1 to 3.2 s within the first 5 s, beside the first rollout. On MySQL, changes and
+  faults now begin once the load has run for 5 s and has caught up. Its answers are checked from the first. The set-up's tables are recorded as saved beforehand, since a router's first view counted as a change too.
+- mysqld did not restart once, since another process had reused the id in its stale socket lock. The file is now deleted first.
+- The first planted fault gave the executor no tables at all. Merged reads then failed outright, which shows nothing about the checkers. It now accepts any definition, except when a router asks for the version.
+- Three demos at once on four cores all report blocked queries, as the stand-ins' demo does without CPU. The demo on MySQL has half the rate, and the two short tests
+  on MySQL tolerate that one timed violation. The commands themselves do not.
 
 ## Findings
 

@@ -2,7 +2,6 @@ package io.schemalog.mysqlquery;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -235,7 +234,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
         new StatementAttempt(
             requireNonNull(connection),
             transaction,
-            FaultHooks.INSTANCE.skipsQueryGuard() ? List.of() : request.tables(),
+            request.tables(),
             executor,
             statement,
             this::forwardRows,

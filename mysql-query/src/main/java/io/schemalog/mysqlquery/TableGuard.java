@@ -2,6 +2,7 @@ package io.schemalog.mysqlquery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -122,6 +123,10 @@ record TableGuard(
   }
 
   private static boolean isPinned(PlannedTable table, @Nullable Pin pin) {
+    // A router that has no version yet asks for one, and needs the mismatch to learn it.
+    if (FaultHooks.INSTANCE.skipsQueryGuard() && !PlannedTable.ABSENT.equals(table.version())) {
+      return pin != null;
+    }
     return pin != null
         && pin.fingerprint().equals(table.fingerprint())
         && (table.version() == null || table.version().equals(pin.version()));

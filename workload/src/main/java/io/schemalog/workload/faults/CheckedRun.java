@@ -8,12 +8,14 @@ import io.schemalog.catalog.LogPosition;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.ParallelTasks;
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.HistoryPages;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.StreamRefusedException;
@@ -60,6 +62,8 @@ public final class CheckedRun implements AutoCloseable {
   private static final int CHANGING_TABLE_COUNT = 2;
   private static final int CONNECTION_COUNT = 96;
   private static final Duration VIEW_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration MIN_WARM_UP = Duration.ofSeconds(5);
+  private static final Duration MAX_WARM_UP = Duration.ofSeconds(20);
   private static final Duration FULL_STREAM_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterDirectory cluster;
@@ -128,8 +132,40 @@ public final class CheckedRun implements AutoCloseable {
     generator = new LoadGenerator(target, dataset, settings, history::addOperation);
     generator.beginAudit();
     startPositions = new FinalStateReader(this).readPositions();
+    for (int shard = 0; primaries != null && shard < dataset.getShardCount(); shard++) {
+      // Otherwise the first view would count as a change that the first requests waited for.
+      HistoryPages.forEachItem(
+          control,
+          shard,
+          null,
+          null,
+          item ->
+              history.addAcknowledgement(
+                  new History.Acknowledgement(
+                      item.position().shard(), null, item.ddl(), System.nanoTime())));
+    }
     generator.pollViews(VIEW_POLL_INTERVAL, history::addViewSample);
     generator.start(Instant.now(), Duration.ZERO, LoadGenerator.MAX_DURATION);
+    if (primaries != null) {
+      waitUntilWarm(requestsPerSecond);
+    }
+  }
+
+  /**
+   * Nodes do not warm up their path to MySQL, so the first requests wait for logins and class
+   * loading. Beside a schema change, that would count as being blocked by it.
+   */
+  private void waitUntilWarm(double requestsPerSecond) {
+    long startNanos = System.nanoTime();
+    Deadline deadline = Deadline.after(MAX_WARM_UP);
+    while (!deadline.hasPassed()) {
+      double seconds = (System.nanoTime() - startNanos) / 1e9;
+      if (seconds > MIN_WARM_UP.toSeconds()
+          && getCompletedCount() > (seconds - 0.5) * requestsPerSecond) {
+        return;
+      }
+      Futures.sleep(VIEW_POLL_INTERVAL);
+    }
   }
 
   /** Returns the busiest tables, which schema changes are meant for. */
