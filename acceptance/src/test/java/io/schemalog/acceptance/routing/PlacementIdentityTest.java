@@ -7,9 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.protocol.cluster.NodeName;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,6 +57,26 @@ class PlacementIdentityTest {
     }
   }
 
+  /** The history cannot save the rename while no replica executes it. */
+  @Test
+  void unsavedRenameOverAnUnshardedTableIsRefused() throws Exception {
+    fleet.migrate("CREATE TABLE bid (seller_id INT, id INT)", "CREATE TABLE local_bid (id INT)");
+    List<LocalMysql> replicas = fleet.shards.getFirst().getReplicas();
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO bid VALUES (1, 1)", "INSERT INTO local_bid VALUES (2)");
+      fleet.shards.getFirst().waitForReplicas();
+      for (LocalMysql replica : replicas) {
+        replica.execute("STOP REPLICA SQL_THREAD");
+      }
+      fleet.executeDirectly("RENAME TABLE local_bid TO local_old_bid, bid TO local_bid");
+      assertError(connection, "SELECT id FROM local_bid", 1235, "renamed from 'bid'");
+    } finally {
+      for (LocalMysql replica : replicas) {
+        replica.execute("START REPLICA SQL_THREAD");
+      }
+    }
+  }
+
   @Test
   void onlineCopyKeepsTheRuleOfItsTable() throws Exception {
     fleet.executeOnShard(
@@ -69,7 +91,7 @@ class PlacementIdentityTest {
 
   @Test
   void foreignKeyAddedBelowTheFirstLevelIsNoticed() throws Exception {
-    fleet.executeDirectly(
+    fleet.migrate(
         "CREATE TABLE top (seller_id INT PRIMARY KEY, code INT UNIQUE)",
         "CREATE TABLE middle (seller_id INT, code INT UNIQUE, FOREIGN KEY (code) REFERENCES top (code) ON UPDATE CASCADE)",
         "CREATE TABLE bottom (seller_id INT)");
@@ -80,7 +102,7 @@ class PlacementIdentityTest {
           "INSERT INTO top VALUES (2, 2)",
           "UPDATE middle SET code = 2 WHERE seller_id = 2");
       execute(connection, "UPDATE top SET code = 2 WHERE seller_id = 2");
-      fleet.executeDirectly(
+      fleet.migrate(
           "ALTER TABLE bottom ADD FOREIGN KEY (seller_id) REFERENCES middle (code) ON UPDATE CASCADE");
       assertError(
           connection, "UPDATE top SET code = 3 WHERE seller_id = 2", 1235, "table 'bottom'");
@@ -90,12 +112,12 @@ class PlacementIdentityTest {
 
   @Test
   void foreignKeyOnARenamedShardingColumnIsNoticed() throws Exception {
-    fleet.executeDirectly(
+    fleet.migrate(
         "CREATE TABLE store (seller_id INT PRIMARY KEY, code INT UNIQUE)",
         "CREATE TABLE shelf (seller_id INT)",
         "ALTER TABLE shelf RENAME COLUMN seller_id TO vendor_id");
     fleet.executeOnShard(0, "INSERT INTO store VALUES (2, 2)", "INSERT INTO shelf VALUES (2)");
-    fleet.executeDirectly(
+    fleet.migrate(
         "ALTER TABLE shelf ADD FOREIGN KEY (vendor_id) REFERENCES store (code) ON UPDATE CASCADE");
     try (Connection connection = fleet.connect("orders")) {
       assertError(
@@ -106,11 +128,11 @@ class PlacementIdentityTest {
 
   @Test
   void cascadeRefusesOnlyTheStatementsThatCanCauseIt() throws Exception {
-    fleet.executeDirectly(
+    fleet.migrate(
         "CREATE TABLE currency (id INT PRIMARY KEY)",
-        "INSERT INTO currency VALUES (1)",
         "CREATE TABLE account (seller_id INT, code INT UNIQUE, FOREIGN KEY (seller_id) REFERENCES currency (id) ON UPDATE CASCADE)",
         "CREATE TABLE entry (seller_id INT, CONSTRAINT by_code FOREIGN KEY (seller_id) REFERENCES account (code) ON DELETE SET NULL)");
+    fleet.executeDirectly("INSERT INTO currency VALUES (1)");
     try (Connection connection = fleet.connect("orders")) {
       execute(connection, "BEGIN", "INSERT INTO account SELECT 1, id FROM currency");
       assertError(connection, "DELETE FROM account WHERE seller_id = 1", 1235, "by_code");
@@ -125,9 +147,10 @@ class PlacementIdentityTest {
 
   @Test
   void auditTriggerRunsUntilItsTableGetsATriggerThatEscapes() throws Exception {
-    fleet.executeDirectly(
+    fleet.migrate(
         "CREATE TABLE price_log (id INT AUTO_INCREMENT PRIMARY KEY, seller_id INT, amount INT)",
-        "CREATE TABLE price (seller_id INT, amount INT)",
+        "CREATE TABLE price (seller_id INT, amount INT)");
+    fleet.executeDirectly(
         "CREATE TRIGGER log_price AFTER INSERT ON price FOR EACH ROW INSERT INTO price_log (seller_id, amount) VALUES (NEW.seller_id, NEW.amount)");
     try (Connection connection = fleet.connect("orders")) {
       execute(connection, "INSERT INTO price VALUES (1, 10)");

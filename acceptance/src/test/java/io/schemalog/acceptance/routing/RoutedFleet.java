@@ -121,6 +121,13 @@ final class RoutedFleet implements AutoCloseable {
     }
   }
 
+  /** Runs {@code statements} through the router, so that their changes are saved on return. */
+  void migrate(String... statements) throws SQLException {
+    try (Connection connection = connectAs("owner", "orders")) {
+      SqlAssertions.execute(connection, statements);
+    }
+  }
+
   void executeOnShard(int shard, String... statements) throws SQLException {
     shards
         .get(shard)

@@ -229,12 +229,12 @@ class RoutedMysqlTest {
 
   @Test
   void cascadeThatCouldMisplaceARowNeedsANamedShard() throws Exception {
-    fleet.executeDirectly(
+    fleet.migrate(
         "CREATE TABLE owner (seller_id INT PRIMARY KEY, code INT UNIQUE)",
         "CREATE TABLE owned (seller_id INT, FOREIGN KEY (seller_id) REFERENCES owner (seller_id) ON UPDATE CASCADE ON DELETE CASCADE)");
     try (Connection connection = fleet.connect("orders")) {
       execute(connection, "INSERT INTO owner VALUES (2, 2)");
-      fleet.executeDirectly(
+      fleet.migrate(
           "CREATE TABLE coded (seller_id INT, FOREIGN KEY (seller_id) REFERENCES owner (code) ON UPDATE CASCADE)");
       execute(connection, "INSERT INTO coded VALUES (2)");
       assertError(

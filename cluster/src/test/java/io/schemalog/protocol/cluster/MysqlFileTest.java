@@ -78,6 +78,11 @@ final class MysqlFileTest {
     assertRefused("shift: 46", "shift: 49", "line 11: shift is '49'");
     assertRefused(", function: hash", "", "line 12: the placement rule lacks 'function'");
     assertRefused("utf8mb4_bin", "sjis_bin", "line 12: hash does not support the collation");
+    assertRefused("modulo", "lookup", "line 13: the placement rule lacks 'lookup_table'");
+    assertRefused(
+        "modulo",
+        "lookup, lookup_table: home, key_column: id, shard_column: shard",
+        "the lookup_table 'home' needs a rule with 'shard'");
     assertRefused("modulo", "mod", "line 13: unknown function 'mod'");
     assertRefused("./mysql.secret", "absent", "line 15: cannot read the password_file");
     assertRefused("name: shop", "user: shop", "line 15: an account has exactly the keys");

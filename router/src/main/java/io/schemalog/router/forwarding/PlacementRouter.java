@@ -111,11 +111,7 @@ public final class PlacementRouter {
     }
   }
 
-  /**
-   * Returns whether a column places the rows of {@code table}. Only the history can then route it,
-   * since a definition that MySQL shows does not tell which column had the rule's name.
-   */
-  public boolean isPlacedByColumn(String table) {
+  private boolean isPlacedByColumn(String table) {
     return placement.findRule(table) instanceof PlacementRule.ByColumn;
   }
 

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * executor has found there. That moves no view.
  *
  * <p>A definition that MySQL shows does not tell which column or table had which name. So a
- * statement on several shards, and one that a column of a changing table places, requires a version
- * of the shard's saved or pending history.
+ * statement on several shards, and one that the placement routes to a changing table, requires a
+ * version of the shard's saved or pending history.
  */
 final class TablePlanner {
   private static final Cache<TableDefinition, Fingerprint> GUARD_FINGERPRINTS =
@@ -119,7 +119,7 @@ final class TablePlanner {
     // announces the latest change, so that the executor is ready for the next replica read.
     long schemaIndex =
         view == null ? 0 : isForReplica ? view.getLastChangedIndex(table) : view.schemaIndex();
-    if (!requiresVersions && (definition.equals(saved) || !isPlacedByColumn(table))) {
+    if (!requiresVersions && (definition.equals(saved) || route == null)) {
       return new PlannedTable(table, getFingerprint(definition), schemaIndex);
     }
     TableProvenance provenance =
@@ -185,10 +185,6 @@ final class TablePlanner {
         SqlError.SCHEMA_MISMATCH,
         "Table '%s' does not exist on shard %d; retry when its creation or removal has reached all shards"
             .formatted(table, shard.getNumber()));
-  }
-
-  private boolean isPlacedByColumn(String table) {
-    return route != null && placement.isPlacedByColumn(table);
   }
 
   private static Fingerprint getFingerprint(TableDefinition definition) {
