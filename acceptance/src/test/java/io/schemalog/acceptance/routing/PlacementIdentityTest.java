@@ -68,7 +68,7 @@ class PlacementIdentityTest {
       for (LocalMysql replica : replicas) {
         replica.execute("STOP REPLICA SQL_THREAD");
       }
-      fleet.executeDirectly("RENAME TABLE local_bid TO local_old_bid, bid TO local_bid");
+      fleet.executeOnShard(0, "RENAME TABLE local_bid TO local_old_bid, bid TO local_bid");
       assertError(connection, "SELECT id FROM local_bid", 1235, "renamed from 'bid'");
     } finally {
       for (LocalMysql replica : replicas) {
