@@ -21,7 +21,7 @@ Shared with the stand-in: the correspondence of columns, the check for swapped t
 
 ## What the tests found
 
-`MergeDifferentialTest` compares three shards with one database. Its last long run had 12,000 generated queries, of which about two thirds are
+`MergeDifferentialTest` compares three shards with one database. Its last long run had 16,000 generated queries, of which about two thirds are
 merged and the rest are joins that must be refused. `RoutingDifferentialTest` checks the proof: no difference in 300,000 statements.
 
 - **Wrong guess:** that `COUNT(DISTINCT sharding_column)` always adds up. Beside another `DISTINCT` the shards group more finely, and 6 became 16.

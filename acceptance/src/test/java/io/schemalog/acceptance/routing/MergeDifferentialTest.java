@@ -147,6 +147,8 @@ final class MergeDifferentialTest {
           (SELECT n, ci AS name FROM a WHERE id < 30) UNION (SELECT n, ci FROM b) ORDER BY name DESC, 1 LIMIT 9;
           SELECT e, dt FROM a UNION ALL SELECT e, dt FROM b UNION SELECT 'none', dm FROM b
           SELECT id, d FROM a WHERE ci = 'é' OR n = 1 UNION ALL SELECT -id, n FROM b ORDER BY d, id
+          SELECT id, MAX(tm) > '20:00:00' FROM a GROUP BY id
+          SELECT MAX(tm) > '20:00:00', MAX(tm) > MIN(tm), TIME_TO_SEC(MIN(tm)) FROM a
           SELECT 1 AS one FROM a WHERE id = 17 LIMIT 1
           SELECT n, COUNT(*) FROM a GROUP BY n ORDER BY NULL
           SELECT 1 FROM a ORDER BY RAND() LIMIT 3

@@ -260,6 +260,7 @@ final class MergedReadTest {
           SELECT region FROM sale GROUP BY region WITH ROLLUP                | WITH ROLLUP
           SELECT id FROM sale EXCEPT SELECT id FROM number                   | a set operation
           SELECT id FROM sale UNION ALL SELECT 1                             | a set operation
+          SELECT id, id FROM sale UNION SELECT 1, id FROM number             | two columns named
           WITH s AS (TABLE sale) SELECT 1 FROM s a, s b                      | several uses
           SELECT id FROM sale ORDER BY JSON_ARRAY(id)                        | JSON
           """)

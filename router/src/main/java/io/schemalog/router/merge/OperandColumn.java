@@ -71,6 +71,9 @@ final class OperandColumn {
   String formatExpression(String name) {
     if (isQuotient) {
       return name + " / 1" + "0".repeat(HIDDEN_DIGITS);
+    } else if (column.getFamily() == Family.TIME) {
+      // MySQL compares a string as a time with a column, but as text with an aggregate.
+      return "COALESCE(" + name + ")";
     }
     return column.getFamily() == Family.STRING && collation.equals("binary")
         ? "UNHEX(" + name + ")"

@@ -9,7 +9,9 @@ import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Expression;
 import io.schemalog.sql.dml.Query;
 import io.schemalog.sql.dml.SyntaxDetails;
+import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +30,7 @@ record UnionWrapper(DmlStatement statement, byte[] encoded) {
         || source.sql().contains("/*!")) {
       return null;
     }
-    String prefix = "SELECT " + (isDistinct ? "DISTINCT " + formatNames(query) : "*") + " FROM (";
+    String prefix = "SELECT " + formatSelectList(query, isDistinct) + " FROM (";
     String suffix = ") AS " + MergePlan.HIDDEN_PREFIX + "union ";
     String sql = source.sql();
     int end = clauses.body().end();
@@ -43,24 +45,27 @@ record UnionWrapper(DmlStatement statement, byte[] encoded) {
             .getBytes(ISO_8859_1));
   }
 
-  private static String formatNames(Query query) {
+  private static String formatSelectList(Query query, boolean isDistinct) {
     Query.Term first = query.terms().getFirst();
     if (first instanceof Query.Nested(Query nested)) {
-      return formatNames(nested);
+      return formatSelectList(nested, isDistinct);
     } else if (!(first instanceof Query.Select)) {
       throw createRefusal("a UNION of VALUES");
     }
-    StringJoiner names = new StringJoiner(", ");
+    Set<String> names = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    StringJoiner list = new StringJoiner(", ");
     for (Query.Item item : ((Query.Select) first).items()) {
       String name =
           item.alias() == null && item.value() instanceof Expression.ColumnReference column
               ? column.name()
               : item.alias();
-      if (name == null || !name.matches("[ -_a-~]+")) {
+      if (name != null && !names.add(name)) {
+        throw createRefusal("a UNION with two columns named '" + name + "'");
+      } else if (isDistinct && (name == null || !name.matches("[ -_a-~]+"))) {
         throw createRefusal("a UNION with * or an expression without an alias in its first block");
       }
-      names.add("`" + name + "`");
+      list.add("`" + name + "`");
     }
-    return names.toString();
+    return isDistinct ? "DISTINCT " + list : "*";
   }
 }
