@@ -42,6 +42,17 @@ Commit 94b91330 is the first executor. It chooses the simplest form that is righ
 **Wrong guess:** that the definition in a refusal can be planned on. It has no lineage, so after a swap of names the placement would follow the
 wrong column. A router uses it only where no sharding column decides the shard, and otherwise a [pending version](pending-versions.md).
 
+## Cheaper sentinels
+
+| Change | Reason |
+|---|---|
+| A sentinel is a binary `DO (SELECT ...)` | No text to parse, and 11 bytes of reply instead of 50. In a noisy microbenchmark it cost about as much as a ping, 10 to 20 µs, against 20 to 30 as `EXECUTE`. |
+| A frequent prepared read gets the prefix `WITH schemalog_guard AS (SELECT 1 = NOT 1)`, and is prepared under `HIGH_NOT_PRECEDENCE` | It is then its own sentinel, at no measurable cost. One success with ordinary sentinels behind it ties it to a definition. A text with `NOT` or a hint is left alone. |
+| A pin takes four statements instead of five, and a table's text is parsed once for its shape | Pins are frequent with thousands of tables. |
+
+**Failed:** a sentinel whose table is only in an unused common table expression. MySQL never opens that table, and it still succeeded after DDL.
+A write still takes three round trips: a multi-statement would save one, but only for text, and would let a lexer's mistake run a second statement.
+
 ## What a tester found
 
 Four fault runs recorded 226,630 operations through routers, with no lost or repeated write and no stale primary read. Two guesses were wrong:

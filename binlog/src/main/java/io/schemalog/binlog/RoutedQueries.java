@@ -36,7 +36,10 @@ final class RoutedQueries {
                 environment.worker(),
                 context.memory(),
                 // Routers prefer one member of a shard.
-                new ServerPool.Share(1, NodeName.MEMBER_COUNT)),
+                new ServerPool.Share(
+                    1,
+                    NodeName.MEMBER_COUNT,
+                    context.memory().getLimits().workingBytes() / shard.countServers())),
             shard.shard(),
             versions,
             table -> context.state().getHistory().catalog().find(table));

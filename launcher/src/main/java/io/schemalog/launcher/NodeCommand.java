@@ -218,7 +218,8 @@ final class NodeCommand {
       options.addAll(BACKGROUND_PRIORITY_OPTIONS);
     }
     // ZGC otherwise fills the whole heap before it collects.
-    options.add("-XX:SoftMaxHeapSize=" + heapBytes / 4);
+    // On MySQL, executors' pins can take nearly a quarter, and it would then never stop collecting.
+    options.add("-XX:SoftMaxHeapSize=" + heapBytes / (config.findMysql() == null ? 4 : 2));
     // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
     boolean isLarge = config.shardCount() >= LARGE_CLUSTER_SHARD_COUNT;
     options.add("-Xms" + (isLarge ? heapBytes / 4 : SMALL_ROUTER_INITIAL_HEAP_BYTES));

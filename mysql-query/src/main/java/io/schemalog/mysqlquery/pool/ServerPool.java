@@ -63,8 +63,10 @@ public final class ServerPool {
   /**
    * Among how many executors the limits of a MySQL server are divided. Other clients keep an eighth
    * of its connections, and a quarter of its prepared statements.
+   *
+   * @param heapBytes for what the pool keeps of its prepared statements
    */
-  public record Share(int connectionDivisor, int statementDivisor) {}
+  public record Share(int connectionDivisor, int statementDivisor, long heapBytes) {}
 
   /** A statement that needs a connection. It gets one call of the first two methods. */
   public interface Borrower {
@@ -513,7 +515,11 @@ public final class ServerPool {
   private void addConnection(PooledConnection connection) {
     openingCount--;
     SessionSetup.Facts facts = connection.getFacts();
-    statements.setLimit(facts.maxStatementCount() / 4 * 3 / share.statementDivisor);
+    statements.setLimit(
+        (int)
+            Math.min(
+                facts.maxStatementCount() / 4 * 3 / share.statementDivisor,
+                share.heapBytes / StatementCache.ENTRY_BYTES));
     maxConnectionCount =
         Math.clamp(
             facts.maxConnectionCount() * 7L / 8 / share.connectionDivisor,

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The pins and clients' statements that one connection has prepared. Owned by the event loop. */
 final class StatementCache {
+  /** The heap that a pin takes. */
+  static final int ENTRY_BYTES = 256;
+
   /** Bounds the statement texts that one connection keeps in the executor's heap. */
   private static final int MAX_TEXT_BYTES = 256 << 10;
 

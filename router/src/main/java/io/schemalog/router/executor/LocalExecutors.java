@@ -9,12 +9,14 @@ import io.schemalog.mysqlquery.MysqlExecutor;
 import io.schemalog.mysqlquery.VersionResolver;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -53,9 +55,11 @@ public final class LocalExecutors {
               loopCount <= MAX_AUTOMATIC_LOOP_COUNT
                   && Files.isReadable(ClusterDirectory.getMysqlPasswordFile(directory.path()));
         };
-    if (!isEnabled || directory.config().findMysql() == null) {
+    MysqlSources sources = directory.config().findMysql();
+    if (!isEnabled || sources == null) {
       return null;
     }
+    int serverCount = sources.shards().stream().mapToInt(List::size).sum();
     MemoryLimits limits = MemoryLimits.forHeap(Runtime.getRuntime().maxMemory());
     MemoryBudget memory =
         new MemoryBudget(
@@ -63,7 +67,11 @@ public final class LocalExecutors {
                 0, 0, limits.workingBytes() / loopsPerRouter, limits.statementBytes()));
     return new LocalExecutors(
         ExecutorHost.create(
-            loop, CREDENTIAL_READER, memory, new ServerPool.Share(loopCount, loopCount)));
+            loop,
+            CREDENTIAL_READER,
+            memory,
+            new ServerPool.Share(
+                loopCount, loopCount, memory.getLimits().workingBytes() / serverCount)));
   }
 
   /** Returns the function that connects a handler to a new executor of {@code shard}. */

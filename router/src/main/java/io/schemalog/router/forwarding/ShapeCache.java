@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShapeCache {
   private static final int MAX_STATEMENT_LENGTH = 2048;
 
-  /** Syntax trees and plans take about 24 times as much. */
-  private static final int MAX_CACHED_LENGTH = 1 << 20;
+  /** Syntax trees and plans take about 30 times as much. */
+  private static final int MAX_CACHED_LENGTH = 512 << 10;
 
   /** {@code template} is null if the shape is no plain statement on tables. */
   private record Entry(ForwardingParser parser, @Nullable ForwardedSql template) {}
