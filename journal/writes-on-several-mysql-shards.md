@@ -30,6 +30,10 @@ blocked the table for 60 s. Starting at the lowest shard still leaves (0, 1, 2) 
 | `IGNORE` or an upsert of several rows with generated ids | Refused: the reply does not say which rows took one. |
 | `RAND()`, `UUID()`, `LIMIT`, other tables' rows | Refused. |
 
+**Wrong guess:** that the first shard's row locks order all writes of a reference table. Under `READ COMMITTED` a tester's insert passed an `UPDATE` of all rows
+between two shards, and the copies differed. A lock on the whole table would also need the first shard to commit last. Instead, without gap locks only statements
+run for which equal row counts prove equal rows.
+
 ## Assigning the sharding column
 
 Django's `save()` assigns every column and filters by `id` alone. The text cannot prove that no row moves, but the replies can: only the new value's shard may

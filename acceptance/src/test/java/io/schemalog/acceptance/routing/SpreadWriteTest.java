@@ -50,6 +50,7 @@ class SpreadWriteTest {
             "CREATE TABLE sale (seller_id INT PRIMARY KEY, amount INT)",
             "CREATE TABLE ref_tag (id INT AUTO_INCREMENT PRIMARY KEY, name CHAR(9) UNIQUE, uses INT DEFAULT 0, changed DATETIME(6) DEFAULT NOW(6) ON UPDATE NOW(6))",
             "CREATE TABLE ref_token (id INT, token CHAR(36) DEFAULT (UUID()))",
+            "CREATE TABLE ref_level (id INT PRIMARY KEY, v INT)",
             "CREATE TABLE local_tenant (id INT PRIMARY KEY, shard INT)",
             "CREATE TABLE tenant_note (tenant INT, note CHAR(9))"));
     fleet.start(tables.toArray(String[]::new));
@@ -210,6 +211,27 @@ class SpreadWriteTest {
       throws Exception {
     try (Connection connection = fleet.connect("orders")) {
       assertError(connection, sql, 9006, expectedText);
+    }
+  }
+
+  @Test
+  void copiesStayEqualWithoutGapLocks() throws Exception {
+    try (Connection connection = fleet.connect("orders")) {
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      execute(connection, "INSERT INTO ref_level VALUES (1, 0)");
+      assertError(connection, "UPDATE ref_level SET v = v + 1", 9006, "REPEATABLE READ");
+      assertError(
+          connection,
+          "INSERT INTO ref_level SELECT 3, COUNT(*) FROM ref_level",
+          9006,
+          "REPEATABLE READ");
+      assertThat(execute(connection, "UPDATE ref_level SET v = 5 WHERE id = 1")).isOne();
+
+      // A concurrent insert can reach a later copy after the first has been searched.
+      fleet.executeOnShard(2, "INSERT INTO ref_level VALUES (2, 0)");
+      assertError(connection, "UPDATE ref_level SET v = 1 WHERE id = 2", 9001, "shard 2");
+      assertError(connection, "DELETE FROM ref_level", 9001, "shard 2");
+      assertThat(queryAllShards("TABLE ref_level")).containsExactly("1|5", "1|5", "1|5", "2|0");
     }
   }
 

@@ -65,6 +65,7 @@ final class SpreadWrite {
 
   private EventLoop.@Nullable Timer keepAliveTimer;
   private boolean isInterrupted;
+  private boolean lacksGapLocks;
 
   /**
    * If {@code isWholeTransaction}, the caller rolls back after an error, and no savepoint is
@@ -133,6 +134,7 @@ final class SpreadWrite {
     List<Integer> shards = planned.plan.shards();
     keepBranchesAlive();
     return createSavepoints(shards)
+        .thenCompose(_ -> checkIsolation(planned))
         .thenCompose(_ -> writeInOrder(planned))
         .thenRun(() -> checkVersions(planned))
         .exceptionally(failure -> {
@@ -160,6 +162,22 @@ final class SpreadWrite {
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Only gap locks keep other writes from changing what the later copies will match. */
+  private CompletableFuture<?> checkIsolation(Planned planned) {
+    if (!planned.plan.isCopied() || planned.planner.onlyInsertsValues() || !errors.isEmpty()) {
+      return completedFuture(null);
+    }
+    return runStep(planned.plan.shards().getFirst(), "SELECT @@transaction_isolation LIMIT 1")
+        .thenAccept(reply -> {
+          if (reply.isSuccess()
+              && requireNonNull(ResultPackets.readFirstRow(reply.content()).getFirst())
+                  .startsWith("READ-")) {
+            lacksGapLocks = true;
+            planned.planner.checkWithoutGapLocks(plannedVersions);
+          }
+        });
   }
 
   private CompletableFuture<?> writeInOrder(Planned planned) {
@@ -194,6 +212,12 @@ final class SpreadWrite {
 
   private void addSummary(WritePlanner.Plan plan, int shard, WriteSummary summary) {
     summaries.add(summary);
+    if (lacksGapLocks && summary.affectedRows() != summaries.getFirst().affectedRows()) {
+      throw new SqlException(
+          SqlError.SCHEMA_MISMATCH,
+          "The write has matched other rows in the copy of a reference table on shard %d, as after a concurrent write; retry it, or use REPEATABLE READ"
+              .formatted(shard));
+    }
     if (summary.insertId() != 0
         && plan.rowShards().indexOf(shard) == 0
         && options.session() != null) {

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -149,6 +150,58 @@ public final class WritePlanner {
   /** Returns whether the statement may name a column that only some of {@code versions} have. */
   public boolean namesChangingColumn(List<TableDefinition> versions) {
     return text.namesChangingColumn(versions);
+  }
+
+  /** Returns whether it reads no row but those with its own unique keys, which it always locks. */
+  public boolean onlyInsertsValues() {
+    return syntax instanceof Statement.Insert && !hasQuery();
+  }
+
+  /**
+   * Throws error 9006 unless, without gap locks, equal row counts prove that it has changed the
+   * same rows of each copy. A {@code DELETE} and a search by key wait for every locked row, so a
+   * later copy can only match more rows than the first. Other statements skip uncommitted ones.
+   */
+  public void checkWithoutGapLocks(Map<String, TableDefinition> definitions) {
+    boolean isProven =
+        switch (syntax) {
+          case Statement.Delete delete -> delete.from() instanceof TableReference.Table;
+          case Statement.Update update ->
+              update.from() instanceof TableReference.Table table
+                  && fixesPrimaryKey(
+                      update.where(), requireNonNull(definitions.get(table.name().name())));
+          default -> false;
+        };
+    if (!isProven || hasQuery()) {
+      throw createRefusal(
+          "below REPEATABLE READ it could see other rows in each copy of a reference table. Use that level, or give the primary key and no subquery");
+    }
+  }
+
+  private boolean hasQuery() {
+    return text.hasKeyword("SELECT") || text.hasKeyword("TABLE") || text.hasKeyword("WITH");
+  }
+
+  private static boolean fixesPrimaryKey(@Nullable Expression where, TableDefinition definition) {
+    IndexDefinition key = definition.findPrimaryKey();
+    return key != null
+        && key.parts().stream()
+            .allMatch(part ->
+                fixesColumn(
+                    where, requireNonNull(definition.findColumnById(part.columnId())).name()));
+  }
+
+  private static boolean fixesColumn(@Nullable Expression condition, String name) {
+    if (!(condition instanceof Expression.Operation(String operator, List<Expression> operands))) {
+      return false;
+    }
+    return operator.equals("AND")
+        ? operands.stream().anyMatch(operand -> fixesColumn(operand, name))
+        : operator.equals("=")
+            && operands.getFirst() instanceof Expression.ColumnReference column
+            && column.name().equalsIgnoreCase(name)
+            && (operands.getLast() instanceof Expression.Literal
+                || operands.getLast() instanceof Expression.Parameter);
   }
 
   /** Returns the insert of each shard's own rows. */
