@@ -59,3 +59,11 @@ The tests run each statement through a router and on an unsharded database, and 
   reserved connection about each name before it uses it.
 - `mysqldump --routines orders:0` omitted all routines, since it asks for the database `orders:0`. Metadata statements now get the real name.
 - A view over sharded tables could be routed by pushing conditions into its definition. The analysis pushes none into derived tables, so it is refused.
+
+## Later corrections
+
+- A write pin now reads its table's triggers, on the connection that checks placed writes. A new trigger invalidates the pin, so its variables are known
+  before it first runs. It costs a query for each pin, which was not timed, and nothing for a statement. Programs that no pin covers still rely on the 10 s refresh.
+- A routine's assignment to any session variable reserves a connection. Treating each undeclared `SET` target as one was rejected: the body does not list the parameters.
+  A test compares the names with MySQL's.
+- Reading a variable before its first assignment in one statement is refused. `FROM t, (SELECT @r := 0)` is exempt, since it is common and MySQL resolves the subquery first.

@@ -8,6 +8,7 @@ import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.router.forwarding.RoutineBody;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -72,6 +73,7 @@ class SessionStateTest {
         BEGIN CREATE TEMPORARY TABLE pick (id INT); INSERT INTO pick VALUES (4); END\
         """,
         "CREATE DEFINER = shop PROCEDURE set_modes() SET time_zone = '+04:00', autocommit = 0",
+        "CREATE DEFINER = shop PROCEDURE set_precision() SET div_precision_increment = 9",
         "CREATE PROCEDURE hide_stock() CREATE TEMPORARY TABLE local_stock (hiding INT)",
         """
         CREATE PROCEDURE commit_and_fail(new_id INT)
@@ -198,6 +200,42 @@ class SessionStateTest {
         other.compareScript(
             "INSERT INTO local_seen (n) VALUES (1)\nSELECT DISTINCT label FROM local_seen");
       }
+    }
+  }
+
+  @Test
+  void uncommonSystemVariableOfARoutineLasts() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript("CALL set_precision()\nSELECT COUNT(*) / 7 FROM currency");
+    }
+  }
+
+  @Test
+  void everySessionVariableCountsAsStateOfARoutine() throws Exception {
+    try (Connection direct = fleet.connectDirectly(0)) {
+      // Error 1229 is for a global variable, and 1238 and 1621 for a read-only one.
+      assertThat(
+              fleet.queryDirectly(0, "SELECT variable_name FROM performance_schema.session_variables").stream()
+                  .filter(name -> !executeText(direct, "SET %1$s = @@%1$s".formatted(name)).matches("error (1229|1238|1621).*")))
+          .hasSizeGreaterThan(100)
+          .filteredOn(name -> !RoutineBody.analyze("SET " + name + " = 1").leavesState())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void variableThatIsReadBeforeItsFirstAssignmentIsRefused() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      String updates =
+          """
+          SET @n = IFNULL(@n, 0) + 1
+          SELECT @n := IFNULL(@n, 0) + 1
+          SELECT IFNULL(@n, 0) + 1 INTO @n
+          """;
+      assertThat(updates.lines())
+          .allSatisfy(sql -> assertThat(executeText(pair.routed, sql)).startsWith("error 1235"));
+      pair.compareScript("SET @n = 0\n" + updates + "SELECT @n");
+      pair.compareScript("SELECT @r := @r + 1 FROM currency, (SELECT @r := 0) AS initial");
     }
   }
 

@@ -22,7 +22,6 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -351,25 +350,15 @@ class SharedConnectionTest {
   @Test
   @Order(LAST)
   void assignmentThatMysqlDoesNotReportReachesNoOtherSession() throws Exception {
-    fleet.executeOnShard(
-        1,
-        "CREATE TABLE quiet (n INT, former INT)",
-        "CREATE TRIGGER pass BEFORE INSERT ON quiet FOR EACH ROW BEGIN SET NEW.former = @passed; SELECT NEW.n INTO @passed; END");
+    fleet.executeOnShard(1, "CREATE TABLE quiet (n INT, former INT)");
     try (Connection first = fleet.connect("orders:1");
         Connection second = fleet.connect("orders:1")) {
-      // Each executor looks for such programs periodically.
-      Callable<Boolean> isNoticed =
-          () -> {
-            try (Connection probe = fleet.connect("orders:1")) {
-              executeText(probe, "UPDATE quiet SET n = 0 WHERE FALSE");
-              return executeText(probe, "SELECT @passed").startsWith("error 1235");
-            }
-          };
-      AtomicInteger count = new AtomicInteger();
-      waitUntil(() -> {
-        count.set(isNoticed.call() ? count.get() + 1 : 0);
-        return count.get() == 16;
-      });
+      // The executor has then pinned the table, and read the stored programs recently.
+      waitUntil(() -> executeText(first, "UPDATE quiet SET n = 0").equals("count 0"));
+      fleet.executeOnShard(
+          1,
+          "CREATE TRIGGER pass BEFORE INSERT ON quiet FOR EACH ROW BEGIN SELECT NEW.n INTO @passed; END",
+          "CREATE TRIGGER receive BEFORE INSERT ON quiet FOR EACH ROW PRECEDES pass BEGIN IF NEW.n = 2 THEN SET NEW.former = @passed; END IF; END");
       for (int round = 0; round < 4; round++) {
         executeText(first, "INSERT INTO quiet (n) VALUES (1)");
         executeText(second, "INSERT INTO quiet (n) VALUES (2)");

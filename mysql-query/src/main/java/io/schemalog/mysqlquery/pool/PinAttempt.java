@@ -78,11 +78,36 @@ record PinAttempt(
     }
     if (table != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
       checkSideEffects(reachedTables, table.definition());
+    } else if (table != null && key.purpose() == Pin.Purpose.WRITE) {
+      readTriggerVariables(table.definition());
     } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
       listener.onPinned(table == null ? null : table.definition());
     } else {
       listener.onFailure(failure);
     }
+  }
+
+  /**
+   * A new trigger invalidates the sentinel, so its variables are known before it first runs. If
+   * MySQL refuses the connection, the write continues and the periodic refresh finds them.
+   */
+  private void readTriggerVariables(TableDefinition definition) {
+    ProgramVariables variables = connection.pool.programVariables;
+    Runnable onDone =
+        () -> {
+          if (connection.getChannel().isOpen()) {
+            listener.onPinned(definition);
+          } else {
+            listener.onFailure(new IOException("the connection was closed"));
+          }
+        };
+    connection.pool.sideEffects.runQuery(
+        variables.formatTriggerQuery(key.table()),
+        reply -> {
+          variables.addTriggers(reply);
+          onDone.run();
+        },
+        _ -> onDone.run());
   }
 
   /**

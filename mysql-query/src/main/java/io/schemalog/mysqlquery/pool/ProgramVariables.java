@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.mysql.wire.ClientLogin;
@@ -9,8 +10,10 @@ import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
-import java.util.List;
+import java.util.HexFormat;
+import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
@@ -37,10 +40,19 @@ final class ProgramVariables {
             WHERE TRIGGER_SCHEMA = DATABASE() AND ACTION_STATEMENT REGEXP '(?i)CALL'))\
       """;
 
+  private static final String TRIGGER_QUERY =
+      """
+      SELECT CAST(ACTION_STATEMENT AS BINARY) AS body FROM information_schema.TRIGGERS
+        WHERE EVENT_OBJECT_SCHEMA = _utf8mb3 X'%s' AND EVENT_OBJECT_TABLE = _utf8mb3 X'%s'
+          AND ACTION_STATEMENT REGEXP '(?i)@|GET_LOCK'\
+      """;
+
   private final Address address;
   private final String database;
   private final EventLoop loop;
   private final MysqlDialer dialer;
+  private final Set<String> bodies = new LinkedHashSet<>();
+  private int additionCount;
   private String assignments = "";
   private boolean hasUnreportedChanges;
   private long nextRefreshNanos;
@@ -84,6 +96,7 @@ final class ProgramVariables {
       return;
     }
     nextRefreshNanos = loop.nanoTime() + MIN_REFRESH_INTERVAL.toNanos();
+    int formerAdditionCount = additionCount;
     dialer.connect(
         address,
         null,
@@ -94,6 +107,10 @@ final class ProgramVariables {
               reply -> {
                 channel.quit();
                 if (reply.findFailure() == null) {
+                  // The result may be older than a trigger that was added meanwhile.
+                  if (additionCount == formerAdditionCount) {
+                    bodies.clear();
+                  }
                   readBodies(reply);
                 }
               });
@@ -102,9 +119,22 @@ final class ProgramVariables {
         _ -> {});
   }
 
+  /** Returns a query for the triggers of {@code table}, whose reply is for {@link #addTriggers}. */
+  String formatTriggerQuery(String table) {
+    return TRIGGER_QUERY.formatted(
+        HexFormat.of().formatHex(database.getBytes(UTF_8)),
+        HexFormat.of().formatHex(table.getBytes(UTF_8)));
+  }
+
+  void addTriggers(Reply reply) {
+    if (reply.findFailure() == null && !reply.decodeRows().isEmpty()) {
+      additionCount++;
+      readBodies(reply);
+    }
+  }
+
   private void readBodies(Reply reply) {
-    List<String> bodies =
-        reply.decodeRows().stream().map(row -> row.getOrDefault("body", "")).toList();
+    reply.decodeRows().forEach(row -> bodies.add(row.getOrDefault("body", "")));
     String formerAssignments = hasUnreportedChanges ? assignments : null;
     assignments = formatAssignments(bodies);
     hasUnreportedChanges = bodies.stream().anyMatch(UNREPORTED_CHANGE.asPredicate());
@@ -113,7 +143,7 @@ final class ProgramVariables {
     }
   }
 
-  private static String formatAssignments(List<String> bodies) {
+  private static String formatAssignments(Set<String> bodies) {
     return bodies.stream()
         .flatMap(body -> VARIABLE.matcher(body).results())
         .map(match -> "@`" + match.group(1) + "` = NULL")

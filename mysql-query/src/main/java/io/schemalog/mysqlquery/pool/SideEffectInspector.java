@@ -54,12 +54,14 @@ final class SideEffectInspector {
       Consumer<SideEffects> onChecked,
       Consumer<Exception> onFailure) {}
 
+  private record Request(Consumer<MysqlChannel> onOpen, Consumer<Exception> onFailure) {}
+
   private final Address address;
   private final MysqlSources sources;
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private final Function<String, @Nullable TableDefinition> history;
-  private final List<Check> waitingChecks = new ArrayList<>();
+  private final List<Request> waitingRequests = new ArrayList<>();
   private @Nullable MysqlChannel channel;
   private @Nullable Integer presenceStatementId;
 
@@ -106,13 +108,28 @@ final class SideEffectInspector {
             .formatted(table, reason, sources.database()));
   }
 
+  /** Runs {@code sql} with the cluster's own account. */
+  void runQuery(String sql, Consumer<Reply> onReply, Consumer<Exception> onFailure) {
+    submitRequest(
+        new Request(
+            open -> {
+              open.sendQuery(sql, onReply);
+              open.flush();
+            },
+            onFailure));
+  }
+
   private void start(Check check) {
+    submitRequest(new Request(open -> send(open, check), check.onFailure));
+  }
+
+  private void submitRequest(Request request) {
     if (channel != null && channel.isOpen()) {
-      send(channel, check);
+      request.onOpen.accept(channel);
       return;
     }
-    waitingChecks.add(check);
-    if (waitingChecks.size() == 1) {
+    waitingRequests.add(request);
+    if (waitingRequests.size() == 1) {
       dialer.connect(
           address,
           null,
@@ -124,17 +141,17 @@ final class SideEffectInspector {
                 reply -> {
                   channel = open;
                   presenceStatementId = reply.findFailure() == null ? reply.getStatementId() : null;
-                  takeWaitingChecks().forEach(waiting -> send(open, waiting));
+                  takeWaitingRequests().forEach(waiting -> waiting.onOpen.accept(open));
                 });
             open.flush();
           },
-          failure -> takeWaitingChecks().forEach(waiting -> waiting.onFailure.accept(failure)));
+          failure -> takeWaitingRequests().forEach(waiting -> waiting.onFailure.accept(failure)));
     }
   }
 
-  private List<Check> takeWaitingChecks() {
-    List<Check> taken = List.copyOf(waitingChecks);
-    waitingChecks.clear();
+  private List<Request> takeWaitingRequests() {
+    List<Request> taken = List.copyOf(waitingRequests);
+    waitingRequests.clear();
     return taken;
   }
 

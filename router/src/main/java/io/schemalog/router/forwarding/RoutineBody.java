@@ -26,6 +26,32 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
           |sql_(?!calc_)\\w+|character_set_\\w+|collation_\\w+|lc_\\w+|transaction_isolation)\\b\
           """);
 
+  /** The other session variables of MySQL 8.4, which count only as an assignment's target. */
+  private static final Pattern SYSTEM_VARIABLE_ASSIGNMENT =
+      Pattern.compile(
+          """
+          (?i)(?<![\\w.])(auto_increment_(increment|offset)|big_tables|block_encryption_mode\
+          |(binlog|innodb|myisam|optimizer|pseudo|session_track)_\\w+|completion_type\
+          |\\w+_(buffer|buff|block|cache|mem|prealloc|table)_size|cte_max_recursion_depth\
+          |connection_memory_(chunk_size|limit)|div_precision_increment|end_markers_in_json\
+          |default_(collation_for_utf8mb4|(tmp_)?storage_engine|table_encryption|week_format)\
+          |eq_range_index_dive_limit|explain_(format|json_format_version)\
+          |explicit_defaults_for_timestamp|generated_random_password_length\
+          |global_connection_memory_tracking|group_replication_consistency|gtid_next|identity\
+          |(immediate|original)_server_version|original_commit_timestamp|(last_)?insert_id\
+          |information_schema_stats_expiry|internal_tmp_mem_storage_engine|keep_files_on_create\
+          |(interactive|wait|(mysqlx|net)_(read|write))_timeout|net_retry_count|long_query_time\
+          |low_priority_updates|min_examined_row_limit|old_alter_table|print_identified_with_as_hex\
+          |max_(delayed_threads|error_count|execution_time|insert_delayed_threads|join_size\
+          |length_for_sort_data|points_in_geometry|seeks_for_key|sort_length|sp_recursion_depth)\
+          |profiling(_history_size)?|rand_seed[12]|rbr_exec_mode|require_row_format\
+          |restrict_fk_on_non_standard_key|resultset_metadata|secondary_engine_cost_threshold\
+          |select_into_disk_sync(_delay)?|show_(create_table_\\w+|gipk_\\w+)|timestamp\
+          |terminology_use_previous|transaction_(allow_batching|read_only)|use_secondary_engine\
+          |updatable_views_with_limit|windowing_use_high_precision|xa_detach_on_prepare)\
+          [`"]?\\s*:?=\
+          """);
+
   private static final Pattern TRANSACTION_CONTROL =
       createWordPattern(
           "ALTER|ANALYZE|CHECK|COMMIT|CREATE|DROP|FLUSH|GRANT|OPTIMIZE|RENAME|REPAIR|REVOKE|ROLLBACK|TRANSACTION|TRUNCATE");
@@ -54,7 +80,7 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
                       || ReservedWords.isReserved(name)
                       || UNRESERVED_KEYWORDS.contains(name));
             });
-    return callsRoutine || STATE.matcher(body).find()
+    return callsRoutine || STATE.matcher(body).find() || SYSTEM_VARIABLE_ASSIGNMENT.matcher(body).find()
         ? UNKNOWN
         : new RoutineBody(
             false, TRANSACTION_CONTROL.matcher(body).find(), TABLE_USE.matcher(body).find());

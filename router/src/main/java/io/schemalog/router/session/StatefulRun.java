@@ -225,7 +225,9 @@ final class StatefulRun {
                 .filter(name -> !variables.getNames().contains(name))
                 .toList();
     variables.checkKnown(use.readVariables());
-    if (!unknownNames.isEmpty()) {
+    if (unknownNames.isEmpty()) {
+      variables.checkInitialized(use.updatedVariables());
+    } else {
       require(Need.EXISTING, reserved.getRoutineShard(), "a variable that a routine may have set");
     }
     if (!use.variables().isEmpty()

@@ -63,6 +63,21 @@ final class UserVariables {
     }
   }
 
+  /**
+   * Throws error 1235 unless the session has set all of {@code names}. MySQL takes the type of an
+   * unset variable from its context, and a shared connection cannot unset one.
+   */
+  void checkInitialized(Collection<String> names) {
+    for (String name : names) {
+      if (!values.containsKey(name)) {
+        throw new SqlException(
+            SqlError.NOT_SUPPORTED,
+            "The statement reads @%s before it assigns it for the first time, so a router cannot reproduce its type; SET it in an earlier statement"
+                .formatted(name));
+      }
+    }
+  }
+
   /** Throws error 9008 unless all of {@code names} can exist. */
   void checkCapacity(Collection<String> names) {
     if (values.size() + names.stream().filter(name -> !values.containsKey(name)).count()
