@@ -215,8 +215,13 @@ class SessionStateTest {
     try (Connection direct = fleet.connectDirectly(0)) {
       // Error 1229 is for a global variable, and 1238 and 1621 for a read-only one.
       assertThat(
-              fleet.queryDirectly(0, "SELECT variable_name FROM performance_schema.session_variables").stream()
-                  .filter(name -> !executeText(direct, "SET %1$s = @@%1$s".formatted(name)).matches("error (1229|1238|1621).*")))
+              fleet
+                  .queryDirectly(
+                      0, "SELECT variable_name FROM performance_schema.session_variables")
+                  .stream()
+                  .filter(name ->
+                      !executeText(direct, "SET %1$s = @@%1$s".formatted(name))
+                          .matches("error (1229|1238|1621).*")))
           .hasSizeGreaterThan(100)
           .filteredOn(name -> !RoutineBody.analyze("SET " + name + " = 1").leavesState())
           .isEmpty();

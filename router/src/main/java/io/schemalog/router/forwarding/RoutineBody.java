@@ -80,7 +80,9 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
                       || ReservedWords.isReserved(name)
                       || UNRESERVED_KEYWORDS.contains(name));
             });
-    return callsRoutine || STATE.matcher(body).find() || SYSTEM_VARIABLE_ASSIGNMENT.matcher(body).find()
+    return callsRoutine
+            || STATE.matcher(body).find()
+            || SYSTEM_VARIABLE_ASSIGNMENT.matcher(body).find()
         ? UNKNOWN
         : new RoutineBody(
             false, TRANSACTION_CONTROL.matcher(body).find(), TABLE_USE.matcher(body).find());

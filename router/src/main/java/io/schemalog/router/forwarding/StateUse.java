@@ -58,7 +58,14 @@ public record StateUse(
 
   StateUse withQueryTemplate(@Nullable TextTemplate added) {
     return new StateUse(
-        traits, variables, readVariables, assignedVariables, updatedVariables, lockNames, template, added);
+        traits,
+        variables,
+        readVariables,
+        assignedVariables,
+        updatedVariables,
+        lockNames,
+        template,
+        added);
   }
 
   public boolean has(Trait trait) {

@@ -423,7 +423,8 @@ final class ForwardingSession implements SessionHandler {
       return;
     }
     StateUse use =
-        new StateUse(Set.of(), Set.copyOf(names), Set.of(), Set.of(), Set.of(), List.of(), null, null);
+        new StateUse(
+            Set.of(), Set.copyOf(names), Set.of(), Set.of(), Set.of(), List.of(), null, null);
     runStateful(
         ForwardedExecution.createStep(this, target, _ -> continuation.run()),
         new StatefulSql(
