@@ -40,13 +40,6 @@ final class ProgramVariables {
             WHERE TRIGGER_SCHEMA = DATABASE() AND ACTION_STATEMENT REGEXP '(?i)CALL'))\
       """;
 
-  private static final String TRIGGER_QUERY =
-      """
-      SELECT CAST(ACTION_STATEMENT AS BINARY) AS body FROM information_schema.TRIGGERS
-        WHERE EVENT_OBJECT_SCHEMA = _utf8mb3 X'%s' AND EVENT_OBJECT_TABLE = _utf8mb3 X'%s'
-          AND ACTION_STATEMENT REGEXP '(?i)@|GET_LOCK'\
-      """;
-
   private final Address address;
   private final String database;
   private final EventLoop loop;
@@ -121,9 +114,14 @@ final class ProgramVariables {
 
   /** Returns a query for the triggers of {@code table}, whose reply is for {@link #addTriggers}. */
   String formatTriggerQuery(String table) {
-    return TRIGGER_QUERY.formatted(
-        HexFormat.of().formatHex(database.getBytes(UTF_8)),
-        HexFormat.of().formatHex(table.getBytes(UTF_8)));
+    return """
+    SELECT CAST(ACTION_STATEMENT AS BINARY) AS body FROM information_schema.TRIGGERS
+      WHERE EVENT_OBJECT_SCHEMA = _utf8mb3 X'%s' AND EVENT_OBJECT_TABLE = _utf8mb3 X'%s'
+        AND ACTION_STATEMENT REGEXP '(?i)@|GET_LOCK'\
+    """
+        .formatted(
+            HexFormat.of().formatHex(database.getBytes(UTF_8)),
+            HexFormat.of().formatHex(table.getBytes(UTF_8)));
   }
 
   void addTriggers(Reply reply) {
