@@ -12,6 +12,7 @@ import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.routing.ShardingKey;
@@ -132,6 +133,7 @@ record ScriptPlacement(RolloutContext context) {
           case DdlStatement.CreateTableLike create -> List.of(create.table());
           case DdlStatement.AlterTable alter -> {
             checkParents(alter.table(), alter.clauses());
+            checkCopies(alter);
             yield checkRenames(
                 List.of(new DdlStatement.RenameTables.Step(alter.table(), alter.newName())));
           }
@@ -161,6 +163,19 @@ record ScriptPlacement(RolloutContext context) {
       }
     });
     return List.copyOf(sourcesByName.values());
+  }
+
+  private void checkCopies(DdlStatement.AlterTable alter) {
+    for (TableClause clause : alter.clauses()) {
+      if (clause instanceof TableClause.AddColumn add
+          && add.column().defaultValue() instanceof DefaultSpec.CurrentTimestamp
+          && context.placement().findRule(alter.table().name())
+              instanceof PlacementRule.Reference) {
+        throw createRefusal(
+            "each copy of the reference table '%s' would get its own time; add the column without that default, and then modify it"
+                .formatted(alter.table().name()));
+      }
+    }
   }
 
   private void checkParents(TableName table, List<TableClause> clauses) {
