@@ -168,14 +168,20 @@ record ScriptPlacement(RolloutContext context) {
   private void checkCopies(DdlStatement.AlterTable alter) {
     for (TableClause clause : alter.clauses()) {
       if (clause instanceof TableClause.AddColumn add
-          && add.column().defaultValue() instanceof DefaultSpec.CurrentTimestamp
+          && isComputed(add.column().defaultValue())
           && context.placement().findRule(alter.table().name())
               instanceof PlacementRule.Reference) {
         throw createRefusal(
-            "each copy of the reference table '%s' would get its own time; add the column without that default, and then modify it"
+            "each copy of the reference table '%s' could get its own time or computed value; add the column without that default, and then modify it"
                 .formatted(alter.table().name()));
       }
     }
+  }
+
+  private static boolean isComputed(@Nullable DefaultSpec value) {
+    return value instanceof DefaultSpec.CurrentTimestamp
+        || (value instanceof DefaultSpec.Expression expression
+            && !(expression.constant() instanceof DefaultSpec.Literal));
   }
 
   private void checkParents(TableName table, List<TableClause> clauses) {

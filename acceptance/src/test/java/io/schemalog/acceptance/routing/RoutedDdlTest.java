@@ -175,6 +175,8 @@ class RoutedDdlTest {
           "only shard 0");
       assertError(
           connection, "ALTER TABLE currency ADD added DATETIME DEFAULT NOW()", 1235, "own time");
+      assertError(
+          connection, "ALTER TABLE currency ADD added DATETIME DEFAULT (NOW())", 1235, "own time");
       assertError(connection, "DROP DATABASE orders", 1235, "anything but a table");
       assertThat(fleet.queryDirectly(0, "SHOW CREATE TABLE offer"))
           .isEqualTo(fleet.queryDirectly(1, "SHOW CREATE TABLE offer"))
