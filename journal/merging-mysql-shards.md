@@ -30,8 +30,9 @@ merged and the rest are joins that must be refused. `RoutingDifferentialTest` ch
 - MySQL keeps more digits of a quotient than it shows, so `SUM(a / 7)` needs a hidden column with all of them. For `AVG(a) * 1000` its own plans
   disagree (29173.7000 and 29173.6667), as they do for `ORDER BY MAX(enum)`, which is refused.
 - MySQL 8.4.2 itself loses rows in `SELECT DISTINCT a, b COLLATE x ... ORDER BY a, b COLLATE x`. The generator avoids that form.
-
-`NOW()` is not pinned with `SET_VAR(timestamp)`: a router whose clock is behind would hide a row from `WHERE created <= NOW()`.
+- **Wrong guess:** that each shard can keep its own `NOW()`. `GROUP BY TIMESTAMPDIFF(MICROSECOND, created, NOW(6))` split every group. The router's time
+  alone would hide a row from `WHERE created <= NOW()` if its clock is behind. So a query that names the time first reads each shard's clock, and runs,
+  with its evaluation, under the latest. That costs a round trip, which was not timed.
 
 ## Timings
 

@@ -222,6 +222,29 @@ final class MergedReadTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"orders, false, true", "orders, true, false", "orders@replica, true, true"})
+  void allShardsHaveOneStatementTime(String target, boolean isPrepared, boolean isAutocommit)
+      throws SQLException {
+    try (Connection connection = fleet.connect(target, "useServerPrepStmts=" + isPrepared)) {
+      connection.setAutoCommit(isAutocommit);
+      for (String time : List.of("NOW(6)", "utc_timestamp (6)", "CURTIME(6)")) {
+        assertThat(
+                queryPrepared(
+                    connection,
+                    "SELECT COUNT(*), MIN(%s) = %1$s FROM sale GROUP BY IF(id, %1$s, NULL)"
+                        .formatted(time)))
+            .containsExactly("6|1");
+      }
+      String sql = "SELECT DISTINCT NOW(6) FROM sale WHERE NOW() - INTERVAL id DAY < NOW()";
+      List<String> first = queryPrepared(connection, sql);
+      assertThat(queryPrepared(connection, sql)).hasSize(1).isNotEqualTo(first);
+      // The connections do not keep the time.
+      assertThat(queryRows(connection, "SELECT NOW(6) FROM sale WHERE seller_id = 2"))
+          .isNotEqualTo(queryRows(connection, "SELECT NOW(6) FROM sale WHERE seller_id = 2"));
+    }
+  }
+
   @Test
   void selectLimitAppliesToTheMergedRows() throws SQLException {
     try (Connection connection = fleet.connect("orders");

@@ -1,17 +1,23 @@
 package io.schemalog.router.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.StatementPayload;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.Refusals;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.merge.ResultMerge;
 import io.schemalog.sql.merge.MergePlanner;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * ended, since a transaction's or a session's connection runs one statement at a time.
  */
 final class MergedRead implements ResultMerge.Host {
+  private static final String CLOCK_QUERY = "SELECT CAST(@@timestamp * 1e6 AS SIGNED) LIMIT 1";
+
   private final QueryRouter router;
   private final PlacementRouter placement;
   private final ForwardedQuery query;
@@ -26,6 +34,7 @@ final class MergedRead implements ResultMerge.Host {
   private final PlacementRouter.Route route;
   private final List<Integer> shards;
   private final ForwardedQuery.Receiver receiver;
+  private final ShardFanOut clockCalls;
   private final ShardFanOut calls;
   private final MergePlanner planner;
   private final Map<String, TableDefinition> plannedVersions = new HashMap<>();
@@ -33,6 +42,9 @@ final class MergedRead implements ResultMerge.Host {
 
   /** The call of the latest batch of groups. */
   private @Nullable ShardFanOut evaluation;
+
+  /** The statement's time on all shards; null if it uses none. */
+  private @Nullable Instant timestamp;
 
   /** Includes {@link #start} itself, so that the reply cannot end inside it. */
   private int unfinishedCount = 1;
@@ -57,6 +69,7 @@ final class MergedRead implements ResultMerge.Host {
     this.route = route;
     this.shards = shards;
     this.receiver = receiver;
+    this.clockCalls = new ShardFanOut(router, placement, options, deadlineNanos);
     this.calls = new ShardFanOut(router, placement, options, deadlineNanos);
     this.planner = placement.getMergePlanner(query.sql(), query.payload().sql());
     List<String> tables = query.sql().getTables();
@@ -74,6 +87,64 @@ final class MergedRead implements ResultMerge.Host {
   }
 
   void start() {
+    if (planner.usesStatementTime()) {
+      var _ =
+          readClocks()
+              .thenRun(this::startCalls)
+              .exceptionally(error -> {
+                fail(RoutingErrors.toSqlException(error));
+                return null;
+              })
+              .thenRun(this::onPartFinished);
+    } else {
+      startCalls();
+      onPartFinished();
+    }
+  }
+
+  /**
+   * Sets {@link #timestamp} to the latest time of the shards and the router. An earlier one would
+   * hide from {@code created <= NOW()} a row that was written under another of these clocks.
+   */
+  private CompletableFuture<?> readClocks() {
+    timestamp = Instant.now();
+    ForwardedQuery clockQuery = ForwardedQuery.ofInternalRead(CLOCK_QUERY, query.settings());
+    return CompletableFuture.allOf(
+        shards.stream()
+            .map(shard -> {
+              CompletableFuture<ShortReply> reply = new CompletableFuture<>();
+              try {
+                clockCalls.startCall(shard, clockQuery, null, ShortReply.createReceiver(reply));
+              } catch (SqlException refusal) {
+                reply.complete(ShortReply.of(refusal));
+              }
+              return reply.thenAccept(this::onClockRead);
+            })
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void onClockRead(ShortReply reply) {
+    SqlException error = reply.failure();
+    if (error != null) {
+      onCallFailed(error);
+    } else if (!reply.isSuccess()) {
+      sendLastChunk(reply.content(), reply.getErrorNumber());
+    } else {
+      String microseconds = requireNonNull(ResultPackets.readFirstRow(reply.content()).getFirst());
+      Instant time = Instant.EPOCH.plus(Long.parseLong(microseconds), ChronoUnit.MICROS);
+      if (time.isAfter(requireNonNull(timestamp))) {
+        timestamp = time;
+      }
+    }
+  }
+
+  private void startCalls() {
+    if (isEnding()) {
+      return;
+    }
+    if (timestamp != null && options.session() != null) {
+      options.session().fixTimestamp(timestamp);
+    }
     ForwardedQuery shardQuery =
         new ForwardedQuery(
             query.sql(), query.arguments(), query.settings(), merge.createShardStatement());
@@ -81,7 +152,6 @@ final class MergedRead implements ResultMerge.Host {
     for (int index = 0; index < shards.size() && !isEnding(); index++) {
       calls.startCall(shards.get(index), shardQuery, route, new Part(inputs.get(index)));
     }
-    onPartFinished();
   }
 
   void interrupt() {
@@ -96,11 +166,17 @@ final class MergedRead implements ResultMerge.Host {
   @Override
   public void runEvaluation(StatementPayload statement, ResultMerge.Input input) {
     RoutingContext context = router.getContext();
+    // The client's own link would add its variables, and its transaction's connection.
+    SessionLink link = null;
+    if (timestamp != null) {
+      link = new SessionLink(router);
+      link.fixTimestamp(timestamp);
+    }
     evaluation =
         new ShardFanOut(
             router,
             placement,
-            new QueryOptions(options.target(), null, options.countFoundRows(), 0),
+            new QueryOptions(options.target(), null, options.countFoundRows(), 0, link),
             context.loop().nanoTime() + context.settings().queryTimeout().toNanos());
     evaluation.startCall(
         shards.get(router.chooseAnyShard() % shards.size()),
@@ -134,6 +210,14 @@ final class MergedRead implements ResultMerge.Host {
     }
   }
 
+  private void onCallFailed(SqlException error) {
+    fail(error);
+    // Only a retryable error tells the client that its transaction is lost.
+    if (options.transaction() != null && error.error().isRetryable()) {
+      failure = error;
+    }
+  }
+
   private boolean isEnding() {
     return lastChunk != null || failure != null;
   }
@@ -141,6 +225,7 @@ final class MergedRead implements ResultMerge.Host {
   private void stopCalls() {
     unfinishedCount++;
     merge.close();
+    clockCalls.interrupt();
     calls.interrupt();
     if (evaluation != null) {
       evaluation.interrupt();
@@ -180,11 +265,7 @@ final class MergedRead implements ResultMerge.Host {
 
     @Override
     public void onFailure(SqlException error) {
-      fail(error);
-      // Only a retryable error tells the client that its transaction is lost.
-      if (options.transaction() != null && error.error().isRetryable()) {
-        failure = error;
-      }
+      onCallFailed(error);
       onPartFinished();
     }
   }

@@ -32,6 +32,7 @@ public final class MergePlanner {
   private final SyntaxDetails details = new SyntaxDetails();
   private final Query query;
   private final SourceText text;
+  private final boolean usesStatementTime;
   private final String database;
   private final Placement placement;
   private final Map<Map<String, TableDefinition>, Planned> plans = new HashMap<>();
@@ -57,6 +58,7 @@ public final class MergePlanner {
     this.query = union == null ? written : (Query) DmlParser.parseAgain(union.statement(), details);
     this.text =
         union == null ? writtenText : new SourceText(union.statement().source(), union.encoded());
+    this.usesStatementTime = text.usesStatementTime();
     this.database = database;
     this.placement = placement;
     if (statement.hasFeature(Feature.USER_VARIABLE) && statement.source().sql().contains(":=")) {
@@ -96,6 +98,11 @@ public final class MergePlanner {
   /** Returns whether the query may name a column that only some of {@code versions} have. */
   public boolean namesChangingColumn(List<TableDefinition> versions) {
     return text.namesChangingColumn(versions);
+  }
+
+  /** Returns whether the query may use the time at which it starts, as {@code NOW()} does. */
+  public boolean usesStatementTime() {
+    return usesStatementTime;
   }
 
   /** Returns error 9001 for shards that have {@code difference}. */

@@ -16,6 +16,13 @@ import java.util.Set;
 
 /** Copies parts of a statement from the client's bytes, which decoding may have changed. */
 final class SourceText {
+  private static final Set<String> TIME_KEYWORDS =
+      Set.of(
+          ("CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP LOCALTIME LOCALTIMESTAMP UTC_DATE UTC_TIME"
+                  + " UTC_TIMESTAMP")
+              .split(" "));
+  private static final Set<String> TIME_FUNCTIONS = Set.of("CURDATE", "CURTIME", "NOW");
+
   private final String bytes;
   private final List<Token> tokens = new ArrayList<>();
   private final int[] starts;
@@ -106,6 +113,26 @@ final class SourceText {
   /** Returns whether the statement has the unquoted {@code word}. */
   boolean hasKeyword(String word) {
     return tokens.stream().anyMatch(token -> token.matches(word));
+  }
+
+  /** Returns whether the statement may use the time at which it starts, as {@code NOW()} does. */
+  boolean usesStatementTime() {
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.kind() == Token.Kind.WORD || token.kind() == Token.Kind.QUOTED_IDENTIFIER) {
+        String name = token.value().toUpperCase(Locale.ROOT);
+        if (TIME_KEYWORDS.contains(name)
+            || (TIME_FUNCTIONS.contains(name) && hasTokenAt(index + 1, "("))
+            || (name.equals("UNIX_TIMESTAMP") && hasTokenAt(index + 2, ")"))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean hasTokenAt(int index, String expected) {
+    return index < tokens.size() && tokens.get(index).matches(expected);
   }
 
   private int findToken(int offset) {
