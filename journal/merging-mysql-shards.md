@@ -33,6 +33,9 @@ merged and the rest are joins that must be refused. `RoutingDifferentialTest` ch
 - **Wrong guess:** that each shard can keep its own `NOW()`. `GROUP BY TIMESTAMPDIFF(MICROSECOND, created, NOW(6))` split every group. The router's time
   alone would hide a row from `WHERE created <= NOW()` if its clock is behind. So a query that names the time first reads each shard's clock, and runs,
   with its evaluation, under the latest. That costs a round trip, which was not timed.
+- **Wrong guess:** that MySQL groups a `TIMESTAMP` by its instant. An index or a sort does, but a temporary table and `COUNT(DISTINCT)` compare local times,
+  so a merge by instants gave a mixture of both in the repeated hour. Groups are now merged by local time, which shards sort by. The price is that
+  they get no `LIMIT` for such a key, since one that uses an index returns a group in two rows.
 
 ## Timings
 

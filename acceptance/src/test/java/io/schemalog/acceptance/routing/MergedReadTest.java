@@ -246,6 +246,37 @@ final class MergedReadTest {
   }
 
   @Test
+  void repeatedLocalTimeIsOneGroup() throws SQLException {
+    fleet.executeDirectly(
+        "INSERT INTO mysql.time_zone VALUES (9001, 'N')",
+        "INSERT INTO mysql.time_zone_name VALUES ('Test/Berlin', 9001)",
+        "INSERT INTO mysql.time_zone_transition_type VALUES (9001, 0, 3600, 0, 'CET'), (9001, 1, 7200, 1, 'CEST')",
+        "INSERT INTO mysql.time_zone_transition VALUES (9001, 1711846800, 1), (9001, 1729990800, 0)");
+    String summer = "'2024-10-27 00:30:00+00:00', '2024-10-27 00:30:00+00:00'";
+    String winter = summer.replace("00:30", "01:30");
+    createTable("repeated", "plain TIMESTAMP, indexed TIMESTAMP, KEY (indexed)", summer, winter);
+    fleet.executeOnShard(
+        0,
+        "INSERT INTO repeated VALUES (0, %s), (0, %s)"
+            .formatted(winter, summer.replace("00:30", "01:10")));
+    try (Connection connection = fleet.connect("orders");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SET time_zone = 'Test/Berlin'");
+      for (String column : List.of("plain", "indexed")) {
+        String groups = "SELECT %s, COUNT(*) FROM repeated GROUP BY 1 ORDER BY 1".formatted(column);
+        assertThat(queryRows(connection, groups))
+            .containsExactly("2024-10-27 02:10:00|1", "2024-10-27 02:30:00|3");
+        assertThat(queryRows(connection, groups + " DESC LIMIT 1"))
+            .containsExactly("2024-10-27 02:30:00|3");
+        assertThat(queryRows(connection, "SELECT DISTINCT " + column + " FROM repeated"))
+            .hasSize(2);
+        assertThat(queryRows(connection, "SELECT COUNT(DISTINCT " + column + ") FROM repeated"))
+            .containsExactly("2");
+      }
+    }
+  }
+
+  @Test
   void selectLimitAppliesToTheMergedRows() throws SQLException {
     try (Connection connection = fleet.connect("orders");
         Statement statement = connection.createStatement()) {

@@ -60,7 +60,17 @@ final class ColumnList {
 
   /** Returns what names {@code expression} in {@code GROUP BY} and {@code ORDER BY}. */
   Sql addReference(Sql expression) {
-    Field field = add(expression);
+    return formatReference(add(expression));
+  }
+
+  /** Returns what sorts a shard's groups in the order of {@link #addKey}. */
+  Sql addOrderReference(Sql expression, ValueType type) {
+    return type.kind() == ValueType.Kind.LOCAL_TIMESTAMP
+        ? formatReference(addKey(expression, type).value())
+        : addReference(expression);
+  }
+
+  private Sql formatReference(Field field) {
     return Sql.of(
         field.area() == area
             ? MergePlan.HIDDEN_PREFIX + field.index()
@@ -73,6 +83,7 @@ final class ColumnList {
       case PLAIN -> createKey(addValue(expression), type);
       case FLOAT -> createKey(addDerived(expression, "($) + 0e0"), type);
       case TIMESTAMP -> createKey(addDerived(expression, "UNIX_TIMESTAMP($)"), type);
+      case LOCAL_TIMESTAMP -> createKey(addDerived(expression, "($) + 0"), type);
       case NUMBERED -> createKey(addDerived(expression, "CAST($ AS UNSIGNED)"), type);
       case UNPADDED_TEXT -> {
         Field weight = addDerived(expression, "WEIGHT_STRING($)");

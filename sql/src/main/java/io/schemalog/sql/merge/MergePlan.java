@@ -44,6 +44,7 @@ public record MergePlan(
   public boolean limitsShards() {
     return finalOrder.isEmpty()
         && distinctKeys.isEmpty()
+        && shardOrder.stream().noneMatch(key -> key.key().type().equals(RowKey.LOCAL_TIMESTAMP))
         && (evaluation == null || evaluation.condition() == null)
         && (grouping == null
             || grouping.aggregates().stream().allMatch(value -> value.distinctKeys().isEmpty()));
@@ -104,6 +105,12 @@ public record MergePlan(
       String type) {
     /** The type of an {@code ENUM} or a {@code SET} that is compared as text. */
     public static final String LABEL_TEXT = "label text";
+
+    /**
+     * The type of a {@code TIMESTAMP} that is compared by its local time. A shard that groups by an
+     * index returns two rows for a time that the end of daylight saving time repeats.
+     */
+    static final String LOCAL_TIMESTAMP = "local timestamp";
   }
 
   /** An element of an order. */

@@ -131,7 +131,7 @@ final class SelectPlanner {
     groupKeys.forEach(shardKeys::putIfAbsent);
     List<Sql> shardOrderSql =
         shardKeys.values().stream()
-            .map(key -> appendDirection(hidden.addReference(key.sql), key))
+            .map(key -> appendDirection(hidden.addOrderReference(key.sql, key.type), key))
             .toList();
     List<SortKey> shardOrder = shardKeys.values().stream().map(this::addSortKey).toList();
 
@@ -270,13 +270,27 @@ final class SelectPlanner {
       throw createRefusal("by the position %d after *".formatted(position));
     }
     Sql sql = Sql.of("`%s`.`%s`".formatted(column.alias(), column.name()));
-    return new Operand(null, terms.copy(key), sql, ValueType.of(column.type()), isDescending(key));
+    return new Operand(
+        null, terms.copy(key), sql, toKeyType(ValueType.of(column.type())), isDescending(key));
   }
 
   private Operand createOperand(Term value, Expression key) {
     Term term = terms.resolveAlias(value);
     return new Operand(
-        term, terms.copy(key), terms.render(term), terms.findType(term), isDescending(key));
+        term,
+        terms.copy(key),
+        terms.render(term),
+        toKeyType(terms.findType(term)),
+        isDescending(key));
+  }
+
+  /** MySQL groups in a temporary table, except that it sorts for a {@code DISTINCT} aggregate. */
+  private ValueType toKeyType(ValueType type) {
+    return combinesRows
+            && aggregateCalls.stream()
+                .noneMatch(call -> terms.details().hasModifier(call, Modifier.DISTINCT))
+        ? type.toTemporaryKey()
+        : type;
   }
 
   private boolean isDescending(Expression key) {

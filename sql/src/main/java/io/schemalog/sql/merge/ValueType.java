@@ -30,6 +30,8 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
     FLOAT,
     /** Its local time goes back at the end of daylight saving time. */
     TIMESTAMP,
+    /** A {@code TIMESTAMP} that is compared by its local time. */
+    LOCAL_TIMESTAMP,
     /** An {@code ENUM}, a {@code SET} or a {@code BIT}, which is ordered by its number. */
     NUMBERED,
     UNPADDED_TEXT,
@@ -65,6 +67,13 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
       case NUMBERED -> LABEL_EXTREMUM;
       default -> this;
     };
+  }
+
+  /** Returns the type in MySQL's temporary tables, whose keys compare local times. */
+  ValueType toTemporaryKey() {
+    return kind == Kind.TIMESTAMP
+        ? new ValueType(Kind.LOCAL_TIMESTAMP, MergePlan.RowKey.LOCAL_TIMESTAMP, List.of(), false)
+        : this;
   }
 
   boolean mayBeText() {
