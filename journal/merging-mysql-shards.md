@@ -36,6 +36,8 @@ merged and the rest are joins that must be refused. `RoutingDifferentialTest` ch
 - **Wrong guess:** that MySQL groups a `TIMESTAMP` by its instant. An index or a sort does, but a temporary table and `COUNT(DISTINCT)` compare local times,
   so a merge by instants gave a mixture of both in the repeated hour. Groups are now merged by local time, which shards sort by. The price is that
   they get no `LIMIT` for such a key, since one that uses an index returns a group in two rows.
+- **Wrong guess:** that a quotient's scale tells how many digits it keeps. `id / 7 / 3` has the scale 8 and 18 digits, of which the evaluation got 9.
+  The divisor that rebuilds the operand now has a fraction, which adds as many digits as the values have.
 
 ## Timings
 

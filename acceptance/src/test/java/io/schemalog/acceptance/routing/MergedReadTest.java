@@ -276,6 +276,17 @@ final class MergedReadTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"id / 7", "id / 7 / 3", "id / 7 / 3 / 11", "id * 1.00 / 0.07"})
+  void sumOfQuotientsKeepsItsHiddenDigits(String quotient) throws SQLException {
+    String sql = "SELECT SUM(%s) / COUNT(*), SUM(%1$s) * 1000000000000 FROM ".formatted(quotient);
+    try (Connection connection = fleet.connect("orders")) {
+      // The reference table has the same ids on one shard.
+      assertThat(queryRows(connection, sql + "sale"))
+          .isEqualTo(queryRows(connection, sql + "currency WHERE id BETWEEN 1 AND 6"));
+    }
+  }
+
   @Test
   void selectLimitAppliesToTheMergedRows() throws SQLException {
     try (Connection connection = fleet.connect("orders");

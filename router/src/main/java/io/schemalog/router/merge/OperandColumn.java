@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.router.merge.ResultColumn.Family;
 import io.schemalog.sql.merge.MergePlan.Operand;
+import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HexFormat;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,11 @@ final class OperandColumn {
   /** The default {@code div_precision_increment}. With another, the results' scales differ. */
   private static final int DIVISION_SCALE = 4;
 
-  /** More digits than MySQL keeps of a quotient beyond its scale. */
-  private static final int HIDDEN_DIGITS = 12;
+  /** The scale of an operand's precise field. */
+  private static final int PRECISE_SCALE = 30;
+
+  /** MySQL truncates a quotient to whole words of this many digits. */
+  private static final int WORD_DIGITS = 9;
 
   private final Layout layout;
   private final ResultColumn column;
@@ -27,6 +31,9 @@ final class OperandColumn {
   private final boolean isQuotient;
 
   private String collation = "binary";
+
+  /** The most significant digits after the point that a quotient has had. */
+  private int fractionDigitCount;
 
   OperandColumn(Layout layout, Operand operand) {
     this.layout = layout;
@@ -70,7 +77,13 @@ final class OperandColumn {
   /** Returns the operand's value, given the {@code name} of its column. */
   String formatExpression(String name) {
     if (isQuotient) {
-      return name + " / 1" + "0".repeat(HIDDEN_DIGITS);
+      // Each word of the divisor's fraction adds one to the quotient, and nothing to its scale.
+      int wordCount =
+          Math.ceilDiv(fractionDigitCount, WORD_DIGITS) - Math.ceilDiv(column.scale(), WORD_DIGITS);
+      return name
+          + " / 1"
+          + "0".repeat(getShift())
+          + (wordCount > 0 ? "." + "0".repeat(wordCount * WORD_DIGITS) : "");
     } else if (column.getFamily() == Family.TIME) {
       // MySQL compares a string as a time with a column, but as text with an aggregate.
       return "COALESCE(" + name + ")";
@@ -107,12 +120,20 @@ final class OperandColumn {
   }
 
   private String formatExact(Number number) {
-    return isQuotient
-        ? Protocol.toDecimal(number)
-            .movePointRight(HIDDEN_DIGITS)
-            .setScale(column.scale() - DIVISION_SCALE, RoundingMode.DOWN)
-            .toPlainString()
-        : Protocol.toDecimal(number).toPlainString();
+    BigDecimal value = Protocol.toDecimal(number);
+    if (!isQuotient) {
+      return value.toPlainString();
+    }
+    fractionDigitCount = Math.max(fractionDigitCount, value.stripTrailingZeros().scale());
+    return value
+        .movePointRight(getShift())
+        .setScale(column.scale() - DIVISION_SCALE, RoundingMode.DOWN)
+        .toPlainString();
+  }
+
+  /** Returns the power of ten by which the dividend exceeds a quotient, to hold all its digits. */
+  private int getShift() {
+    return PRECISE_SCALE - (column.scale() - DIVISION_SCALE);
   }
 
   private void appendString(byte[] value, StringBuilder json) {
