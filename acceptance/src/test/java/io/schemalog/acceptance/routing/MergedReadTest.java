@@ -326,6 +326,8 @@ final class MergedReadTest {
           SELECT id FROM sale EXCEPT SELECT id FROM number                   | a set operation
           SELECT id FROM sale UNION ALL SELECT 1                             | a set operation
           SELECT id, id FROM sale UNION SELECT 1, id FROM number             | two columns named
+          SELECT *, id FROM number UNION ALL SELECT *, 1 FROM number ORDER BY seller_id | two columns named
+          SELECT id, 1, 1 FROM sale UNION ALL SELECT id, 1, 2 FROM number ORDER BY id | two columns named
           WITH s AS (TABLE sale) SELECT 1 FROM s a, s b                      | several uses
           SELECT id FROM sale ORDER BY JSON_ARRAY(id)                        | JSON
           """)

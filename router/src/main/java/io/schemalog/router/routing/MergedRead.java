@@ -12,6 +12,7 @@ import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.merge.ResultMerge;
 import io.schemalog.sql.merge.MergePlanner;
+import io.schemalog.sql.routing.SpreadQuery;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.HashMap;
@@ -196,6 +197,9 @@ final class MergedRead implements ResultMerge.Host {
     if (errorNumber == SqlError.UNKNOWN_COLUMN.number()
         && route.definitions().stream().anyMatch(planner::namesChangingColumn)) {
       fail(MergePlanner.createMismatch("only some have a column that the statement names"));
+    } else if (errorNumber == SqlError.DUPLICATE_COLUMN_NAME.number() && planner.wrapsUnion()) {
+      // Only MySQL knows the names that a * or an expression gives.
+      fail(SpreadQuery.createRefusal("a UNION with two columns named alike"));
     } else if (!isEnding()) {
       lastChunk = content;
       stopCalls();

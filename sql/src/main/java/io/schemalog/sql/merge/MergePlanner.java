@@ -32,6 +32,7 @@ public final class MergePlanner {
   private final SyntaxDetails details = new SyntaxDetails();
   private final Query query;
   private final SourceText text;
+  private final boolean wrapsUnion;
   private final boolean usesStatementTime;
   private final String database;
   private final Placement placement;
@@ -58,6 +59,7 @@ public final class MergePlanner {
     this.query = union == null ? written : (Query) DmlParser.parseAgain(union.statement(), details);
     this.text =
         union == null ? writtenText : new SourceText(union.statement().source(), union.encoded());
+    this.wrapsUnion = union != null;
     this.usesStatementTime = text.usesStatementTime();
     this.database = database;
     this.placement = placement;
@@ -98,6 +100,11 @@ public final class MergePlanner {
   /** Returns whether the query may name a column that only some of {@code versions} have. */
   public boolean namesChangingColumn(List<TableDefinition> versions) {
     return text.namesChangingColumn(versions);
+  }
+
+  /** Returns whether shards run the query as a derived table, whose column names must differ. */
+  public boolean wrapsUnion() {
+    return wrapsUnion;
   }
 
   /** Returns whether the query may use the time at which it starts, as {@code NOW()} does. */
