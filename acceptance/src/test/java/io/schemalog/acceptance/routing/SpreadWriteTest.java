@@ -76,6 +76,22 @@ class SpreadWriteTest {
   }
 
   @Test
+  void nullThatOnlyAnInsertOfSeveralRowsReplacesIsRefusedByName() throws Exception {
+    String insert = "INSERT INTO stock VALUES (0, 1), (1, NULL)";
+    try (Connection connection = fleet.connectAs("owner", "orders")) {
+      execute(connection, "CREATE TABLE stock (seller_id INT, amount INT NOT NULL)");
+      assertError(connection, insert, 1048, "amount");
+      execute(connection, "SET sql_mode = ''");
+      assertError(connection, insert, 9006, "NULL for a NOT NULL column");
+      execute(connection, "BEGIN", "INSERT INTO stock VALUES (2, 5)");
+      assertError(connection, insert, 9006, "NULL for a NOT NULL column");
+      execute(connection, insert + ", (1, 2)", "COMMIT");
+      assertThat(queryRows(connection, "SELECT * FROM stock ORDER BY 1, 2"))
+          .containsExactly("0|1", "1|0", "1|2", "2|5");
+    }
+  }
+
+  @Test
   void commitThatFailsOnOneShardSaysThatItWasPartial() throws Exception {
     try (ExecutorService threads = Executors.newCachedThreadPool();
         Connection connection = fleet.connect("orders");

@@ -18,6 +18,7 @@ import io.schemalog.sql.merge.WritePlanner;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -203,9 +204,30 @@ final class SpreadWrite {
     // The earlier parts may have waited for locks, which query_timeout does not limit.
     writes.setDeadlineNanos(getNewDeadlineNanos());
     return run(writes, shard, planned.parts.getOrDefault(shard, query), route)
-        .thenAccept(reply -> {
+        .thenCompose(reply -> {
           if (reply.isSuccess()) {
             addSummary(planned.plan, shard, WriteSummary.decode(reply.content()));
+          } else if (reply.getErrorNumber() == SqlError.NULL_NOT_ALLOWED.number()
+              && Collections.frequency(planned.plan.rowShards(), shard) == 1) {
+            return requireStrictMode(shard);
+          }
+          return completedFuture(null);
+        });
+  }
+
+  /**
+   * Without a strict mode, MySQL stores the implicit default for a NULL of an insert of several
+   * rows, but rejects it in one of a single row, such as the part of {@code shard}.
+   */
+  private CompletableFuture<Void> requireStrictMode(int shard) {
+    return runStep(shard, "SELECT @@sql_mode LIMIT 1")
+        .thenAccept(reply -> {
+          if (reply.isSuccess()
+              && !requireNonNull(ResultPackets.readFirstRow(reply.content()).getFirst())
+                  .contains("STRICT_")) {
+            throw WritePlanner.createRefusal(
+                "the only row for shard %d has NULL for a NOT NULL column, which MySQL replaces only among several rows; give a value"
+                    .formatted(shard));
           }
         });
   }
