@@ -22,6 +22,7 @@ import argparse
 import contextlib
 import csv
 import datetime
+import functools
 import json
 import math
 import os
@@ -229,7 +230,7 @@ def start_thread(stack, task):
     return await_result
 
 
-def measure_rollout(stack, testbed, subject):
+def measure_rollout(stack, testbed, subject, rate=None):
     def roll_out(change, seconds):
         sql = run_command(testbed.arguments.schemalog, "bench", "statements", change, "--round", Load.count)
         testbed.run_schemalog("rollout", "start", "--sql", sql, f"--duration={seconds}s", "--allow-breaking", "--wait")
@@ -238,7 +239,7 @@ def measure_rollout(stack, testbed, subject):
         sleep_until(load.measurement_start - 1)
         roll_out("expand", load.seconds - 2)
 
-    load = Load(stack, testbed, subject, [])
+    load = Load(stack, testbed, subject, [], rate)
     options = [f"--consumers={testbed.arguments.consumers}", f"--start-at={load.start}", "--warm-up=0s"]
     options += [f"--duration={load.measurement_start - load.start + load.seconds}s"]
     consumers = start_process(stack, testbed.create_command("bench", "consume", *options), stdout=subprocess.PIPE)
@@ -333,11 +334,13 @@ def run_scenarios(testbed):
     """Yields each run's line and its number of violations."""
     arguments = testbed.arguments
     measures = {"rollout": measure_rollout, "cpu": measure_cpu, "lock": measure_lock, "faults": measure_faults}
-    for scenario in (name for name in SCENARIOS if name in arguments.scenarios):
+    steps = [(name, measures[name]) for name in SCENARIOS if name in arguments.scenarios]
+    steps += [("rollout", functools.partial(measure_rollout, rate=rate)) for rate in arguments.further_rates]
+    for scenario, measure in steps:
         for subject in list_subjects(testbed, scenario) * arguments.repeats:
             label = subject + (f" confirmations={testbed.confirmation_count}" if subject == "schemalog" else "")
             with contextlib.ExitStack() as stack:
-                for case, figures in measures[scenario](stack, testbed, subject):
+                for case, figures in measure(stack, testbed, subject):
                     fields = "; ".join(f"{name} {value}" for name, value in figures.items())
                     yield f"{case}; {label}; {fields}", figures["violations"]
 
@@ -348,6 +351,7 @@ def parse_arguments():
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=SCENARIOS)
     parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=SUBJECTS)
     parser.add_argument("--confirmations", nargs="+", type=int, choices=[0, 1, 2], default=[1, 0])
+    parser.add_argument("--further-rates", nargs="+", type=int, default=[], help="of rollouts after all scenarios")
     for name, default, description in (
         ("shards", 16, "of three mysqld each"),
         ("tables", 5000, "on each shard"),

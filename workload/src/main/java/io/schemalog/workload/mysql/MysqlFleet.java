@@ -36,10 +36,13 @@ public final class MysqlFleet implements AutoCloseable {
           "--innodb-buffer-pool-size=512M",
           "--innodb-redo-log-capacity=100M",
           "--innodb-flush-method=fsync",
-          "--max-connections=2000",
+          // Also the capacity of the data dictionary's table cache.
+          "--max-connections=6000",
           "--max-prepared-stmt-count=200000",
           "--table-definition-cache=8000",
-          "--table-open-cache=32000");
+          "--table-open-cache=32000",
+          // The open-file limit reduces the cache, and each instance needs every table again.
+          "--table-open-cache-instances=1");
 
   private static final List<String> COMMON_OPTIONS =
       List.of(
