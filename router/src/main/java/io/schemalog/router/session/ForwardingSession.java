@@ -275,7 +275,14 @@ final class ForwardingSession implements SessionHandler {
               continuation.accept(description);
             });
     step.markAsDescription();
-    runStateful(step, statement, _ -> {});
+    if (parsed instanceof ForwardedSql plain
+        && state.reserved.isEmpty()
+        && !hasUnknownTable(plain)) {
+      // A stateful run would need a transaction on the primary, also for a session on replicas.
+      step.start(plain, sql, target, null, /* usesRows= */ false);
+    } else {
+      runStateful(step, statement, _ -> {});
+    }
   }
 
   /** Continues once MySQL's own {@code sql_mode} is known, which the first statement waits for. */
