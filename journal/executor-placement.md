@@ -51,7 +51,7 @@ One run of 12 s each on 32 dedicated virtual cores: 8 shards of 5,000 tables on 
 | `steady` in a rollout, 15,000/s | Direct | 1,253 / 1,614 | 968 |
 | | Routers, with confirmations | 8,651 / 10,093, and 6,972 failed | 686; 675 |
 
-Neither path had a wrong answer, and neither kept up with the mixed load, so **the main target has no valid figure**. Routers fell much further
+Neither path had a wrong answer, and neither kept up with the mixed load, so that run gave no valid figure; [later ones](steady-load-on-mysql.md) did. Routers fell much further
 behind. Their ten cores were more than their four loops can use. The suspect is ZGC, whose soft limit was 256 MB, close to an estimate of the pins and shapes that
 they held. The limit is now twice that, and both caches are bounded by the heap; that has not been measured.
 
