@@ -29,7 +29,11 @@ public enum ExternalTool {
   MARIADB_CONNECTOR_C("", "python3", "-c", "import ctypes; ctypes.CDLL('libmariadb.so.3')"),
   /** MySQL's own client. Debian installs MariaDB's, which has other options, under this name. */
   MYSQL_CLIENT("Ver 8.", "mysql", "--version"),
-  MYSQL_SERVER("Ver 8.4.", "mysqld", "--version"),
+  /** The server under test, of any supported release. */
+  MYSQL_SERVER("Ver ", "mysqld", "--version"),
+  MYSQL_8_0("Ver 8.0.", getServerProgram("8_0"), "--version"),
+  MYSQL_8_4("Ver 8.4.", getServerProgram("8_4"), "--version"),
+  MYSQL_9("Ver 9.", getServerProgram("9"), "--version"),
   NODE_MYSQL2("", "node", "--eval", "require('mysql2')"),
   OPENSSL("OpenSSL", "openssl", "version"),
   PHP("", "php", "--ri", "pdo_mysql"),
@@ -62,6 +66,16 @@ public enum ExternalTool {
   ExternalTool(String expectedOutput, String... probeCommand) {
     this.expectedOutput = expectedOutput;
     this.probeCommand = List.of(probeCommand);
+  }
+
+  /** Returns the variable {@code MYSQLD_<release>}, or else the program on {@code PATH}. */
+  private static String getServerProgram(String release) {
+    return System.getenv().getOrDefault("MYSQLD_" + release, "mysqld");
+  }
+
+  /** Returns the program that the probe runs. */
+  public String getProgram() {
+    return probeCommand.getFirst();
   }
 
   /** Skips or fails the calling test unless this tool is installed. */

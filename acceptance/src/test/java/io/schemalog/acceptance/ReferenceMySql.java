@@ -28,18 +28,24 @@ public final class ReferenceMySql implements AutoCloseable {
   }
 
   /**
-   * Starts {@code mysqld} from {@code PATH} with its files under the empty {@code directory}. A
-   * class that calls this from {@code @BeforeAll} needs {@code @RequiresTool(MYSQL_SERVER)}.
+   * Starts {@code mysqld} with its files under the empty {@code directory}. A class that calls this
+   * from {@code @BeforeAll} needs {@code @RequiresTool(MYSQL_8_4)}.
    */
   public static ReferenceMySql start(Path directory) throws IOException, InterruptedException {
-    ExternalTool.MYSQL_SERVER.require();
+    return start(directory, ExternalTool.MYSQL_8_4);
+  }
+
+  /** Starts the {@code mysqld} of another {@code release}. */
+  public static ReferenceMySql start(Path directory, ExternalTool release)
+      throws IOException, InterruptedException {
+    release.require();
     Path log = directory.resolve("mysqld.log");
-    if (startProcess(directory, log, "--initialize-insecure").waitFor() != 0) {
+    if (startProcess(release, directory, log, "--initialize-insecure").waitFor() != 0) {
       throw new IOException("mysqld --initialize-insecure failed:\n" + Files.readString(log));
     }
     int port = FreePorts.reservePorts(1);
     ReferenceMySql server =
-        new ReferenceMySql(startProcess(directory, log, "--port=" + port), port);
+        new ReferenceMySql(startProcess(release, directory, log, "--port=" + port), port);
     server.waitUntilServing(log);
     return server;
   }
@@ -85,8 +91,9 @@ public final class ReferenceMySql implements AutoCloseable {
     }
   }
 
-  private static Process startProcess(Path directory, Path log, String option) throws IOException {
-    List<String> command = new ArrayList<>(List.of("mysqld", "--no-defaults", option));
+  private static Process startProcess(ExternalTool release, Path directory, Path log, String option)
+      throws IOException {
+    List<String> command = new ArrayList<>(List.of(release.getProgram(), "--no-defaults", option));
     command.addAll(
         List.of(
             "--user=" + System.getProperty("user.name"),

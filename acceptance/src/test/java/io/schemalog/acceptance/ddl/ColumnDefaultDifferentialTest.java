@@ -26,7 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares unusual spellings of defaults and labels with MySQL 8.4. */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class ColumnDefaultDifferentialTest {
   private static TestCluster cluster;
   private static ReferenceMySql mysql;

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /**
  * Compares DDL with a real MySQL 8.4: replayed files, the resolver alone, and a cluster with rows.
  */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class DdlDifferentialTest {
   private static final String COLUMNS_QUERY =
       """

@@ -144,7 +144,7 @@ abstract class FollowedShardFixture {
     for (LocalMysql server : shard.mysql.getReplicas()) {
       try (MysqlSession session = new MysqlSession(server)) {
         String uuid = session.queryValue("SELECT @@server_uuid");
-        String fileName = session.queryValue("SHOW BINARY LOG STATUS");
+        String fileName = session.queryLogStatus().getFirst();
         FollowedShard.waitUntil(() -> {
           ServerRecord record = readRecords().getRecord(uuid);
           return record.compared().containsAll(executed)
@@ -202,7 +202,7 @@ abstract class FollowedShardFixture {
         "STOP REPLICA",
         "RESET REPLICA ALL",
         "SET GLOBAL super_read_only = OFF",
-        "RESET BINARY LOGS AND GTIDS",
+        server.queryVersion().getLogResetStatement(),
         "SET sql_log_bin = 0",
         "SET GLOBAL gtid_purged = '" + dumped + "'",
         statement);

@@ -71,7 +71,9 @@ final class MysqlFollowTest {
       shard.startCluster();
       String insertGtid = shard.execute("INSERT INTO item VALUES (1, 'one')");
       String alterGtid = shard.execute("ALTER TABLE item ADD price INT FIRST");
-      shard.execute("SET gtid_next = 'AUTOMATIC:batch'", "INSERT INTO item VALUES (20, 2, 'two')");
+      shard.execute(
+          "/*!80300 SET gtid_next = 'AUTOMATIC:batch' */",
+          "INSERT INTO item VALUES (20, 2, 'two')");
       // A replica's own transaction has no effect, and precedes the saved ones once it is promoted.
       for (LocalMysql replica : shard.mysql.getReplicas()) {
         replica.execute("SET gtid_next = '" + new UUID(7, 7) + ":1'", "BEGIN", "COMMIT");

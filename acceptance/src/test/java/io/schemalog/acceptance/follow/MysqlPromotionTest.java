@@ -84,7 +84,7 @@ final class MysqlPromotionTest extends FollowedShardFixture {
     waitUntilCompared();
     restartAndPurgeUnobserved(
         primary,
-        "RESET BINARY LOGS AND GTIDS TO 100",
+        primary.queryVersion().getLogResetStatement() + " TO 100",
         "SET GLOBAL gtid_purged = '" + dumped + "'",
         "SET gtid_next = '" + reused + "'",
         "INSERT shop.item (id) VALUES (106)");

@@ -27,7 +27,7 @@ final class MysqlRestoreTest extends FollowedShardFixture {
     long downSecond = Instant.now().getEpochSecond();
     FollowedShard.waitUntil(() -> Instant.now().getEpochSecond() > downSecond);
     primary.execute(
-        "RESET BINARY LOGS AND GTIDS TO 100",
+        primary.queryVersion().getLogResetStatement() + " TO 100",
         "SET GLOBAL gtid_purged = '" + dumped + "'",
         "INSERT shop.item VALUES (2, 'reused')");
     if (purgesBeforeRestart) {

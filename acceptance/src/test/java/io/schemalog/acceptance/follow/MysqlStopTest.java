@@ -224,8 +224,7 @@ final class MysqlStopTest {
   private boolean purgeBinaryLog() {
     try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
       session.execute("FLUSH LOCAL BINARY LOGS");
-      session.execute(
-          "PURGE BINARY LOGS TO '" + session.queryValue("SHOW BINARY LOG STATUS") + "'");
+      session.execute("PURGE BINARY LOGS TO '" + session.queryLogStatus().getFirst() + "'");
       return session.queryValue("SELECT @@GLOBAL.gtid_purged = @@GLOBAL.gtid_executed").equals("1");
     } catch (SQLException e) {
       throw new AssertionError(e);

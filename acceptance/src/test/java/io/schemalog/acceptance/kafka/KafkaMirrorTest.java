@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The connector in a real worker, with Debezium's JDBC sink. Each test has a table of its own. */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 @Timeout(600)
 final class KafkaMirrorTest {
   private static final int SHARD_COUNT = 2;

@@ -35,7 +35,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** The connector continues at the offsets that an earlier release's plugin has written. */
-@RequiresTool({ExternalTool.MYSQL_SERVER, ExternalTool.RELEASE_0_4_0, ExternalTool.RELEASE_0_4_1})
+@RequiresTool({ExternalTool.MYSQL_8_4, ExternalTool.RELEASE_0_4_0, ExternalTool.RELEASE_0_4_1})
 @Timeout(600)
 final class KafkaUpgradeTest {
   private static final List<String> TABLES = List.of("fee", "code", "copied", "dropped", "staged");

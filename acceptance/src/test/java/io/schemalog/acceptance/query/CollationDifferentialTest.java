@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Strings compare, sort, match and collide as on MySQL 8.4. The system property {@code
  * collation.seedCount} selects a longer run.
  */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class CollationDifferentialTest {
   private static final int SEED_COUNT = Integer.getInteger("collation.seedCount", 4);
   private static final int STATEMENT_COUNT = 600;

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Random queries have the same results, counts and errors as on MySQL 8.4. The system properties
  * {@code dml.firstSeed} and {@code dml.seedCount} select a longer run.
  */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class DmlDifferentialTest {
   private static final long FIRST_SEED = Long.getLong("dml.firstSeed", 0);
   private static final int SEED_COUNT = Integer.getInteger("dml.seedCount", 2);

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Numbers are rounded exactly where MySQL 8.4 rounds them. */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class NumericDifferentialTest {
   private static ReferenceMySql mysql;
   private static Connection connection;

@@ -30,7 +30,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * writes. Each statement has the outcome that it has in MySQL 8.4, or is refused. {@code
  * -Dschemalog.pairPercent=100} tries every pair of constants, which takes several minutes.
  */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class OperandDifferentialTest {
   private static final StatementOutcome REFUSED = StatementOutcome.ofError(1235);
   private static final int PAIR_PERCENT = Integer.getInteger("schemalog.pairPercent", 2);

@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** No sequence of statements lets a write run that MySQL 8.4 refuses as read-only. */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 class AccessModeDifferentialTest {
   private static final int READ_ONLY_ERROR = 1792;
   private static final String WRITE = "UPDATE item SET amount = amount WHERE id = 1";

@@ -76,7 +76,7 @@ final class RoutingDifferentialTest {
 
   @BeforeAll
   static void createDatabases(@TempDir Path directory) throws Exception {
-    server = ReferenceMySql.start(directory);
+    server = ReferenceMySql.start(directory, ExternalTool.MYSQL_SERVER);
     whole = createDatabase("whole");
     for (int shard = 0; shard < SHARD_COUNT; shard++) {
       shards.add(createDatabase("shard" + shard));

@@ -65,10 +65,7 @@ final class ContinuityCheck {
 
   Continuity readContinuity() throws IOException, SQLException, UnfollowableException {
     LogMark mark = records.getRecord(uuid).logMark();
-    List<String> status =
-        session.queryRows("SHOW BINARY LOG STATUS").stream()
-            .findFirst()
-            .orElseThrow(() -> new SQLException("log_bin is OFF"));
+    List<String> status = session.queryLogStatus();
     String fileName = status.get(0);
     long offset = Long.parseLong(status.get(1));
     long resetCount = session.queryStatus("Com_reset");

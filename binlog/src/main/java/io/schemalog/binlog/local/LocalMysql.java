@@ -1,6 +1,8 @@
 package io.schemalog.binlog.local;
 
 import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.catalog.MysqlVersion;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -21,6 +23,8 @@ import java.util.stream.Stream;
  * a killed process and not a power loss.
  */
 public final class LocalMysql implements MysqlConnector, AutoCloseable {
+  public static final String DEFAULT_PROGRAM = "mysqld";
+
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(3);
   private static final long POLL_INTERVAL_MILLIS = 25;
 
@@ -51,15 +55,18 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
   private final Path directory;
   private final int port;
   private final List<String> options;
+  private volatile String program;
   private volatile Process process;
 
-  private LocalMysql(Path directory, int port, List<String> extraOptions) throws IOException {
+  private LocalMysql(String program, Path directory, int port, List<String> extraOptions)
+      throws IOException {
+    this.program = program;
     this.directory = directory;
     this.port = port;
     options = new ArrayList<>(SERVER_OPTIONS);
     options.addAll(List.of("--port=" + port, "--server-id=" + port));
     options.addAll(extraOptions);
-    process = startProcess(directory, options);
+    process = startProcess(program, directory, options);
   }
 
   /**
@@ -70,16 +77,26 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
    */
   public static LocalMysql start(Path directory, int port, String... extraOptions)
       throws IOException, InterruptedException {
+    return start(DEFAULT_PROGRAM, directory, port, extraOptions);
+  }
+
+  /** Starts the {@code mysqld} at the path {@code program}, which has a template of its own. */
+  public static LocalMysql start(String program, Path directory, int port, String... extraOptions)
+      throws IOException, InterruptedException {
     Path absolute = directory.toAbsolutePath();
+    String suffix =
+        program.equals(DEFAULT_PROGRAM) ? "" : "-" + Integer.toHexString(program.hashCode());
     Path template =
-        initializeTemplate(absolute.resolveSibling("mysql-template"), extraOptions).resolve("data");
+        initializeTemplate(
+                program, absolute.resolveSibling("mysql-template" + suffix), extraOptions)
+            .resolve("data");
     Path data = Files.createDirectories(absolute).resolve("data");
     try (Stream<Path> paths = Files.walk(template)) {
       for (Path path : paths.toList()) {
         Files.copy(path, data.resolve(template.relativize(path)));
       }
     }
-    LocalMysql server = new LocalMysql(absolute, port, List.of(extraOptions));
+    LocalMysql server = new LocalMysql(program, absolute, port, List.of(extraOptions));
     server.waitUntilServing();
     return server;
   }
@@ -135,8 +152,22 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     kill();
     // The file has the former process id, and mysqld does not start if anything has reused that.
     Files.deleteIfExists(directory.resolve("data/mysqld.sock.lock"));
-    process = startProcess(directory, options, launcher);
+    process = startProcess(program, directory, options, launcher);
     waitUntilServing();
+  }
+
+  /** Shuts the server down, and starts the later release {@code newProgram} on the same data. */
+  public void upgrade(String newProgram) throws IOException, InterruptedException {
+    process.destroy();
+    process.waitFor();
+    program = newProgram;
+    restart();
+  }
+
+  public MysqlVersion queryVersion() throws SQLException {
+    try (MysqlSession session = new MysqlSession(this)) {
+      return session.getVersion();
+    }
   }
 
   @Override
@@ -144,7 +175,8 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     kill();
   }
 
-  private static synchronized Path initializeTemplate(Path template, String... extraOptions)
+  private static synchronized Path initializeTemplate(
+      String program, Path template, String... extraOptions)
       throws IOException, InterruptedException {
     if (!Files.isDirectory(template.resolve("data"))) {
       Files.createDirectories(template);
@@ -152,7 +184,7 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
       // MySQL fixes this setting when it initializes the data directory.
       options.removeIf(option -> !option.startsWith("--lower-case-table-names"));
       options.add("--initialize-insecure");
-      if (startProcess(template, options).waitFor() != 0) {
+      if (startProcess(program, template, options).waitFor() != 0) {
         throw new IOException("mysqld --initialize-insecure failed:\n" + readLog(template));
       }
       // Each copy generates a server UUID of its own.
@@ -178,11 +210,11 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     }
   }
 
-  private static Process startProcess(Path directory, List<String> options, String... launcher)
-      throws IOException {
+  private static Process startProcess(
+      String program, Path directory, List<String> options, String... launcher) throws IOException {
     List<String> command = new ArrayList<>(List.of(launcher));
     // Unlike --no-defaults, an empty option file lets SET PERSIST survive a restart.
-    command.addAll(List.of("mysqld", "--defaults-file=/dev/null"));
+    command.addAll(List.of(program, "--defaults-file=/dev/null"));
     command.add("--user=" + System.getProperty("user.name"));
     command.add("--datadir=" + directory.resolve("data"));
     command.addAll(STORAGE_OPTIONS);

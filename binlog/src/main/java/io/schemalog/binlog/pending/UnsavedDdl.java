@@ -65,7 +65,7 @@ final class UnsavedDdl {
 
   /** Notes the current end of the log, and forgets what is {@code saved}. */
   void addCheckpoint(MysqlSession session, GtidSet saved) throws SQLException, IOException {
-    List<String> status = session.queryRows("SHOW BINARY LOG STATUS").getFirst();
+    List<String> status = session.queryLogStatus();
     Checkpoint latest =
         new Checkpoint(
             new BinlogOffset(status.get(0), Long.parseLong(status.get(1))),

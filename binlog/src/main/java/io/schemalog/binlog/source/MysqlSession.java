@@ -2,6 +2,7 @@ package io.schemalog.binlog.source;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.MysqlVersion;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -20,11 +21,21 @@ public final class MysqlSession implements AutoCloseable {
         sql_buffer_result = 0, transaction_isolation = 'REPEATABLE-READ'\
       """;
 
-  private final Connection connection;
+  private static final int NOT_SUPPORTED_YET = 1235;
 
+  private final Connection connection;
+  private final MysqlVersion version;
+
+  /** Refuses a server of an unsupported product or release, with an error number as MySQL's. */
   public MysqlSession(MysqlConnector connector) throws SQLException {
     connection = connector.connect();
     try {
+      String versionText = connection.getMetaData().getDatabaseProductVersion();
+      String refusal = MysqlVersion.findRefusal(versionText);
+      if (refusal != null) {
+        throw new SQLException(refusal, "42000", NOT_SUPPORTED_YET);
+      }
+      version = MysqlVersion.parse(versionText);
       execute(SETTINGS);
     } catch (SQLException failure) {
       connection.close();
@@ -34,6 +45,17 @@ public final class MysqlSession implements AutoCloseable {
 
   public Connection getConnection() {
     return connection;
+  }
+
+  public MysqlVersion getVersion() {
+    return version;
+  }
+
+  /** Returns the columns of {@code SHOW BINARY LOG STATUS}. */
+  public List<String> queryLogStatus() throws SQLException {
+    return queryRows(version.getLogStatusStatement()).stream()
+        .findFirst()
+        .orElseThrow(() -> new SQLException("log_bin is OFF"));
   }
 
   public void execute(String sql) throws SQLException {

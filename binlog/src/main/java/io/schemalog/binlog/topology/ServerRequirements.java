@@ -82,13 +82,10 @@ public final class ServerRequirements {
     Map<String, String> values = new HashMap<>();
     session
         .queryRows(
-            "SHOW GLOBAL VARIABLES WHERE Variable_name IN ('version', '"
+            "SHOW GLOBAL VARIABLES WHERE Variable_name IN ('"
                 + String.join("', '", settings.keySet())
                 + "')")
         .forEach(row -> values.put(row.get(0), row.get(1)));
-    if (!values.getOrDefault("version", "").startsWith("8.4.")) {
-      return List.of("use MySQL 8.4 (the version is " + values.get("version") + ")");
-    }
     List<String> problems = new ArrayList<>();
     addWrongSettings(settings, values, problems);
     List<String> missingGrants = findMissingGrants(session, database, DATABASE_PRIVILEGES);
@@ -229,7 +226,8 @@ public final class ServerRequirements {
       for (ResultSet channel = statement.executeQuery("SHOW REPLICA STATUS"); channel.next(); ) {
         addChannelFilters(channel, problems);
       }
-      for (ResultSet log = statement.executeQuery("SHOW BINARY LOG STATUS"); log.next(); ) {
+      String logStatus = session.getVersion().getLogStatusStatement();
+      for (ResultSet log = statement.executeQuery(logStatus); log.next(); ) {
         addFilters(log, List.of("Binlog_Do_DB", "Binlog_Ignore_DB"), problems);
       }
     }

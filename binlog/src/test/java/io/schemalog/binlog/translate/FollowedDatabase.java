@@ -114,7 +114,7 @@ final class FollowedDatabase implements AutoCloseable {
             "DROP DATABASE IF EXISTS other",
             "CREATE DATABASE orders CHARSET utf8mb4",
             "CREATE DATABASE other",
-            "RESET BINARY LOGS AND GTIDS",
+            session.getVersion().getLogResetStatement(),
             "USE orders",
             "SET sql_mode = DEFAULT, foreign_key_checks = 1")) {
       session.execute(sql);

@@ -39,7 +39,7 @@ final class ReorderedResumeTest {
     insertRows(database, "n DIV 2");
     database.follow(1);
     assertThat(database.state.isInsideTransaction()).isTrue();
-    database.execute("TRUNCATE visit", "RESET BINARY LOGS AND GTIDS");
+    database.execute("TRUNCATE visit", database.session.getVersion().getLogResetStatement());
     insertRows(database, expression);
     database.resume();
   }

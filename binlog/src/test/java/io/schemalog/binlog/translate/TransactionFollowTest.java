@@ -2,6 +2,7 @@ package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
@@ -210,6 +211,7 @@ final class TransactionFollowTest {
 
   @Test
   void readsTaggedGtids(FollowedDatabase database) throws Exception {
+    assumeTrue(database.session.getVersion().hasTaggedGtids());
     database.executeAndCheck("CREATE TABLE a (n INT)");
     database.execute(
         "SET gtid_next = 'ff80aa00-0000-1111-2222-333344445555:job:300000'",

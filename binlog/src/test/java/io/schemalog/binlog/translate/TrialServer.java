@@ -33,7 +33,7 @@ record TrialServer(FollowedDatabase database) implements RevertTrial.Server {
 
   private List<Object> readState() throws SQLException {
     return List.of(
-        database.session.queryRows("SHOW BINARY LOG STATUS"),
+        database.session.queryRows(database.session.getVersion().getLogStatusStatement()),
         database.session.queryRows("SHOW DATABASES"),
         RecordedRollout.readTexts(database));
   }

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -146,13 +147,13 @@ public final class MysqlDialer {
   private CompletableFuture<MysqlChannel> logIn(
       Address address, Preparation preparation, ClientLogin.Options options) {
     SslContext tls = preparation.tls;
-    MysqlChannel channel =
-        new MysqlChannel(
-            new ClientLogin(
-                options,
-                tls == null
-                    ? null
-                    : tls.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port())));
+    ClientLogin handshake =
+        new ClientLogin(
+            options,
+            tls == null
+                ? null
+                : tls.newHandler(ByteBufAllocator.DEFAULT, address.host(), address.port()));
+    MysqlChannel channel = new MysqlChannel(handshake);
     CompletableFuture<MysqlChannel> login = channel.getLoginFuture();
     ChannelFuture connection =
         thread.createBootstrap().handler(channel).connect(preparation.address);
@@ -168,7 +169,14 @@ public final class MysqlDialer {
           }
         };
     thread.getNettyLoop().schedule(enforceTimeout, LOGIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
-    return login;
+    return login.thenApply(opened -> {
+      String refusal = MysqlVersion.findRefusal(handshake.getServerVersion());
+      if (refusal != null) {
+        opened.quit();
+        throw new UncheckedIOException(new IOException(refusal));
+      }
+      return opened;
+    });
   }
 
   private static IOException unwrapFailure(Throwable failure) {

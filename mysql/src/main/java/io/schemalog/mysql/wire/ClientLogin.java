@@ -57,6 +57,7 @@ public final class ClientLogin {
   private final Options options;
   private final @Nullable ChannelHandler tlsHandler;
   private byte[] nonce = {};
+  private String serverVersion = "";
   private long connectionId;
   private boolean awaitsPublicKey;
   private boolean sendsEofPackets;
@@ -70,6 +71,10 @@ public final class ClientLogin {
   /** Returns whether the server lacks {@code CLIENT_DEPRECATE_EOF}, as some proxies do. */
   public boolean sendsEofPackets() {
     return sendsEofPackets;
+  }
+
+  public String getServerVersion() {
+    return serverVersion;
   }
 
   /** Returns the id that {@code KILL} takes. */
@@ -114,7 +119,7 @@ public final class ClientLogin {
   }
 
   private void readGreeting(PacketReader greeting) throws IOException {
-    greeting.readNulTerminatedString();
+    serverVersion = greeting.readNulTerminatedString();
     connectionId = greeting.readInteger(4);
     nonce = Arrays.copyOf(greeting.readRaw(8), CachingSha2Password.NONCE_LENGTH);
     greeting.skip(1);

@@ -1,6 +1,7 @@
 package io.schemalog.workload.mysql;
 
 import io.schemalog.binlog.local.LocalMysql;
+import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.client.ParallelTasks;
 import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
@@ -93,7 +94,8 @@ public final class MysqlFleet implements AutoCloseable {
   public static void requireServerProgram() {
     if (Stream.of(Objects.requireNonNullElse(System.getenv("PATH"), "").split(File.pathSeparator))
         .noneMatch(entry -> Files.isExecutable(Path.of(entry, "mysqld")))) {
-      throw new LaunchException("temporary MySQL shards need MySQL 8.4's mysqld on PATH");
+      throw new LaunchException(
+          "temporary MySQL shards need mysqld on PATH, of " + MysqlVersion.SUPPORTED_RELEASES);
     }
   }
 

@@ -1,0 +1,65 @@
+package io.schemalog.catalog;
+
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A release of MySQL, and everything in which the supported releases differ for Schemalog.
+ *
+ * @param id as in {@code MYSQL_VERSION_ID} and in versioned comments: 80402 for 8.4.2
+ */
+public record MysqlVersion(int id) {
+  public static final String SUPPORTED_RELEASES = "MySQL 8.0.30 or a later 8.x or 9.x";
+
+  /** The first release with generated invisible primary keys, whose variables each session sets. */
+  private static final int MIN_ID = 80030;
+
+  private static final int MAX_ID = 99999;
+  private static final Pattern NUMBER = Pattern.compile("(\\d{1,2})\\.(\\d{1,2})\\.(\\d{1,2})");
+
+  /** Other products, which report a number of MySQL or one in its range. */
+  private static final Pattern OTHER_PRODUCT = Pattern.compile("(?i)MariaDB|TiDB|Vitess|OceanBase");
+
+  /** Parses a value of {@code @@version}. Any other text gives the id 0. */
+  public static MysqlVersion parse(String text) {
+    Matcher number = NUMBER.matcher(text);
+    int id = 0;
+    if (number.lookingAt()) {
+      for (int group = 1; group <= 3; group++) {
+        id = id * 100 + Integer.parseInt(number.group(group));
+      }
+    }
+    return new MysqlVersion(id);
+  }
+
+  /** Returns why a server that greets with {@code text} is refused, or null if it is supported. */
+  public static @Nullable String findRefusal(String text) {
+    int id = parse(text).id;
+    if (id >= MIN_ID && id <= MAX_ID && !OTHER_PRODUCT.matcher(text).find()) {
+      return null;
+    }
+    // MariaDB 10 greets with this prefix.
+    String version = text.replaceFirst("^5\\.5\\.5-", "");
+    return "use " + SUPPORTED_RELEASES + " (the version is " + version + ")";
+  }
+
+  /** Returns the statement whose row has the binary log's file, offset, filters and GTID set. */
+  public String getLogStatusStatement() {
+    return id < 80200 ? "SHOW MASTER STATUS" : "SHOW BINARY LOG STATUS";
+  }
+
+  /** Returns the statement that deletes the binary log and the executed GTID set. */
+  public String getLogResetStatement() {
+    return id < 80200 ? "RESET MASTER" : "RESET BINARY LOGS AND GTIDS";
+  }
+
+  public boolean hasTaggedGtids() {
+    return id >= 80300;
+  }
+
+  @Override
+  public String toString() {
+    return id / 10000 + "." + id / 100 % 100 + "." + id % 100;
+  }
+}
