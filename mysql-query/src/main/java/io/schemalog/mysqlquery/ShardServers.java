@@ -58,7 +58,7 @@ final class ShardServers {
   /** Follows the cluster file, polls the servers and enforces timeouts. Called periodically. */
   void refresh() {
     MysqlSources current = host.getSources();
-    List<Address> addresses = current.shards().get(shard);
+    List<Address> addresses = current.shards().get(shard).servers();
     for (Address address : List.copyOf(pools.keySet())) {
       if (addresses.contains(address)) {
         getPool(address).refresh();

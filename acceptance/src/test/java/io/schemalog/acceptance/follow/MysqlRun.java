@@ -96,7 +96,10 @@ final class MysqlRun implements AutoCloseable {
         new MysqlSources(
             ClusterDirectory.DATABASE,
             ReplicaSet.USER,
-            shards.stream().map(ReplicaSet::getAddresses).toList());
+            shards.stream()
+                .map(shard ->
+                    new MysqlSources.Shard(shard.getAddresses(), ClusterDirectory.DATABASE))
+                .toList());
     ClusterDirectory cluster =
         ClusterInitializer.create(
             directory.resolve("cluster"),

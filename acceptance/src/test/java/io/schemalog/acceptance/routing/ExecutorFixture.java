@@ -129,7 +129,7 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
         new MysqlSources(
             "orders",
             ReplicaSet.USER,
-            List.of(mysql.getAddresses()),
+            List.of(new MysqlSources.Shard(mysql.getAddresses(), "orders")),
             new Placement(List.of(), 1),
             List.of("shop"),
             1);

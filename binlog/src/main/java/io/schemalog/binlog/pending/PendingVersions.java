@@ -84,7 +84,7 @@ public final class PendingVersions implements VersionResolver {
       return;
     }
     loop.schedule(REFRESH_INTERVAL, this::refreshWatchers);
-    List<Address> servers = shard.getSources().shards().get(shard.shard());
+    List<Address> servers = shard.getSources().shards().get(shard.shard()).servers();
     for (Address address : List.copyOf(watchers.keySet())) {
       if (!servers.contains(address)) {
         requireNonNull(watchers.remove(address)).close();

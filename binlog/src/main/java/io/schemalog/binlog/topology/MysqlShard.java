@@ -19,12 +19,13 @@ import org.jspecify.annotations.Nullable;
  * in that order. Thread-safe.
  */
 public record MysqlShard(ClusterDirectory directory, int shard) {
+  /** Returns the name of the shard's database on its servers. */
   public String getDatabase() {
-    return getSources().database();
+    return getSources().shards().get(shard).database();
   }
 
   public int countServers() {
-    return getSources().shards().get(shard).size();
+    return getSources().shards().get(shard).servers().size();
   }
 
   /** Returns how many replicas must have a transaction before it is saved. */
@@ -34,7 +35,7 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
 
   /** Returns the last server for a number that a shorter list no longer has. */
   public Address getAddress(int server) {
-    List<Address> servers = getSources().shards().get(shard);
+    List<Address> servers = getSources().shards().get(shard).servers();
     return servers.get(Math.min(server, servers.size() - 1));
   }
 

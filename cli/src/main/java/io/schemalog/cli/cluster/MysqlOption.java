@@ -81,10 +81,14 @@ final class MysqlOption {
 
   private static void checkServers(MysqlFile.Content mysql, boolean requiresAllServers) {
     List<String> errors = new ArrayList<>();
+    if (mysql.sources().shards().stream()
+        .anyMatch(shard -> !shard.database().equals(mysql.sources().database()))) {
+      errors.add("a shard with a database of its own name is not supported");
+    }
     Map<String, Address> addressesByUuid = new HashMap<>();
     List<Check> checks =
         Futures.mapConcurrently(
-            mysql.sources().shards().stream().flatMap(List::stream).toList(),
+            mysql.sources().listServers(),
             MAX_CONCURRENT_CHECKS,
             address -> checkServer(mysql, address));
     for (Check check : checks) {
@@ -104,8 +108,7 @@ final class MysqlOption {
     for (Check check : checks) {
       Address source = check.sourceUuid() == null ? null : addressesByUuid.get(check.sourceUuid());
       if (source != null
-          && mysql.sources().shards().stream()
-              .noneMatch(shard -> shard.contains(source) && shard.contains(check.address()))) {
+          && !mysql.sources().listShardsOn(source).getFirst().servers().contains(check.address())) {
         errors.add(
             check.address()
                 + ": it replicates from "

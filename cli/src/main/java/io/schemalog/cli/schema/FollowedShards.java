@@ -118,7 +118,7 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
   }
 
   /**
-   * Returns the start of a shard's repair. Every shard's database has the same name, so it sets an
+   * Returns the start of a shard's repair. Shards' databases can have one name, so it sets an
    * invalid {@code sql_mode}, and thereby fails, on a server that lacks the shard's transactions.
    */
   String formatPreamble(int shard) {
@@ -129,9 +129,9 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
     USE %s;\
     """
         .formatted(
-            mysql.shards().get(shard),
+            mysql.shards().get(shard).servers(),
             requireNonNull(statuses.get(shard)).savedGtids(),
             shard,
-            SqlText.quoteIdentifier(mysql.database()));
+            SqlText.quoteIdentifier(mysql.shards().get(shard).database()));
   }
 }

@@ -16,14 +16,15 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 
 /** Parses the file of the option {@code --mysql}, and the same section of the cluster file. */
@@ -74,8 +75,8 @@ public final class MysqlFile {
   private final Map<String, String> formerPasswords = new HashMap<>();
   private final Map<String, String> accountPasswords = new LinkedHashMap<>();
   private final Map<String, String> values = new HashMap<>();
-  private final List<List<Address>> shards = new ArrayList<>();
-  private final Set<Address> addresses = new HashSet<>();
+  private final List<MysqlSources.Shard> shards = new ArrayList<>();
+  private final Map<Address, List<Integer>> shardsByServer = new HashMap<>();
 
   MysqlFile(YamlDocument document) {
     this.document = document;
@@ -95,11 +96,15 @@ public final class MysqlFile {
     StringBuilder text = new StringBuilder("# Written by the option --mysql.\nmysql:\n");
     text.append("  database: " + quote(sources.database()) + "\n");
     text.append("  user: " + quote(sources.user()) + "\n  shards:\n");
-    for (List<Address> servers : sources.shards()) {
-      text.append(
-          servers.stream()
+    for (MysqlSources.Shard shard : sources.shards()) {
+      String servers =
+          shard.servers().stream()
               .map(server -> quote(server.toString()))
-              .collect(Collectors.joining(", ", "    - [", "]\n")));
+              .collect(Collectors.joining(", ", "[", "]"));
+      text.append(
+          shard.database().equals(sources.database())
+              ? "    - " + servers + "\n"
+              : "    - {servers: " + servers + ", database: " + quote(shard.database()) + "}\n");
     }
     if (!sources.placement().entries().isEmpty()) {
       text.append("  placement:\n");
@@ -175,24 +180,25 @@ public final class MysqlFile {
           if (!keys.contains(key)) {
             throw new IllegalArgumentException(
                 "unknown key '" + key + "'; expected one of " + keys);
-          } else if (key.equals("shards")) {
-            document.forEachItem(value, this::parseShard);
           } else if (key.equals("accounts")) {
             document.forEachItem(value, account -> parseAccount(account, file));
           } else if (!textKeys.contains(key)) {
             sections.put(key, value);
-          } else if (getText(value).chars().anyMatch(Character::isISOControl)) {
-            throw new IllegalArgumentException(key + " has a control character");
           } else {
-            values.put(key, getText(value));
+            values.put(key, getPlainText(value, key));
           }
         });
+    if (sections.containsKey("shards")) {
+      String database = getValue("database");
+      document.forEachItem(sections.get("shards"), shard -> addShard(parseShard(shard, database)));
+    }
     if (shards.isEmpty()) {
       throw new IllegalArgumentException("shards is missing or empty");
     }
     Node placement = sections.get("placement");
     Node confirmations = sections.get("confirmations");
-    int minReplicaCount = shards.stream().mapToInt(List::size).min().orElseThrow() - 1;
+    int minReplicaCount =
+        shards.stream().mapToInt(shard -> shard.servers().size()).min().orElseThrow() - 1;
     if (minReplicaCount == 1 && confirmations == null) {
       throw new IllegalArgumentException(
           "a shard of two servers cannot both confirm queries and survive the loss of one; set confirmations to 1 or 0");
@@ -247,23 +253,69 @@ public final class MysqlFile {
     }
   }
 
-  private void parseShard(Node shard) {
-    List<Address> servers = new ArrayList<>();
+  private MysqlSources.Shard parseShard(Node shard, String defaultDatabase) {
+    if (!(shard instanceof MappingNode)) {
+      return new MysqlSources.Shard(parseServers(shard), defaultDatabase);
+    }
+    Map<String, Node> fields = new HashMap<>();
+    document.forEachEntry(shard, fields::put);
+    Node servers = fields.remove("servers");
+    Node databaseNode = fields.remove("database");
+    if (servers == null || !fields.isEmpty()) {
+      throw new IllegalArgumentException(
+          "a shard is a list of servers, or has the key 'servers' and optionally 'database'");
+    }
+    String database =
+        databaseNode == null ? defaultDatabase : getPlainText(databaseNode, "database");
+    if (database.isEmpty()) {
+      throw new IllegalArgumentException("the database of shard " + shards.size() + " is empty");
+    }
+    return new MysqlSources.Shard(parseServers(servers), database);
+  }
+
+  private List<Address> parseServers(Node list) {
+    Set<Address> servers = new LinkedHashSet<>();
     document.forEachItem(
-        shard,
+        list,
         server -> {
-          Address address = Address.parse(getText(server));
-          if (!addresses.add(address)) {
-            throw new IllegalArgumentException(address + " appears twice");
+          if (!servers.add(Address.parse(getText(server)))) {
+            throw new IllegalArgumentException(getText(server) + " appears twice");
           }
-          servers.add(address);
         });
     if (servers.size() < 2) {
       throw new IllegalArgumentException(
           "shard %d lists %d server(s); expected its primary and at least one replica"
               .formatted(shards.size(), servers.size()));
     }
-    shards.add(List.copyOf(servers));
+    return List.copyOf(servers);
+  }
+
+  private void addShard(MysqlSources.Shard shard) {
+    for (Address server : shard.servers()) {
+      List<Integer> sharers = shardsByServer.computeIfAbsent(server, _ -> new ArrayList<>());
+      for (int other : sharers) {
+        // With lower_case_table_names, names that differ in case are one database.
+        if (shards.get(other).database().equalsIgnoreCase(shard.database())) {
+          throw new IllegalArgumentException(
+              "%s appears twice with database '%s', in shards %d and %d; give each {servers: [...], database: NAME}"
+                  .formatted(server, shard.database(), other, shards.size()));
+        }
+        if (!Set.copyOf(shards.get(other).servers()).equals(Set.copyOf(shard.servers()))) {
+          throw new IllegalArgumentException(
+              "shards %d and %d share %s, so they must list the same servers"
+                  .formatted(other, shards.size(), server));
+        }
+      }
+      sharers.add(shards.size());
+    }
+    shards.add(shard);
+  }
+
+  private static String getPlainText(Node value, String key) {
+    if (getText(value).chars().anyMatch(Character::isISOControl)) {
+      throw new IllegalArgumentException(key + " has a control character");
+    }
+    return getText(value);
   }
 
   private String getValue(String key) {

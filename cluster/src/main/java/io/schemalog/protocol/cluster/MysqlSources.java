@@ -6,7 +6,7 @@ import java.util.List;
 /**
  * The MySQL servers that a cluster follows.
  *
- * @param shards the two or more servers of each shard, any of which may be its primary
+ * @param database the name that clients and events use for the databases of all shards
  * @param accounts the MySQL accounts that routers accept
  * @param confirmationCount how many replicas confirm a saved change, which needs at least one, and
  *     a write or a primary read through a router
@@ -14,15 +14,23 @@ import java.util.List;
 public record MysqlSources(
     String database,
     String user,
-    List<List<Address>> shards,
+    List<Shard> shards,
     Placement placement,
     List<String> accounts,
     int confirmationCount) {
 
   public static final int DEFAULT_CONFIRMATION_COUNT = 1;
 
+  /**
+   * One shard. Shards that share a server list the same servers, and have different databases.
+   *
+   * @param servers two or more, any of which may be its primary
+   * @param database the name of its database on those servers
+   */
+  public record Shard(List<Address> servers, String database) {}
+
   /** Creates the sources of a cluster whose routers accept no MySQL account. */
-  public MysqlSources(String database, String user, List<List<Address>> shards) {
+  public MysqlSources(String database, String user, List<Shard> shards) {
     this(
         database,
         user,
@@ -30,6 +38,16 @@ public record MysqlSources(
         new Placement(List.of(), shards.size()),
         List.of(),
         DEFAULT_CONFIRMATION_COUNT);
+  }
+
+  /** Returns the listed servers of all shards, each once. */
+  public List<Address> listServers() {
+    return shards.stream().flatMap(shard -> shard.servers().stream()).distinct().toList();
+  }
+
+  /** Returns the shards that list {@code server}. */
+  public List<Shard> listShardsOn(Address server) {
+    return shards.stream().filter(shard -> shard.servers().contains(server)).toList();
   }
 
   /** Returns the message that refuses an {@code option} which needs a router's queries. */

@@ -20,7 +20,7 @@ final class MysqlFileTest {
       password_file: mysql.secret
       shards:
         - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]
-        - [127.0.0.1:3320, 127.0.0.1:3321, 127.0.0.1:3322]
+        - {servers: [127.0.0.1:3320, 127.0.0.1:3321, 127.0.0.1:3322], database: "it's 1"}
       placement:
         - {tables: [currency, "it's"], reference: true}
         - {tables: ["django_*"], shard: 1}
@@ -40,6 +40,9 @@ final class MysqlFileTest {
     MysqlFile.Content content = read(VALID);
     assertThat(content.password()).isEqualTo(" two words ");
     assertThat(content.sources().database()).isEqualTo("shop's #1");
+    assertThat(content.sources().shards())
+        .extracting(MysqlSources.Shard::database)
+        .containsExactly("shop's #1", "it's 1");
     assertThat(content.accountPasswords()).containsExactly(Map.entry("shop", " two words "));
     assertThat(content.sources().confirmationCount()).isEqualTo(2);
     assertThat(content.sources().placement().findRule("django_session"))
@@ -62,9 +65,20 @@ final class MysqlFileTest {
     assertRefused("user: schemalog", "", "user is missing");
     assertRefused("mysql.secret", "other.secret", "cannot read the password_file");
     assertRefused(
-        "  - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]\n  - [",
-        "  [",
+        "  - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]\n  - {",
+        "  {",
         "line 5: expected a list");
+  }
+
+  @Test
+  void shardsOnOneReplicaSetListItsServersAndDifferInTheirDatabases() throws IOException {
+    String shared = VALID.replace(":332", ":331");
+    assertThat(read(shared).sources().listServers()).hasSize(3);
+    assertThatThrownBy(() -> read(shared.replace("it's 1", "SHOP's #1")))
+        .hasMessageContaining("line 6: 127.0.0.1:3310 appears twice with database");
+    assertRefused(":3320", ":3310", "line 6: shards 0 and 1 share 127.0.0.1:3310, so they must");
+    assertRefused("{servers:", "{hosts:", "line 6: a shard is a list of servers, or has the key");
+    assertRefused("it's 1", "", "line 6: the database of shard 1 is empty");
   }
 
   @Test

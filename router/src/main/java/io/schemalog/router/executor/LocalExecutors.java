@@ -16,7 +16,6 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -59,7 +58,7 @@ public final class LocalExecutors {
     if (!isEnabled || sources == null) {
       return null;
     }
-    int serverCount = sources.shards().stream().mapToInt(List::size).sum();
+    int serverCount = sources.shards().stream().mapToInt(shard -> shard.servers().size()).sum();
     MemoryLimits limits = MemoryLimits.forHeap(Runtime.getRuntime().maxMemory());
     MemoryBudget memory =
         new MemoryBudget(

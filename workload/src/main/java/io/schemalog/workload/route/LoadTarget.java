@@ -77,18 +77,21 @@ public record LoadTarget(
     List<Route> shards = new ArrayList<>();
     List<Route> primaries = new ArrayList<>();
     List<Route> replicas = new ArrayList<>();
-    for (List<Address> servers : requireMysql(cluster).shards()) {
+    for (MysqlSources.Shard shard : requireMysql(cluster).shards()) {
+      List<Address> servers = shard.servers();
       List<Address> writable =
-          servers.stream().filter(server -> isWritable(cluster, loop, server)).toList();
+          servers.stream()
+              .filter(server -> isWritable(cluster, loop, server, shard.database()))
+              .toList();
       if (writable.size() != 1) {
         throw new IllegalArgumentException(
             "expected one writable server among " + servers + "; found " + writable);
       }
       List<Address> readOnly =
           servers.stream().filter(server -> !writable.contains(server)).toList();
-      shards.add(createDirectRoute(cluster, writable, 0));
-      primaries.add(createDirectRoute(cluster, writable, portOffset));
-      replicas.add(createDirectRoute(cluster, readOnly, portOffset));
+      shards.add(createDirectRoute(cluster, writable, shard.database(), 0));
+      primaries.add(createDirectRoute(cluster, writable, shard.database(), portOffset));
+      replicas.add(createDirectRoute(cluster, readOnly, shard.database(), portOffset));
     }
     return new LoadTarget(isMysql, routers, primaries, replicas, shards, shards);
   }
@@ -109,21 +112,23 @@ public record LoadTarget(
         shardRoutes);
   }
 
-  private boolean isWritable(ClusterDirectory cluster, IoThread loop, Address server) {
+  private boolean isWritable(
+      ClusterDirectory cluster, IoThread loop, Address server, String database) {
     try (BlockingSession session =
-        createDirectRoute(cluster, List.of(server), 0).openSession(loop, 0)) {
+        createDirectRoute(cluster, List.of(server), database, 0).openSession(loop, 0)) {
       return session.execute("SELECT @@read_only").getFirst().getFirst().equals("0");
     }
   }
 
-  private Route createDirectRoute(ClusterDirectory cluster, List<Address> servers, int portOffset) {
+  private Route createDirectRoute(
+      ClusterDirectory cluster, List<Address> servers, String database, int portOffset) {
     return new Route(
         servers.stream()
             .map(server -> new Address(server.host(), server.port() + portOffset))
             .map(address ->
                 createEndpoint(cluster, "mysqld", address, createMysqlTls(cluster, address)))
             .toList(),
-        routers.database());
+        database);
   }
 
   private static @Nullable SslContext createMysqlTls(ClusterDirectory cluster, Address server) {
