@@ -23,6 +23,7 @@ import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.protocol.transport.TlsHandler;
 import io.schemalog.protocol.transport.TrafficCounters;
+import io.schemalog.protocol.transport.TunnelSelector;
 import io.schemalog.rollout.RolloutService;
 import io.schemalog.router.executor.LocalExecutors;
 import io.schemalog.router.metadata.MetadataService;
@@ -78,12 +79,15 @@ final class Router {
     ClusterConfig config = directory.config();
     Address address = config.getNode(name).address();
     NettyEventLoop controlLoop = createLoop(directory, name, "control");
+    TunnelSelector tunnels = new TunnelSelector(controlLoop);
+    tunnels.addLoop(controlLoop);
     SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
     ShardMonitor shardMonitor =
         new ShardMonitor(tracker.view(), controlLoop, InstantSource.system());
     var _ = tracker.view().getRestoreNotice().thenAccept(Router::haltAfterRestore);
     tracker.start();
+    new PrimarySearch(controlLoop, tracker.view(), tunnels).scheduleCheck();
     RouterUsage usage =
         new RouterUsage(
             directory.getUsageFile(name),
@@ -126,6 +130,10 @@ final class Router {
 
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
+      if (sources == null) {
+        // On MySQL, each of a shard's servers runs statements.
+        tunnels.addLoop(loop);
+      }
       TimeSlice.shorten(loop);
       PollScheduler.addLoop(loop);
       RoutingContext context =
@@ -196,6 +204,10 @@ final class Router {
         "The memory that long statements, large results and prepared statements have reserved.",
         () -> (double) mysql.getReservedBytes());
     registry.addGauge("router_cached_plans", "Plans in the cache.", plans::countPlans);
+    registry.addGauge(
+        "router_tunneled_servers",
+        "Servers that this router reaches only through another server of their shard.",
+        tunnels::countTunnels);
     health.register(registry);
     rollouts.getMetrics().register(registry);
     DriftMonitor driftMonitor =

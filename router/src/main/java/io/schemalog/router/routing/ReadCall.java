@@ -72,7 +72,11 @@ final class ReadCall extends PlannedCall {
       return;
     }
     sentNanos = shard.getContext().loop().nanoTime();
-    ServerLink receiver = mode == ReadMode.REPLICA ? server : chooseRelay(server.getMemberBit());
+    // A replica may be behind the cut that a tunnel avoids.
+    ServerLink receiver =
+        mode == ReadMode.REPLICA || server.isTunneled()
+            ? server
+            : chooseRelay(server.getMemberBit());
     holdsDatagramWindow = receiver != null && receiver.tryAcquireWindow(sentNanos);
     long correlationId = beginAttempt(server);
     if (holdsDatagramWindow) {

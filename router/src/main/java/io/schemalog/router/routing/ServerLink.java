@@ -75,8 +75,10 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private @Nullable Connection<QueryMessage> connection;
   private @Nullable ServerClock clock;
   private int receiverCount;
+  private int branchCount;
   private int connectionCount;
   private boolean datagramsPrepared;
+  private boolean isTunneled;
   private int silentTicks;
   private long avoidanceEndNanos;
   private long keepAliveEndNanos;
@@ -149,6 +151,15 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   boolean isWritable() {
     return requireNonNull(connection).isWritable();
+  }
+
+  boolean isTunneled() {
+    return isTunneled;
+  }
+
+  /** Counts the open transactions, which end with the connection. */
+  void addBranches(int count) {
+    branchCount += count;
   }
 
   void connectIfIdle() {
@@ -270,6 +281,9 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
 
   /** Counts ticks, not time, so that a pause of the router itself blames no server. */
   void onTick() {
+    if (isTunneled) {
+      leaveTunnelIfIdle();
+    }
     boolean awaitsResponse = receiverCount > 0 || pingTick > 0;
     if (state != State.OPEN || !awaitsResponse) {
       silentTicks = 0;
@@ -284,6 +298,21 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
   }
 
+  /** Asks for another route to this server. */
+  void reportSilence() {
+    if (connection != null) {
+      connection.reportSilence();
+    }
+  }
+
+  private void leaveTunnelIfIdle() {
+    if (state == State.OPEN
+        && receiverCount + branchCount == 0
+        && requireNonNull(connection).hasOutdatedRoute()) {
+      connection.close();
+    }
+  }
+
   private boolean isPingExpired() {
     return pingTick > 0 && silentTicks >= 2 * pingTick;
   }
@@ -295,6 +324,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     silentTicks = 0;
     pingTick = 0;
     datagramsPrepared = false;
+    isTunneled = opened.isTunneled();
     backoff.reset();
     if (connectionCount > 1) {
       shard.getReplicas().startWarmUp(this);

@@ -5,6 +5,7 @@ import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
+import io.schemalog.protocol.transport.TunnelSelector;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
 import java.util.List;
@@ -53,6 +54,7 @@ final class ShardClient {
   private long unannouncedSinceNanos = AVAILABLE;
 
   private long nextCheckNanos;
+  private long nextReportNanos;
   private long waitingBytes;
   private boolean hasLateCall;
 
@@ -85,6 +87,7 @@ final class ShardClient {
     this.hedges = hedges;
     this.sessionId = sessionId;
     this.nextCheckNanos = context.loop().nanoTime();
+    this.nextReportNanos = nextCheckNanos;
   }
 
   RoutingContext getContext() {
@@ -266,6 +269,10 @@ final class ShardClient {
     links.forEach(ServerLink::onTick);
     if (localExecutor != null) {
       localExecutor.onTick();
+    }
+    if (primary != null && !primary.isResponsive() && nowNanos - nextReportNanos >= 0) {
+      nextReportNanos = nowNanos + TunnelSelector.REPORT_INTERVAL.toNanos();
+      primary.reportSilence();
     }
     hasLateCall = false;
     for (ShardCall call : calls.copy()) {

@@ -27,6 +27,7 @@ public final class Transaction {
     private final int connectionNumber;
     private final long term;
     private final boolean endsWithTerm;
+    private boolean isReleased;
 
     /** Whether the client has seen an outcome from it, after which it cannot start over. */
     boolean established;
@@ -53,6 +54,12 @@ public final class Transaction {
       this.id = id;
       this.connectionNumber = link.getConnectionNumber();
       this.term = shard.getTerm();
+      link.addBranches(1);
+    }
+
+    private void release() {
+      link.addBranches(isReleased ? 0 : -1);
+      isReleased = true;
     }
 
     boolean isLost() {
@@ -61,6 +68,7 @@ public final class Transaction {
     }
 
     void rollBack() {
+      release();
       if (link.getConnectionNumber() == connectionNumber) {
         link.send(new QueryRequest.Rollback(id));
       }
@@ -131,6 +139,7 @@ public final class Transaction {
   /** Ends the transaction and returns its branches, for the caller to commit or roll back. */
   List<Branch> end() {
     List<Branch> open = List.copyOf(branches.values());
+    open.forEach(Branch::release);
     branches.clear();
     ended = true;
     return open;

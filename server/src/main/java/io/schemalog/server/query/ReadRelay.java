@@ -42,9 +42,18 @@ final class ReadRelay {
     this.peers = NodeName.serversOf(name.shard()).stream().map(Peer::new).toList();
   }
 
-  /** Of a session's connections, the newest gets the responses. */
+  /**
+   * Of a session's connections, the newest gets the responses. The router has closed the others,
+   * which a cut link can hide, so their transactions release their locks.
+   */
   void addSession(long sessionId, RouterConnection connection) {
-    sessions.merge(sessionId, connection, (old, added) -> added.isNewerThan(old) ? added : old);
+    RouterConnection known = sessions.get(sessionId);
+    if (known == null || connection.isNewerThan(known)) {
+      sessions.put(sessionId, connection);
+      if (known != null) {
+        known.rollBackAll();
+      }
+    }
   }
 
   void removeSession(RouterConnection connection) {

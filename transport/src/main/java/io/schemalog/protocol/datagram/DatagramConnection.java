@@ -149,6 +149,21 @@ final class DatagramConnection<M> implements Connection<M>, ConnectionHandler<Fr
   }
 
   @Override
+  public boolean isTunneled() {
+    return getReliable().isTunneled();
+  }
+
+  @Override
+  public boolean hasOutdatedRoute() {
+    return getReliable().hasOutdatedRoute();
+  }
+
+  @Override
+  public void reportSilence() {
+    getReliable().reportSilence();
+  }
+
+  @Override
   public String getPeerName() {
     return getReliable().getPeerName();
   }

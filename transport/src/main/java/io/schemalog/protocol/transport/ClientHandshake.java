@@ -43,6 +43,13 @@ final class ClientHandshake implements FrameReceiver {
 
   @Override
   public FrameReceiver onFrame(ByteReader frame) {
+    answerChallenge(frame);
+    connection.open();
+    return connection;
+  }
+
+  /** Verifies the server's answer to the hello, and sends this side's proof. */
+  void answerChallenge(ByteReader frame) {
     if (!frame.readBoolean()) {
       throw hello.createRefusalError(frame.readString());
     }
@@ -77,8 +84,6 @@ final class ClientHandshake implements FrameReceiver {
             ShardAddresses.writeReport(directory, node, writer);
           }
         });
-    connection.open();
-    return connection;
   }
 
   /** A reader's file may precede the restore, since the servers check each of its positions. */

@@ -51,6 +51,19 @@ public interface Connection<M> {
   /** Returns the peer's node name, or the label that a reader or command gave itself. */
   String getPeerName();
 
+  /** Returns whether the connection goes through another server; see {@link TunnelSelector}. */
+  default boolean isTunneled() {
+    return false;
+  }
+
+  /** Returns whether a new connection to the same node would take another route. */
+  default boolean hasOutdatedRoute() {
+    return false;
+  }
+
+  /** Calls {@link TunnelSelector#reportSilence} for the peer, also after the connection's end. */
+  default void reportSilence() {}
+
   /** Returns the other end's socket address, if the connection has one. */
   default @Nullable SocketAddress getPeerAddress() {
     return null;

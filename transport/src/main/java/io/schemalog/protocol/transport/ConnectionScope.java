@@ -1,11 +1,13 @@
 package io.schemalog.protocol.transport;
 
+import io.schemalog.protocol.cluster.NodeName;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The connections of one node on one event loop, which close together when the node stops, and what
@@ -21,6 +23,9 @@ final class ConnectionScope {
 
   /** False for a command, which reports them itself. */
   final boolean logsConnectionErrors;
+
+  /** Null if all connections are direct. */
+  volatile @Nullable TunnelSelector tunnels;
 
   private final Consumer<Throwable> failureHandler;
   private final Set<Connection<?>> connections = new LinkedHashSet<>();
@@ -69,6 +74,20 @@ final class ConnectionScope {
         connection.close();
       }
     }
+  }
+
+  @Nullable NodeName findGateway(NodeName node) {
+    TunnelSelector selector = tunnels;
+    return selector == null ? null : selector.findGateway(node);
+  }
+
+  void closeOutdatedRoutes(NodeName node) {
+    String name = node.toString();
+    connections.stream()
+        .filter(
+            connection -> connection.getPeerName().equals(name) && connection.hasOutdatedRoute())
+        .toList()
+        .forEach(Connection::close);
   }
 
   void close() {

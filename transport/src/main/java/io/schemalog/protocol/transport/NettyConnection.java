@@ -8,10 +8,12 @@ import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
+import java.util.Objects;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -42,6 +44,11 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private State state = State.CONNECTING;
   private @Nullable Channel channel;
   private @Nullable ByteBuf pending;
+
+  /** The other end of an outgoing connection. */
+  private @Nullable NodeName target;
+
+  private @Nullable NodeName gateway;
   private boolean reading = true;
   private boolean awaitsWritable;
 
@@ -56,6 +63,11 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   Service getService() {
     return protocol.service();
+  }
+
+  void setRoute(NodeName newTarget, @Nullable NodeName newGateway) {
+    target = newTarget;
+    gateway = newGateway;
   }
 
   void attach(Channel socket) {
@@ -156,7 +168,25 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public @Nullable SocketAddress getPeerAddress() {
-    return channel == null ? null : channel.remoteAddress();
+    return channel == null || isTunneled() ? null : channel.remoteAddress();
+  }
+
+  @Override
+  public boolean isTunneled() {
+    return gateway != null;
+  }
+
+  @Override
+  public boolean hasOutdatedRoute() {
+    return target != null && !Objects.equals(gateway, scope.findGateway(target));
+  }
+
+  @Override
+  public void reportSilence() {
+    TunnelSelector tunnels = scope.tunnels;
+    if (tunnels != null && target != null) {
+      tunnels.reportSilence(target);
+    }
   }
 
   @Override

@@ -1,8 +1,8 @@
 package io.schemalog.protocol.transport;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.Epoll;
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -180,26 +180,40 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public <M> Connection<M> connect(
       NodeName node, Protocol<M> protocol, ConnectionHandler<M> handler) {
+    return connect(node, scope.findGateway(node), protocol, handler);
+  }
+
+  /** Connects by a {@link Tunnel} through {@code gateway}, or directly if that is null. */
+  <M> Connection<M> connect(
+      NodeName node,
+      @Nullable NodeName gateway,
+      Protocol<M> protocol,
+      ConnectionHandler<M> handler) {
     assertInLoop();
-    ClusterConfig config = directory.config();
     // Throws if the cluster has no such node.
-    config.getNode(node);
-    Hello hello = Hello.create(config.clusterId(), protocol.service(), credential, localName, node);
+    directory.config().getNode(node);
     NettyConnection<M> connection =
         new NettyConnection<>(scope, protocol, handler, node.toString());
+    connection.setRoute(node, gateway);
+    Hello hello = createHello(protocol.service(), node);
     scope.addConnection(connection);
     AddressResolver.reloadConfig(directory)
         .thenComposeAsync(
             _ -> {
-              NodeConfig target = directory.locateNode(node);
-              addressMonitor.addConnection(target, connection);
-              return AddressResolver.resolve(directory.getRoutes().getAddress(localName, target));
+              addressMonitor.addConnection(directory.locateNode(node), connection);
+              NodeConfig firstHop = directory.locateNode(gateway == null ? node : gateway);
+              return AddressResolver.resolve(directory.getRoutes().getAddress(localName, firstHop));
             },
             this)
         .thenAcceptAsync(
             address -> {
               if (scope.hasConnection(connection)) {
-                dial(connection, node, hello, address);
+                dial(address, channel -> startHandshake(channel, connection, hello, node, gateway))
+                    .addListener(connected -> {
+                      if (!connected.isSuccess()) {
+                        connection.onClosed(connected.cause());
+                      }
+                    });
               }
             },
             this)
@@ -210,35 +224,45 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return connection;
   }
 
-  private void dial(
-      NettyConnection<?> connection, NodeName node, Hello hello, InetSocketAddress address) {
-    thread
+  /** Opens a socket to a node. {@code initializer} adds the handlers that follow TLS. */
+  ChannelFuture dial(InetSocketAddress address, Consumer<Channel> initializer) {
+    return thread
         .createBootstrap()
         .handler(
             IoThread.createInitializer(channel -> {
-              connection.attach(channel);
               if (directory.usesTls()) {
                 channel.pipeline().addLast(new TlsHandler(directory.getClientSslContext()));
               }
-              channel
-                  .pipeline()
-                  .addLast(
-                      new FrameDecoder(
-                          this,
-                          new ClientHandshake(
-                              channel,
-                              hello,
-                              directory.getSecret(credential),
-                              directory,
-                              node,
-                              connection)));
+              initializer.accept(channel);
             }))
-        .connect(address)
-        .addListener(connected -> {
-          if (!connected.isSuccess()) {
-            connection.onClosed(connected.cause());
-          }
-        });
+        .connect(address);
+  }
+
+  private Hello createHello(Service service, NodeName node) {
+    return Hello.create(directory.config().clusterId(), service, credential, localName, node);
+  }
+
+  private void startHandshake(
+      Channel channel,
+      NettyConnection<?> connection,
+      Hello hello,
+      NodeName node,
+      @Nullable NodeName gateway) {
+    connection.attach(channel);
+    String secret = directory.getSecret(credential);
+    ClientHandshake handshake =
+        new ClientHandshake(channel, hello, secret, directory, node, connection);
+    FrameReceiver receiver = handshake;
+    if (gateway != null) {
+      Hello gatewayHello = createHello(Service.TUNNEL, gateway);
+      receiver =
+          new TunnelHandshake(
+              channel,
+              new ClientHandshake(channel, gatewayHello, secret, directory, gateway, connection),
+              node.member(),
+              handshake);
+    }
+    channel.pipeline().addLast(new FrameDecoder(this, receiver));
   }
 
   /** Drops {@code task} if the loop has been closed. */

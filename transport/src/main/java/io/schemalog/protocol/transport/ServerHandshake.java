@@ -103,8 +103,11 @@ final class ServerHandshake implements FrameReceiver {
     return new Challenge(connection, hello.computeProof(Hello.Side.CLIENT, secret, nonce));
   }
 
-  private static NettyConnection<?> createConnection(HostedNode.Instance instance, Hello hello) {
-    ServiceRegistry.Binding<?> binding = instance.services().find(hello.service());
+  private NettyConnection<?> createConnection(HostedNode.Instance instance, Hello hello) {
+    ServiceRegistry.Binding<?> binding =
+        hello.service() == Service.TUNNEL
+            ? new ServiceRegistry.Binding<>(Tunnel.PROTOCOL, () -> new Tunnel(loop, node, channel))
+            : instance.services().find(hello.service());
     if (binding == null || !hello.service().accepts(hello.credential())) {
       throw new HandshakeException(
           "service "

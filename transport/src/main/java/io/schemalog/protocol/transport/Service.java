@@ -15,7 +15,9 @@ public enum Service {
 
   /** Offered by a packed process at the address of each of its servers, running or not. */
   PROCESS(Credential.NODE, Credential.ADMIN),
-  BACKUP(Credential.ADMIN);
+  BACKUP(Credential.ADMIN),
+  /** Offered by every server; see {@link Tunnel}. */
+  TUNNEL(Credential.NODE);
 
   @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
   private final Set<Credential> credentials;

@@ -44,6 +44,11 @@ public final class PartitionableNetwork implements AutoCloseable {
     listDirections(sender, receiver).forEach(direction -> direction.setBlocked(true));
   }
 
+  /** Ends a {@link #block}, and delivers what it has held. */
+  public void unblock(String sender, String receiver) {
+    listDirections(sender, receiver).forEach(direction -> direction.setBlocked(false));
+  }
+
   /** Applies {@code faults} to the datagrams that {@code sender} sends to {@code receiver}. */
   public void setDatagramFaults(String sender, String receiver, DatagramFaults faults) {
     listDirections(sender, receiver).forEach(direction -> direction.setDatagramFaults(faults));

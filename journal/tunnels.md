@@ -1,0 +1,24 @@
+# A router reaches a primary through its peers by a tunnel
+
+**Problem.** With the link between two zones cut, each primary kept its majority through the third zone. The routers of the two zones each lost a third of the shards until the repair.
+
+| Option | Result |
+|---|---|
+| Move the primary to the zone that all routers reach | Needs every router's view in one place, and has no answer if two links are cut or one router's firewall is wrong. |
+| Replicas forward requests | A second path for writes, transactions, cancellation, credit, the tracker and rollouts, each with its own rules for a lost hop. |
+| Try a peer whenever a connection fails | When a machine dies, each loop of each router repeats TLS handshakes with the survivors, just when they are busiest. |
+| **A byte tunnel in the transport, chosen by probes** | Chosen. The handshake is end to end, so request ids, the order of connections and transactions work as on any reconnection. |
+
+The first two were rejected on paper.
+
+A search begins only after a *primary* has been silent for 1 s. A failover takes 0.1 to 1.1 s, so a lost machine causes few probes or none.
+It races the direct route against both peers, and changes nothing unless one completes a handshake with the server. A paused primary therefore keeps its connections.
+
+## Found on the way
+
+- The server does not learn that the router has closed a connection behind a cut, so its transactions held their locks for `query_timeout`. A newer connection of the same router thread now rolls them back.
+- Closing tunnels when the link returns would abort transactions a second time. Each query connection returns when it has no request or transaction; the others carry little, and stay until they break.
+- A read by key goes to a replica first, which may be behind the same cut. Reads of a tunneled primary go to it over TCP.
+- On MySQL any server runs statements, so only the tracker and rollouts use tunnels.
+
+**Limit.** The log is not tunneled. A replica that is cut off from its primary falls behind, and routers stop reading from it.
