@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A MySQL data type. Parameters that do not apply to the kind are 0, false, null or empty.
  *
  * @param length characters of CHAR and VARCHAR, bytes of BINARY and VARBINARY, bits of BIT, the
- *     precision of DECIMAL, M of FLOAT(M,D), an integer's display width where MySQL keeps it, or a
- *     spatial column's SRID plus one
+ *     precision of DECIMAL, M of FLOAT(M,D), an integer's display width where MySQL keeps it, a
+ *     VECTOR's dimensions, or a spatial column's SRID plus one
  * @param scale digits after the point, of a number or of seconds
  * @param collation present exactly if {@link TypeKind#hasCollation}
  * @param labels the members of ENUM and SET, or the one lower-case name of a spatial type
@@ -115,7 +115,9 @@ public record ColumnType(
 
   /** Returns the capacity of a string or binary type, in bytes of its own character set. */
   public long maxByteLength() {
-    if (kind.isLargeObject()) {
+    if (kind == TypeKind.VECTOR) {
+      return (long) length * Float.BYTES;
+    } else if (kind.isLargeObject()) {
       return (1L << (Byte.SIZE * kind.width())) - 1;
     }
     return (long) length * (collation == null ? 1 : collation.maxBytesPerCharacter());
@@ -129,7 +131,8 @@ public record ColumnType(
         switch (family()) {
           case INTEGER -> length == 0 ? "" : "(" + length + ")";
           case DECIMAL, FLOAT, DOUBLE -> length == 0 ? "" : "(" + length + "," + scale + ")";
-          case BIT, STRING, BYTES -> kind.isLargeObject() ? "" : "(" + length + ")";
+          case BIT, STRING, BYTES ->
+              kind.isLargeObject() && kind != TypeKind.VECTOR ? "" : "(" + length + ")";
           case TIME, DATETIME -> scale == 0 ? "" : "(" + scale + ")";
           case ENUM, SET ->
               labels.stream()

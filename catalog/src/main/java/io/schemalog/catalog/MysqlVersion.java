@@ -13,7 +13,10 @@ public record MysqlVersion(int id) {
   public static final String SUPPORTED_RELEASES = "MySQL 8.0.30 or a later 8.x or 9.x";
 
   /** The first release with generated invisible primary keys, whose variables each session sets. */
-  private static final int MIN_ID = 80030;
+  public static final MysqlVersion OLDEST = new MysqlVersion(80030);
+
+  /** Any release of 8.4, whose reading of SQL applies where no server has executed it yet. */
+  public static final MysqlVersion DEFAULT = new MysqlVersion(80499);
 
   private static final int MAX_ID = 99999;
   private static final Pattern NUMBER = Pattern.compile("(\\d{1,2})\\.(\\d{1,2})\\.(\\d{1,2})");
@@ -36,7 +39,7 @@ public record MysqlVersion(int id) {
   /** Returns why a server that greets with {@code text} is refused, or null if it is supported. */
   public static @Nullable String findRefusal(String text) {
     int id = parse(text).id;
-    if (id >= MIN_ID && id <= MAX_ID && !OTHER_PRODUCT.matcher(text).find()) {
+    if (id >= OLDEST.id && id <= MAX_ID && !OTHER_PRODUCT.matcher(text).find()) {
       return null;
     }
     // MariaDB 10 greets with this prefix.
@@ -56,6 +59,23 @@ public record MysqlVersion(int id) {
 
   public boolean hasTaggedGtids() {
     return id >= 80300;
+  }
+
+  /** Returns whether {@code restrict_fk_on_non_standard_key} exists. */
+  public boolean restrictsParentKeys() {
+    return id >= 80400;
+  }
+
+  /**
+   * Returns whether {@code REFERENCES} on a column creates a foreign key, and may omit the parent's
+   * columns. Earlier releases ignore it, as does a replica of one.
+   */
+  public boolean enforcesColumnReferences() {
+    return id >= 90000;
+  }
+
+  public boolean hasVectors() {
+    return id >= 90000;
   }
 
   @Override

@@ -32,7 +32,9 @@ public enum TypeKind {
   SET(Family.SET, 0),
   JSON(Family.JSON, 0),
   /** Any spatial type. A stand-in table has none. */
-  SPATIAL(Family.BYTES, 4);
+  SPATIAL(Family.BYTES, 4),
+  /** Little-endian 4-byte floats, from MySQL 9.0. A stand-in table has none. */
+  VECTOR(Family.BYTES, 4);
 
   /** Kinds that share a Java representation and a field encoding; see {@link Values}. */
   public enum Family {
@@ -69,7 +71,7 @@ public enum TypeKind {
     return width;
   }
 
-  /** Returns whether this is one of the TEXT, BLOB or spatial types. */
+  /** Returns whether this is one of the TEXT, BLOB, spatial or VECTOR types. */
   public boolean isLargeObject() {
     return width > 0 && family != Family.INTEGER;
   }

@@ -206,6 +206,7 @@ final class BatchRun {
 
   private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
       throws SQLException, InterruptedException {
+    ReleaseCheck.checkChange(primary.getSession().getVersion(), change);
     RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
     if (request.requiresExactValues() && Revert.isUndo(change.changeId())) {
       SchemaHistory history = log.getHistory();

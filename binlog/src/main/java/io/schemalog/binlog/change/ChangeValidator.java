@@ -142,6 +142,7 @@ record ChangeValidator(
           }
         }
         if (!change.ddl().isEmpty()) {
+          ReleaseCheck.checkChange(primary.getSession().getVersion(), change);
           checkRenames(primary, history, change);
           checkClientRows(primary, history, change);
         }

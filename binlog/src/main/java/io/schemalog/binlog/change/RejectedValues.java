@@ -80,6 +80,12 @@ record RejectedValues(String value, @Nullable ColumnType source, ColumnType targ
   private List<String> listTypeConditions() {
     if (source != null && source.kind() == TypeKind.SPATIAL && target.family() != Family.BYTES) {
       return rejectAll();
+    } else if (source != null && target.kind() == TypeKind.VECTOR) {
+      return hasFamily(Family.BYTES)
+          ? List.of(
+              "LENGTH(%s) NOT BETWEEN 1 AND %d".formatted(value, target.maxByteLength()),
+              "LENGTH(%s) MOD %d <> 0".formatted(value, Float.BYTES))
+          : rejectAll();
     } else if (hasFamily(Family.FLOAT, Family.DOUBLE) && target.kind() == TypeKind.BIGINT) {
       // MySQL converts through a signed integer.
       return List.of(formatOutOfRange(), value + " > " + Long.MAX_VALUE);

@@ -105,7 +105,8 @@ public record ScratchDatabase(MysqlSession session, String database) {
         request.allowsZeroDates() ? "STRICT_ALL_TABLES" : session.queryValue("SELECT @@sql_mode");
     // A copy has whatever its original was once allowed to have.
     session.execute(
-        "SET sql_mode = ALLOW_INVALID_DATES, foreign_key_checks = OFF, innodb_strict_mode = OFF, sql_require_primary_key = OFF, sql_generate_invisible_primary_key = OFF, restrict_fk_on_non_standard_key = OFF");
+        "SET sql_mode = ALLOW_INVALID_DATES, foreign_key_checks = OFF, innodb_strict_mode = OFF, sql_require_primary_key = OFF, sql_generate_invisible_primary_key = OFF"
+            + formatParentKeyRule("OFF"));
     for (Map.Entry<String, String> original : originals.entrySet()) {
       String subject = "an empty copy of table " + original.getKey();
       executeStatement(rewriter.rewriteStatement(original.getValue()), Map.of(), subject);
@@ -116,8 +117,8 @@ public record ScratchDatabase(MysqlSession session, String database) {
       }
     }
     session.execute(
-        "SET sql_mode = '%s', innodb_strict_mode = DEFAULT, sql_require_primary_key = DEFAULT, sql_generate_invisible_primary_key = DEFAULT, restrict_fk_on_non_standard_key = DEFAULT"
-            .formatted(sqlMode));
+        "SET sql_mode = '%s', innodb_strict_mode = DEFAULT, sql_require_primary_key = DEFAULT, sql_generate_invisible_primary_key = DEFAULT%s"
+            .formatted(sqlMode, formatParentKeyRule("DEFAULT")));
     for (int index = 0; index < request.statements().size(); index++) {
       String sql = request.statements().get(index);
       String rewritten = rewriter.rewriteStatement(sql);
@@ -209,5 +210,11 @@ public record ScratchDatabase(MysqlSession session, String database) {
 
   private static SqlException createError(String message) {
     return new SqlException(SqlError.ROLLOUT_STOPPED, message);
+  }
+
+  private String formatParentKeyRule(String value) {
+    return session.getVersion().restrictsParentKeys()
+        ? ", restrict_fk_on_non_standard_key = " + value
+        : "";
   }
 }

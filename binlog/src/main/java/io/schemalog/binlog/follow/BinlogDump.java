@@ -204,11 +204,7 @@ final class BinlogDump {
 
   /** Returns null unless the event starts a transaction. */
   @Nullable GtidEvent findGtidEvent() {
-    return switch (event.getType()) {
-      case EventTypes.GTID -> GtidEvent.parse(event.getHead());
-      case EventTypes.TAGGED_GTID -> GtidEvent.parseTagged(event.getHead());
-      default -> null;
-    };
+    return GtidEvent.find(event);
   }
 
   private void verifyChecksum(byte[] array, int offset) throws UnfollowableException {

@@ -130,6 +130,6 @@ final class TransactionJudge {
     QueryEvent event = summary.statement();
     return (event == null || new String(event.text(), UTF_8).endsWith(IMPLICIT_TRUNCATION_SUFFIX))
         ? null
-        : new LoggedStatement(database, summary.getGtid(), event, reference);
+        : new LoggedStatement(database, summary.header(), event, reference);
   }
 }

@@ -49,7 +49,7 @@ public record UnsavedRenames(MysqlConnector primary, String database) {
               summary -> {
                 if (summary.statement() != null) {
                   LoggedStatement statement =
-                      new LoggedStatement(database, summary.getGtid(), summary.statement(), server);
+                      new LoggedStatement(database, summary.header(), summary.statement(), server);
                   if (statement.mayRenameTables()) {
                     statements.add(statement);
                   }

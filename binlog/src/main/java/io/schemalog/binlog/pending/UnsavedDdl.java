@@ -53,7 +53,7 @@ final class UnsavedDdl {
   private GtidSet readTransactions = GtidSet.EMPTY;
 
   /** Null unless the next event is the first of this transaction. */
-  private @Nullable Gtid startedGtid;
+  private @Nullable GtidEvent startedGtid;
 
   UnsavedDdl(String database, MysqlConnector connector) {
     this.database = database;
@@ -151,29 +151,24 @@ final class UnsavedDdl {
       if (event.getType() == EventTypes.QUERY && !tryAddStatement(startedGtid, event)) {
         return false;
       }
-      readTransactions = readTransactions.add(startedGtid);
+      readTransactions = readTransactions.add(startedGtid.gtid());
     }
-    startedGtid =
-        switch (event.getType()) {
-          case EventTypes.GTID -> GtidEvent.parse(event.getHead()).gtid();
-          case EventTypes.TAGGED_GTID -> GtidEvent.parseTagged(event.getHead()).gtid();
-          default -> null;
-        };
+    startedGtid = GtidEvent.find(event);
     endOffset = event.getEndOffset();
     return true;
   }
 
-  private boolean tryAddStatement(Gtid gtid, BinlogEvent event) throws IOException {
+  private boolean tryAddStatement(GtidEvent header, BinlogEvent event) throws IOException {
     long textBytes = event.getBodyLength();
     if (textBytes > MAX_TEXT_BYTES) {
       return false;
     }
     QueryEvent query = QueryEvent.parse(event, event.readBody());
-    LoggedStatement statement = new LoggedStatement(database, gtid, query, facts);
+    LoggedStatement statement = new LoggedStatement(database, header, query, facts);
     if (!statement.mayChangeTrackedTables()) {
       return true;
     }
     return textBytes + entries.stream().mapToLong(Entry::textBytes).sum() <= MAX_TEXT_BYTES
-        && entries.add(new Entry(gtid, query.startTime(), textBytes, statement));
+        && entries.add(new Entry(header.gtid(), query.startTime(), textBytes, statement));
   }
 }

@@ -105,7 +105,8 @@ final class FieldDecoder {
           BLOB,
           MEDIUMBLOB,
           LONGBLOB,
-          SPATIAL ->
+          SPATIAL,
+          VECTOR ->
           writeString(input, output, scratch);
     }
   }

@@ -32,6 +32,7 @@ public final class TableMap {
   private static final int DEFAULT_LABEL_COLLATION = 10;
   private static final int LABEL_COLLATIONS = 11;
   private static final int VISIBILITY = 12;
+  private static final int VECTOR_DIMENSIONS = 13;
 
   private static final List<String> SPATIAL_NAMES =
       List.of(
@@ -188,6 +189,14 @@ public final class TableMap {
       case 245 -> {
         metadata.skip(1);
         yield ColumnType.of(TypeKind.JSON);
+      }
+      case 242 -> {
+        metadata.skip(1);
+        // MySQL lists it among the character columns.
+        var _ = collations.getAsInt();
+        long dimensionCount = getField(VECTOR_DIMENSIONS).readPackedLong();
+        yield ColumnType.of(
+            TypeKind.VECTOR, dimensionCount > Integer.MAX_VALUE ? 0 : (int) dimensionCount, 0);
       }
       case 255 -> {
         metadata.skip(1);

@@ -185,6 +185,9 @@ final class ExistingRows {
     if (from.equals(to)) {
       return true;
     }
+    if (from.kind() == TypeKind.VECTOR || to.kind() == TypeKind.VECTOR) {
+      return TypeConversion.preservesEncoding(from, to);
+    }
     if (isTemporal(from) || isTemporal(to)) {
       return TypeConversion.isWidening(from, to)
           && (!TypeConversion.usesTimeZone(from, to) || session.server().isUtc());

@@ -11,7 +11,6 @@ import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.ServerFacts;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.protocol.change.Gtid;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
@@ -52,7 +51,7 @@ public final class LogLookahead {
   private BinlogOffset transactionOffset = scannedOffset;
 
   /** Null unless the next event is the first of a later transaction. */
-  private @Nullable Gtid scannedGtid;
+  private @Nullable GtidEvent scannedGtid;
 
   private long textBytes;
   private boolean isInsideTransaction;
@@ -209,30 +208,24 @@ public final class LogLookahead {
 
   /** Returns false if {@code event} cannot be retained. */
   private boolean readEvent(BinlogEvent event) throws IOException {
-    Gtid nextGtid = null;
-    switch (event.getType()) {
-      case EventTypes.GTID -> nextGtid = GtidEvent.parse(event.getHead()).gtid();
-      case EventTypes.TAGGED_GTID -> nextGtid = GtidEvent.parseTagged(event.getHead()).gtid();
-      case EventTypes.QUERY -> {
-        if (scannedGtid != null && !readStatement(scannedGtid, event)) {
-          return false;
-        }
-      }
-      default -> {}
+    if (event.getType() == EventTypes.QUERY
+        && scannedGtid != null
+        && !readStatement(scannedGtid, event)) {
+      return false;
     }
-    scannedGtid = nextGtid;
-    if (nextGtid != null) {
+    scannedGtid = GtidEvent.find(event);
+    if (scannedGtid != null) {
       transactionOffset = event.getEndOffset();
     }
     return true;
   }
 
-  private boolean readStatement(Gtid gtid, BinlogEvent event) throws IOException {
+  private boolean readStatement(GtidEvent header, BinlogEvent event) throws IOException {
     if (textBytes + event.getBodyLength() > MAX_TEXT_BYTES) {
       return false;
     }
     LoggedStatement statement =
-        new LoggedStatement(database, gtid, QueryEvent.parse(event, event.readBody()), server);
+        new LoggedStatement(database, header, QueryEvent.parse(event, event.readBody()), server);
     if (statement.changesExistingTables()) {
       statements.put(transactionOffset, statement);
       textBytes += statement.getTextLength();

@@ -3,6 +3,7 @@ package io.schemalog.binlog.schema;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Collation;
+import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -26,6 +27,7 @@ import io.schemalog.sql.ddl.syntax.DdlStatement.DropTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.RenameTables;
 import io.schemalog.sql.ddl.syntax.DdlStatement.Temporary;
 import io.schemalog.sql.ddl.syntax.DdlStatement.TruncateTable;
+import io.schemalog.sql.ddl.syntax.ForeignKeySpec;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.parser.TableName;
@@ -169,6 +171,9 @@ public final class LoggedDdl {
         names::mapParent,
         names::findForeignName,
         parents == null ? null : parents::mapKey);
+    changes.replaceAll(change ->
+        ParentRenames.mapForeignKeys(
+            change, key -> completeForeignKey(key, change.name(), lookahead)));
     importedNames.forEach(name -> addImportedTable(name, history, lookahead, changes));
     changes.removeIf(change -> TableNames.isForeignName(change.name()));
     return changes;
@@ -276,6 +281,24 @@ public final class LoggedDdl {
         }
       }
     }
+  }
+
+  /** Only the server knows the primary key that {@code key} references in another database. */
+  private static ForeignKeySpec completeForeignKey(
+      ForeignKeySpec key, String table, LogLookahead lookahead) {
+    TableDefinition shown =
+        key.parentColumns().isEmpty() && !TableNames.isForeignName(table)
+            ? lookahead.readDefinition(table)
+            : null;
+    return shown == null
+        ? key
+        : shown.constraints().stream()
+            .filter(constraint -> constraint.kind() == Constraint.Kind.FOREIGN_KEY)
+            .map(constraint -> ForeignKeySpec.parse(constraint.sql()))
+            .filter(other ->
+                other.columns().equals(key.columns()) && other.parent().equals(key.parent()))
+            .findFirst()
+            .orElse(key);
   }
 
   /** InnoDB ignores {@code REPAIR TABLE}; other engines discard damaged rows. */

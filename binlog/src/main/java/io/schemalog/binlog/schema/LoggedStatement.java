@@ -3,6 +3,7 @@ package io.schemalog.binlog.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.Attempts;
 import io.schemalog.binlog.source.MysqlSession;
@@ -81,9 +82,9 @@ public final class LoggedStatement {
 
   private ScannedTables scannedTables = ScannedTables.EMPTY;
 
-  public LoggedStatement(String database, Gtid gtid, QueryEvent event, ServerFacts server) {
+  public LoggedStatement(String database, GtidEvent header, QueryEvent event, ServerFacts server) {
     this.database = database;
-    this.gtid = gtid;
+    this.gtid = header.gtid();
     this.event = event;
     this.server = server;
     long mode = event.sqlMode();
@@ -100,7 +101,8 @@ public final class LoggedStatement {
                 !isGenerated && (mode & HIGH_NOT_PRECEDENCE) != 0,
                 isGenerated
                     ? "utf8mb4"
-                    : server.getCollation(event.connectionCollation()).charset()),
+                    : server.getCollation(event.connectionCollation()).charset(),
+                header.version()),
             (mode & STRICT_MODES) != 0,
             (mode & TIME_TRUNCATE_FRACTIONAL) != 0,
             (mode & PAD_CHAR_TO_FULL_LENGTH) != 0,

@@ -74,13 +74,16 @@ public final class ViewNames {
     } else if (cursor.accept("CREATE", "ALGORITHM")
         || cursor.accept("CREATE", "OR", "REPLACE", "ALGORITHM")) {
       // MySQL writes this part of the statement itself, with all options.
-      while (!cursor.accept("SECURITY", "DEFINER", "VIEW")
-          && !cursor.accept("SECURITY", "INVOKER", "VIEW")) {
+      while (!cursor.accept("SQL", "SECURITY", "DEFINER")
+          && !cursor.accept("SQL", "SECURITY", "INVOKER")) {
         if (cursor.isAtEnd()) {
           throw cursor.createError("expected VIEW");
         }
         var _ = cursor.readToken();
       }
+      var _ = cursor.accept("JSON", "RELATIONAL", "DUALITY");
+      cursor.expect("VIEW");
+      var _ = cursor.accept("IF", "NOT", "EXISTS");
       TableName view = names.normalizeName(cursor.readTableName());
       if (view.database() == null) {
         views.add(view.name());

@@ -83,6 +83,10 @@ final class SelectedRowEncoder {
       return "IF(UNIX_TIMESTAMP(%1$s) > 0, CONCAT(CAST('1970-01-01' AS DATETIME) + INTERVAL UNIX_TIMESTAMP(%1$s) SECOND), CONCAT(%1$s))"
           .formatted(name);
     }
+    if (column.type().kind() == TypeKind.VECTOR) {
+      // The driver does not know the type's code.
+      return "CAST(" + name + " AS BINARY)";
+    }
     return switch (column.type().family()) {
       case STRING, BYTES -> name;
       case FLOAT, DOUBLE -> "CAST(" + name + " AS DOUBLE)";

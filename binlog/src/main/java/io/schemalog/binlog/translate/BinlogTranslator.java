@@ -287,7 +287,7 @@ public final class BinlogTranslator implements Closeable {
       return endXa(
           text.substring(text.indexOf(' ', 3) + 1), text.startsWith("XA COMMIT "), current);
     } else if (!text.startsWith("XA END ") && !text.startsWith("SAVEPOINT ")) {
-      readStatement(new LoggedStatement(database, current.header.gtid(), query, server), current);
+      readStatement(new LoggedStatement(database, current.header, query, server), current);
       return current.hasBegun ? null : finishGroup();
     }
     return null;

@@ -101,7 +101,9 @@ public final class TypeConversion {
           case BIT -> target.length() >= source.length();
           case STRING -> containsCharset(source, target) && containsText(source, target);
           case BYTES ->
-              target.kind() != TypeKind.BINARY && target.maxByteLength() >= source.maxByteLength();
+              target.kind() != TypeKind.BINARY
+                  && (target.kind() != TypeKind.VECTOR || source.kind() == TypeKind.VECTOR)
+                  && target.maxByteLength() >= source.maxByteLength();
           case TIME, DATETIME ->
               target.scale() >= source.scale()
                   && (source.kind() == target.kind() || target.kind() == TypeKind.DATETIME);

@@ -60,6 +60,7 @@ final class ParameterDecoder {
           FieldType.MEDIUM_BLOB,
           FieldType.LONG_BLOB,
           FieldType.BLOB,
+          FieldType.VECTOR,
           FieldType.BIT ->
           Arrays.copyOfRange(array, offset, offset + length);
       case FieldType.VARCHAR,

@@ -64,7 +64,16 @@ public record ResultField(
       case BIT -> FieldType.BIT;
       case CHAR, BINARY, ENUM, SET -> FieldType.STRING;
       case VARCHAR, VARBINARY -> FieldType.VAR_STRING;
-      case TINYTEXT, TEXT, MEDIUMTEXT, LONGTEXT, TINYBLOB, BLOB, MEDIUMBLOB, LONGBLOB, SPATIAL ->
+      case TINYTEXT,
+          TEXT,
+          MEDIUMTEXT,
+          LONGTEXT,
+          TINYBLOB,
+          BLOB,
+          MEDIUMBLOB,
+          LONGBLOB,
+          SPATIAL,
+          VECTOR ->
           FieldType.BLOB;
       case DATE -> FieldType.DATE;
       case TIME -> FieldType.TIME;

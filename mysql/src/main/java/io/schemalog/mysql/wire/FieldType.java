@@ -18,6 +18,7 @@ public final class FieldType {
   public static final int YEAR = 13;
   public static final int VARCHAR = 15;
   public static final int BIT = 16;
+  public static final int VECTOR = 242;
   public static final int JSON = 245;
   public static final int NEWDECIMAL = 246;
   public static final int ENUM = 247;

@@ -163,6 +163,7 @@ public record ColumnResolver(
     if (convertedCollation == null
         || !kind.isLargeObject()
         || kind == TypeKind.SPATIAL
+        || kind == TypeKind.VECTOR
         || kind == TypeKind.LONGTEXT
         || kind == TypeKind.LONGBLOB) {
       return changed;

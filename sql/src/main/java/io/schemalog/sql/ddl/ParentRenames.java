@@ -24,7 +24,8 @@ public final class ParentRenames {
 
   /**
    * Makes foreign keys follow the tables and columns that {@code changes} rename, and adds a change
-   * for each further table that has such a key.
+   * for each further table that has such a key. A key without parent columns gets those of its
+   * tracked parent's primary key.
    *
    * @param parentMapper gives a parent as written its stored name
    * @param nameMapper gives the name of a changed table as a parent
@@ -66,22 +67,16 @@ public final class ParentRenames {
           return new ForeignKeySpec(
               key.columns(),
               alter == null ? parent : nameMapper.apply(alter.name()),
-              key.parentColumns().stream().map(name -> findNewName(name, before, after)).toList(),
+              key.parentColumns().isEmpty() && after != null
+                  ? after.primaryKeyOrdinals().stream()
+                      .map(ordinal -> after.columns().get(ordinal).name())
+                      .toList()
+                  : key.parentColumns().stream()
+                      .map(name -> findNewName(name, before, after))
+                      .toList(),
               key.actions());
         };
-    changes.replaceAll(change ->
-        switch (change) {
-          case TableChange.Create(String name, long index, TableDefinition definition, _) ->
-              new TableChange.Create(name, index, mapForeignKeys(definition, mapper));
-          case TableChange.Alter alter ->
-              new TableChange.Alter(
-                  alter.name(),
-                  alter.expectedIndex(),
-                  alter.sourceName(),
-                  mapForeignKeys(alter.definition(), mapper),
-                  alter.fillValues());
-          case TableChange.Drop drop -> drop;
-        });
+    changes.replaceAll(change -> mapForeignKeys(change, mapper));
     if (foreignMapper != null
         || altersBySource.values().stream().anyMatch(alter -> renamesAnything(alter, tables))) {
       Map<String, TableDefinition> children = new TreeMap<>();
@@ -100,6 +95,23 @@ public final class ParentRenames {
               new TableChange.Alter(
                   name, requireNonNull(tables.apply(name)).index(), name, definition, List.of())));
     }
+  }
+
+  /** Applies {@code mapper} to the foreign keys of the definition that {@code change} leaves. */
+  public static TableChange mapForeignKeys(
+      TableChange change, UnaryOperator<ForeignKeySpec> mapper) {
+    return switch (change) {
+      case TableChange.Create(String name, long index, TableDefinition definition, _) ->
+          new TableChange.Create(name, index, mapForeignKeys(definition, mapper));
+      case TableChange.Alter alter ->
+          new TableChange.Alter(
+              alter.name(),
+              alter.expectedIndex(),
+              alter.sourceName(),
+              mapForeignKeys(alter.definition(), mapper),
+              alter.fillValues());
+      case TableChange.Drop drop -> drop;
+    };
   }
 
   private static boolean renamesAnything(

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class TypeResolver {
   private static final int MAX_DISPLAY_WIDTH = 255;
   private static final int MAX_FRACTIONAL_SECOND_DIGITS = 6;
+  private static final int DEFAULT_VECTOR_DIMENSIONS = 2048;
   private static final int MAX_FLOAT_BITS = 24;
   private static final int MAX_DOUBLE_BITS = 53;
 
@@ -50,6 +51,7 @@ final class TypeResolver {
               resolver.getKind(), resolver.decodeLabels(collation), collation, column, rules);
       case DATE, JSON -> ColumnType.of(resolver.getKind());
       case TIME, DATETIME, TIMESTAMP -> resolver.resolveTemporal();
+      case VECTOR -> resolver.resolveVector();
       case YEAR -> resolver.resolveYear();
       case GEOMETRY,
           POINT,
@@ -157,6 +159,14 @@ final class TypeResolver {
 
   private ColumnType resolveTemporal() {
     return ColumnType.of(getKind(), 0, checkPrecision(MAX_FRACTIONAL_SECOND_DIGITS));
+  }
+
+  private ColumnType resolveVector() {
+    rules.refuseOnCluster("the VECTOR type of column '" + column + "'");
+    long dimensionCount = getArgument(0, DEFAULT_VECTOR_DIMENSIONS);
+    // MySQL accepts VECTOR(0), and shows it as VECTOR(4294967295).
+    return ColumnType.of(
+        TypeKind.VECTOR, dimensionCount > Integer.MAX_VALUE ? 0 : (int) dimensionCount, 0);
   }
 
   private ColumnType resolveYear() {

@@ -2,6 +2,7 @@ package io.schemalog.sql.dml;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.sql.dml.DmlStatement.Feature;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Parses one query, {@code INSERT}, {@code REPLACE}, {@code UPDATE} or {@code DELETE}. */
 public final class DmlParser {
   /** Every supported server executes the versioned comments up to this version. */
-  private static final int MAX_COMMENT_VERSION = 80400;
+  private static final int MAX_COMMENT_VERSION = MysqlVersion.OLDEST.id();
 
   private final DmlStatement.Source source;
   private final ParserState state;

@@ -1,5 +1,6 @@
 package io.schemalog.sql.parser;
 
+import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.sql.parser.Token.Kind;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -10,7 +11,7 @@ import java.util.regex.Pattern;
  */
 public final class SqlLexer {
   /** The highest version whose versioned comments are executed: any release of MySQL 8.4. */
-  public static final int SERVER_VERSION = 80499;
+  public static final int SERVER_VERSION = MysqlVersion.DEFAULT.id();
 
   private static final Pattern VERSION = Pattern.compile("\\d{6}(?=\\s)|\\d{5}");
   private static final Pattern PREFIXED_DIGITS = Pattern.compile("0x\\p{XDigit}+|0b[01]+");
@@ -21,6 +22,7 @@ public final class SqlLexer {
   private final String sql;
   private int offset;
   private boolean inVersionedComment;
+  private int serverVersion = SERVER_VERSION;
   private int maxCommentVersion;
   private boolean ansiQuotes;
   private boolean backslashEscapes = true;
@@ -38,6 +40,11 @@ public final class SqlLexer {
   public void setQuotingModes(boolean usesAnsiQuotes, boolean usesNoBackslashEscapes) {
     ansiQuotes = usesAnsiQuotes;
     backslashEscapes = !usesNoBackslashEscapes;
+  }
+
+  /** Reads the later versioned comments that {@code version} executes. */
+  void setServerVersion(MysqlVersion version) {
+    serverVersion = version.id();
   }
 
   /** Whether the last token was inside a versioned comment. */
@@ -106,7 +113,7 @@ public final class SqlLexer {
       boolean hasVersion = version.lookingAt();
       int number = hasVersion ? Integer.parseInt(version.group()) : 0;
       maxCommentVersion = Math.max(maxCommentVersion, number);
-      if (number <= SERVER_VERSION) {
+      if (number <= serverVersion) {
         inVersionedComment = true;
         offset = hasVersion ? version.end() : offset + 3;
         return;

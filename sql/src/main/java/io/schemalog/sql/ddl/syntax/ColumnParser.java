@@ -18,6 +18,7 @@ final class ColumnParser {
   private @Nullable String collation;
   private @Nullable String generation;
   private @Nullable Integer srid;
+  private @Nullable ForeignKeySpec references;
   private boolean invisible;
   private boolean autoIncrement;
   private boolean primaryKey;
@@ -40,7 +41,7 @@ final class ColumnParser {
       applySerial();
     }
     TypeSpec type = TypeParser.readType(cursor);
-    while (acceptAttribute() || acceptUnenforceableAttribute()) {
+    while (acceptAttribute() || acceptUnenforceableAttribute(name)) {
       // Attributes come in any order, and the last of a kind wins.
     }
     if (primaryKey) {
@@ -49,6 +50,9 @@ final class ColumnParser {
     }
     if (uniqueKey) {
       addKey(IndexDefinition.Kind.UNIQUE, name);
+    }
+    if (references != null && cursor.getDialect().version().enforcesColumnReferences()) {
+      clauses.add(new TableClause.AddForeignKey(null, null, references));
     }
     return new ColumnSpec(
         name,
@@ -97,7 +101,7 @@ final class ColumnParser {
     return true;
   }
 
-  private boolean acceptUnenforceableAttribute() {
+  private boolean acceptUnenforceableAttribute(String name) {
     String feature;
     if (cursor.accept("GENERATED", "ALWAYS", "AS") || cursor.accept("AS")) {
       String expression = ExpressionText.readSql(cursor);
@@ -108,8 +112,7 @@ final class ColumnParser {
       clauses.add(KeyParser.readCheck(cursor, KeyParser.readConstraintName(cursor)));
       return true;
     } else if (cursor.isAt("REFERENCES")) {
-      // MySQL 8.4 ignores a foreign key that is written on a column.
-      var _ = KeyParser.readReferences(cursor, List.of());
+      references = KeyParser.readReferences(cursor, List.of(name));
       feature = "a foreign key";
     } else if (cursor.accept("INVISIBLE")) {
       invisible = true;

@@ -9,6 +9,7 @@ import java.util.List;
 /**
  * A foreign key without its name.
  *
+ * @param parentColumns empty if the statement omits them, which means the parent's primary key
  * @param actions the {@code ON DELETE} and {@code ON UPDATE} clauses that change rows, each after a
  *     space. InnoDB treats {@code RESTRICT} and {@code NO ACTION} alike, as the default.
  */
@@ -24,12 +25,12 @@ public record ForeignKeySpec(
 
   public String toSql() {
     String database = parent.database();
-    return "FOREIGN KEY %s REFERENCES %s%s %s%s"
+    return "FOREIGN KEY %s REFERENCES %s%s%s%s"
         .formatted(
             formatNames(columns),
             database == null ? "" : quote(database) + ".",
             quote(parent.name()),
-            formatNames(parentColumns),
+            parentColumns.isEmpty() ? "" : " " + formatNames(parentColumns),
             actions);
   }
 

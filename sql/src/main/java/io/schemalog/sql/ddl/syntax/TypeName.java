@@ -31,6 +31,7 @@ public enum TypeName {
   TIMESTAMP(0, 1),
   YEAR(0, 1),
   JSON(0, 0),
+  VECTOR(0, 1),
   GEOMETRY(0, 0),
   POINT(0, 0),
   LINESTRING(0, 0),
