@@ -19,7 +19,21 @@ The lock is a branch of the client's transaction, so a tenant and its first rows
 after it. A failover of the lookup table's shard between that probe and the commit frees the lock early; only a whole move within that time could lose the write.
 
 **Wrong guess:** that a current entry suffices. A `REPEATABLE READ` transaction whose snapshot of the new shard precedes the copy sees no rows there. Each
-transaction therefore takes its snapshot of the lookup table before any other, and gets 9001 if an entry differs from it. A key that moves away and back during
-one transaction is not noticed.
+transaction therefore takes its snapshot of the lookup table before any other, and gets 9001 if an entry differs from it.
+
+**Wrong guess:** that comparing the shard suffices. A key can move away and back, and the transaction's snapshot of its shard can fall in between. InnoDB shows no
+row's version to SQL, so the entry needs a column that counts its moves.
+
+## Statements on several shards
+
+Between the copy and the deletion, two shards have a key's rows. That affects statements without a key, and also `key IN (1, 2)`, since every shard gets the whole text.
+After the mover's commit nothing but the rows themselves shows that state, so the mover must record it.
+
+| Option | Why not |
+|---|---|
+| Lock all entries, and delete the old rows before the commit | It reads the whole lookup table, and a mover that fails leaves the entry on a shard without rows. |
+| Lock the range of entries that are marked as moving | `READ COMMITTED` takes no gap locks. |
+| Detect a returned key from one counter for all keys too | During a long move, every transaction that uses two keys of one shard would fail. |
+| One row that counts started and finished moves, read `FOR SHARE` | Chosen. A failed move leaves the counts unequal, so it causes refusals and no duplicates. |
 
 A point read took 1.8 ms against 0.9 ms under `modulo`, and a write 7.0 against 4.9 ms (medians of one client, on a machine with a load of about 100 on 32 cores).

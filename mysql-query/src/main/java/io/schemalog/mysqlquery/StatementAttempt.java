@@ -93,8 +93,7 @@ final class StatementAttempt implements TableGuard.Listener {
     this.onFinished = onFinished;
     this.memory = executor.memory;
     Pin.Purpose purpose = Pin.Purpose.of(statement.kind());
-    this.guard =
-        new TableGuard(connection, tables, executor.versions, purpose, statement.kind(), this);
+    this.guard = new TableGuard(connection, tables, executor.versions, purpose, statement, this);
   }
 
   void start() {
@@ -157,7 +156,7 @@ final class StatementAttempt implements TableGuard.Listener {
             .allMatch(table ->
                 table.getStrictestFingerprint().equals(open.lockedTables.get(guard.getKey(table))))
         // The pin says whether the table may be written.
-        && (!guard.kind().isWrite()
+        && (!statement.kind().isWrite()
             || (guard.tables().stream().allMatch(this::isKnownTransactional)
                 && guard.findEscape() == null));
   }

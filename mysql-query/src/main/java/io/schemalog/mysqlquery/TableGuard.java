@@ -28,7 +28,7 @@ record TableGuard(
     List<PlannedTable> tables,
     VersionResolver versions,
     Pin.Purpose purpose,
-    StatementPayload.Kind kind,
+    StatementPayload statement,
     Listener listener) {
   /** Receives the outcome of a step, unless that is a success. */
   interface Listener {
@@ -55,7 +55,7 @@ record TableGuard(
         connection.pinTable(getKey(table), index, new PinOutcome(this, table, onPinned));
         return;
       }
-      if (kind.isWrite() && !requireNonNull(pin).isTransactional()) {
+      if (statement.kind().isWrite() && !requireNonNull(pin).isTransactional()) {
         listener.onFailure(
             new SqlException(
                 SqlError.NOT_SUPPORTED,
@@ -84,13 +84,19 @@ record TableGuard(
       if (effects.escape() != null && mayCauseSideEffects(index, effects)) {
         return effects.escape();
       }
+      if (statement.lacksGapLocks()
+          && effects.needsGapLocks()
+          && mayCauseSideEffects(index, effects)) {
+        return "A trigger that table '%s' reaches uses a reference table, and below REPEATABLE READ it could see other rows in each copy; use that level"
+            .formatted(tables.get(index).name());
+      }
     }
     return null;
   }
 
   /** A statement changes a reference table only if it uses no table of another kind. */
   private boolean mayCauseSideEffects(int index, SideEffects effects) {
-    return kind == StatementPayload.Kind.PLACED_INSERT
+    return statement.kind() == StatementPayload.Kind.PLACED_INSERT
         ? index == 0 && effects.hasTriggers()
         : !effects.isReferenceTable()
             || tables.stream().allMatch(table -> getSideEffects(table).isReferenceTable());

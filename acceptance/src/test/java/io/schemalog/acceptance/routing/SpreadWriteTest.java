@@ -43,7 +43,7 @@ class SpreadWriteTest {
             .withOptions("--transaction-mode=multi")
             .withRules(
                 "{tables: ['ref_*'], reference: true}",
-                "{tables: ['tenant_*'], column: tenant, function: lookup, lookup_table: local_tenant, key_column: id, shard_column: shard}");
+                "{tables: ['tenant_*'], column: tenant, function: lookup, lookup_table: local_tenant, key_column: id, shard_column: shard, version_column: version, move_table: local_move}");
     List<String> tables = new ArrayList<>(WriteStatements.TABLES);
     tables.addAll(
         List.of(
@@ -51,7 +51,12 @@ class SpreadWriteTest {
             "CREATE TABLE ref_tag (id INT AUTO_INCREMENT PRIMARY KEY, name CHAR(9) UNIQUE, uses INT DEFAULT 0, changed DATETIME(6) DEFAULT NOW(6) ON UPDATE NOW(6))",
             "CREATE TABLE ref_token (id INT, token CHAR(36) DEFAULT (UUID()))",
             "CREATE TABLE ref_level (id INT PRIMARY KEY, v INT)",
-            "CREATE TABLE local_tenant (id INT PRIMARY KEY, shard INT)",
+            "CREATE TABLE local_tenant (id INT PRIMARY KEY, shard INT, version INT NOT NULL DEFAULT 0 INVISIBLE)",
+            "CREATE TABLE local_move AS SELECT 0 AS started_count, 0 AS finished_count",
+            "CREATE TABLE ref_fee (id INT PRIMARY KEY, rank_count INT)",
+            "CREATE TRIGGER count_fees BEFORE INSERT ON ref_fee FOR EACH ROW SET NEW.rank_count = (SELECT COUNT(*) FROM ref_fee)",
+            "CREATE TABLE ref_unit (id INT PRIMARY KEY, doubled INT)",
+            "CREATE TRIGGER double_id BEFORE INSERT ON ref_unit FOR EACH ROW SET NEW.doubled = 2 * NEW.id",
             "CREATE TABLE tenant_note (tenant INT, note CHAR(9))"));
     fleet.start(tables.toArray(String[]::new));
   }
@@ -252,6 +257,20 @@ class SpreadWriteTest {
   }
 
   @Test
+  void triggerThatReadsAReferenceTableNeedsGapLocks() throws Exception {
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO ref_fee (id) VALUES (1)");
+      connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+      assertError(connection, "INSERT INTO ref_fee (id) VALUES (2)", 1235, "REPEATABLE READ");
+      execute(connection, "BEGIN", "INSERT INTO ref_unit (id) VALUES (2)");
+      assertError(connection, "INSERT INTO ref_fee (id) VALUES (2)", 1235, "REPEATABLE READ");
+      execute(connection, "COMMIT");
+      assertThat(queryAllShards("TABLE ref_fee")).containsExactly("1|0", "1|0", "1|0");
+      assertThat(queryAllShards("TABLE ref_unit")).containsExactly("2|4", "2|4", "2|4");
+    }
+  }
+
+  @Test
   void updateMayAssignTheShardingColumnOnlyIfNoRowMoves() throws Exception {
     try (Connection connection = fleet.connect("orders")) {
       execute(connection, "INSERT INTO sale VALUES (30, 300), (31, 310)");
@@ -366,21 +385,87 @@ class SpreadWriteTest {
     }
   }
 
+  @Test
+  void keyThatHasMovedAwayAndBackIsNoticed() throws Exception {
+    try (Connection connection = fleet.connect("orders")) {
+      execute(
+          connection,
+          "INSERT INTO local_tenant VALUES (30, 1)",
+          "INSERT INTO tenant_note VALUES (30, 'returned')",
+          "BEGIN",
+          "SELECT * FROM sale WHERE seller_id = 0");
+      moveTenant(30, 1, 2);
+      execute(connection, "SELECT * FROM sale WHERE seller_id = 1");
+      moveTenant(30, 2, 1);
+      String query = "SELECT note FROM tenant_note WHERE tenant = 30";
+      assertError(connection, query, 9001, "has moved");
+      execute(connection, "ROLLBACK");
+      assertThat(queryRows(connection, query)).containsExactly("returned");
+    }
+  }
+
+  @Test
+  void statementOnSeveralShardsNeverSeesBothCopiesOfAMovedKey() throws Exception {
+    String scan = "SELECT tenant FROM tenant_note WHERE note = 'twice' ORDER BY tenant";
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        Connection connection = fleet.connect("orders");
+        Connection early = fleet.connect("orders")) {
+      execute(
+          connection,
+          "INSERT INTO local_tenant VALUES (40, 1), (41, 1)",
+          "INSERT INTO tenant_note VALUES (40, 'twice'), (41, 'twice')",
+          "BEGIN",
+          scan);
+      Future<?> move = threads.submit(() -> startMove(40, 1, 2));
+      waitUntil(() -> move.isDone() || isRunning(0, "UPDATE local_move"));
+      assertThat(move).isNotDone();
+      execute(connection, "COMMIT");
+      move.get();
+      try {
+        assertError(connection, scan, 9001, "being moved");
+        assertError(
+            connection, "SELECT * FROM tenant_note WHERE tenant IN (40, 41)", 9001, "being moved");
+        assertError(connection, "DELETE FROM tenant_note WHERE note = ''", 9001, "being moved");
+        assertThat(queryRows(connection, "SELECT note FROM tenant_note WHERE tenant = 40"))
+            .containsExactly("twice");
+        execute(early, "BEGIN", "SELECT * FROM tenant_note WHERE tenant = 41");
+      } finally {
+        finishMove(40, 1);
+      }
+      assertThat(queryRows(connection, scan)).containsExactly("40", "41");
+
+      // Its snapshot of shard 1 has the old rows.
+      assertError(early, scan, 9001, "has moved");
+    }
+  }
+
   /** Moves the rows as the manual says, and returns their number. */
   private static int moveTenant(int tenant, int source, int target) throws SQLException {
+    int rowCount = startMove(tenant, source, target);
+    finishMove(tenant, source);
+    return rowCount;
+  }
+
+  private static void finishMove(int tenant, int source) throws SQLException {
+    fleet.executeOnShard(source, "DELETE FROM tenant_note WHERE tenant = " + tenant);
+    fleet.executeOnShard(0, "UPDATE local_move SET finished_count = finished_count + 1");
+  }
+
+  private static int startMove(int tenant, int source, int target) throws SQLException {
     String condition = " FROM tenant_note WHERE tenant = " + tenant;
     try (Connection entries = fleet.connectDirectly(0)) {
       execute(
           entries,
+          "UPDATE local_move SET started_count = started_count + 1",
           "BEGIN",
-          "UPDATE local_tenant SET shard = %d WHERE id = %d".formatted(target, tenant));
+          "UPDATE local_tenant SET shard = %d, version = version + 1 WHERE id = %d"
+              .formatted(target, tenant));
       List<String> notes = fleet.queryDirectly(source, "SELECT note" + condition);
       for (String note : notes) {
         fleet.executeOnShard(
             target, "INSERT INTO tenant_note VALUES (%d, '%s')".formatted(tenant, note));
       }
       execute(entries, "COMMIT");
-      fleet.executeOnShard(source, "DELETE" + condition);
       return notes.size();
     }
   }

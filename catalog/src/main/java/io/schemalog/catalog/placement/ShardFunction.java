@@ -74,8 +74,15 @@ public sealed interface ShardFunction {
     }
   }
 
-  /** The shard is in the row of {@code table} that has the value, so only MySQL can give it. */
-  record Lookup(String table, String keyColumn, String shardColumn) implements ShardFunction {
+  /**
+   * The shard is in the row of {@code table} that has the value, so only MySQL can give it.
+   *
+   * @param versionColumn starts at 0, and counts the key's moves
+   * @param moveTable has one row, which counts the started and the finished moves of all keys
+   */
+  record Lookup(
+      String table, String keyColumn, String shardColumn, String versionColumn, String moveTable)
+      implements ShardFunction {
     @Override
     public String getName() {
       return "lookup";

@@ -38,14 +38,24 @@ final class PlacementSection {
         section, rule -> entries.add(new PlacementSection(document, shardCount).parseEntry(rule)));
     Placement placement = new Placement(List.copyOf(entries), shardCount);
     for (ShardFunction.Lookup lookup : placement.listLookups()) {
-      PlacementRule rule = placement.findRule(lookup.table());
-      if (rule == null || rule instanceof PlacementRule.ByColumn) {
+      if (getReadShard(placement, "lookup_table", lookup.table())
+          != getReadShard(placement, "move_table", lookup.moveTable())) {
         throw new IllegalArgumentException(
-            "the lookup_table '%s' needs a rule with 'shard' or 'reference: true'"
-                .formatted(lookup.table()));
+            "the move_table '%s' must be on the shard of the lookup_table '%s'"
+                .formatted(lookup.moveTable(), lookup.table()));
       }
     }
     return placement;
+  }
+
+  /** Returns the shard on which routers read {@code table}, which is the value of {@code key}. */
+  private static int getReadShard(Placement placement, String key, String table) {
+    PlacementRule rule = placement.findRule(table);
+    if (rule == null || rule instanceof PlacementRule.ByColumn) {
+      throw new IllegalArgumentException(
+          "the %s '%s' needs a rule with 'shard' or 'reference: true'".formatted(key, table));
+    }
+    return Math.max(0, placement.findHomeShard(table));
   }
 
   /** Returns {@code entry} as a YAML mapping on one line. */
@@ -70,9 +80,14 @@ final class PlacementSection {
               ", shift: " + shift + ", width: " + width;
           case ShardFunction.Hash hash ->
               hash.collation() == null ? "" : ", collation: " + hash.collation().name();
-          case ShardFunction.Lookup(String table, String keyColumn, String shardColumn) ->
-              ", lookup_table: %s, key_column: %s, shard_column: %s"
-                  .formatted(quote(table), quote(keyColumn), quote(shardColumn));
+          case ShardFunction.Lookup lookup ->
+              ", lookup_table: %s, key_column: %s, shard_column: %s, version_column: %s, move_table: %s"
+                  .formatted(
+                      quote(lookup.table()),
+                      quote(lookup.keyColumn()),
+                      quote(lookup.shardColumn()),
+                      quote(lookup.versionColumn()),
+                      quote(lookup.moveTable()));
           case ShardFunction.Modulo _ -> "";
         };
   }
@@ -119,7 +134,9 @@ final class PlacementSection {
           new ShardFunction.Lookup(
               getName(takeField("lookup_table"), "lookup_table"),
               getName(takeField("key_column"), "key_column"),
-              getName(takeField("shard_column"), "shard_column"));
+              getName(takeField("shard_column"), "shard_column"),
+              getName(takeField("version_column"), "version_column"),
+              getName(takeField("move_table"), "move_table"));
       case "bits" -> {
         int width = getInteger(takeField("width"), "width", 1, MAX_SHARD_BITS);
         if (1 << width < shardCount) {

@@ -95,8 +95,12 @@ final class MysqlFileTest {
     assertRefused("modulo", "lookup", "line 13: the placement rule lacks 'lookup_table'");
     assertRefused(
         "modulo",
-        "lookup, lookup_table: home, key_column: id, shard_column: shard",
+        "lookup, lookup_table: home, key_column: id, shard_column: shard, version_column: version, move_table: currency",
         "the lookup_table 'home' needs a rule with 'shard'");
+    assertRefused(
+        "modulo",
+        "lookup, lookup_table: django_home, key_column: id, shard_column: shard, version_column: version, move_table: currency",
+        "the move_table 'currency' must be on the shard of the lookup_table");
     assertRefused("modulo", "mod", "line 13: unknown function 'mod'");
     assertRefused("./mysql.secret", "absent", "line 15: cannot read the password_file");
     assertRefused("name: shop", "user: shop", "line 15: an account has exactly the keys");

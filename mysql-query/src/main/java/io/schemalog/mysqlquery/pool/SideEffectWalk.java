@@ -114,10 +114,20 @@ final class SideEffectWalk {
                   Map.copyOf(savedDefinitions),
                   escape,
                   hasOwnTriggers,
+                  hasTriggerOnReferenceRows(),
                   sources.placement().findRule(tables.getFirst())
                       instanceof PlacementRule.Reference));
         });
     channel.flush();
+  }
+
+  private boolean hasTriggerOnReferenceRows() {
+    return factsByTable.values().stream()
+        .flatMap(facts -> facts.triggers.values().stream())
+        .flatMap(body -> body.statements().stream())
+        .flatMap(statement -> statement.tables().stream())
+        .anyMatch(
+            used -> sources.placement().findRule(used.name()) instanceof PlacementRule.Reference);
   }
 
   private String formatQuery(String template, String table) {

@@ -12,14 +12,16 @@ import org.jspecify.annotations.Nullable;
  * @param reachedTables the other tables that they use, at any depth
  * @param savedDefinitions the history's definitions that have identified sharding columns
  * @param escape null if the proof holds, and otherwise the message of error 1235
+ * @param needsGapLocks whether a reached trigger reads or changes a reference table
  */
 public record SideEffects(
     List<String> reachedTables,
     Map<String, TableDefinition> savedDefinitions,
     @Nullable String escape,
     boolean hasTriggers,
+    boolean needsGapLocks,
     boolean isReferenceTable) {
-  static final SideEffects NONE = new SideEffects(List.of(), Map.of(), null, false, false);
+  static final SideEffects NONE = new SideEffects(List.of(), Map.of(), null, false, false, false);
 
   /** A change that leaves MySQL's definition equal can still give a name to another column. */
   boolean isCurrent(Function<String, @Nullable TableDefinition> history) {

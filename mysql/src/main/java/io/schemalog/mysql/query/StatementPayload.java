@@ -12,8 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param sql as the client has sent it
  * @param arguments null for a text statement. For a prepared one, what follows the iteration count
  *     in {@code COM_STMT_EXECUTE}, always with the types, and empty without placeholders.
+ * @param lacksGapLocks whether it changes one copy of a reference table below REPEATABLE READ
  */
-public record StatementPayload(Kind kind, byte[] sql, byte @Nullable [] arguments) {
+public record StatementPayload(
+    Kind kind, byte[] sql, byte @Nullable [] arguments, boolean lacksGapLocks) {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** What the executor does with the statement. */
@@ -35,12 +37,21 @@ public record StatementPayload(Kind kind, byte[] sql, byte @Nullable [] argument
     }
   }
 
+  public StatementPayload(Kind kind, byte[] sql, byte @Nullable [] arguments) {
+    this(kind, sql, arguments, /* lacksGapLocks= */ false);
+  }
+
+  public StatementPayload withoutGapLocks() {
+    return new StatementPayload(kind, sql, arguments, /* lacksGapLocks= */ true);
+  }
+
   public byte[] encode() {
     ByteWriter writer =
         new ByteWriter(sql.length + (arguments == null ? 0 : arguments.length) + 16);
     writer.writeByte(kind.ordinal());
     writer.writeBytes(sql);
     writer.writeNullable(arguments, (bytes, target) -> target.writeBytes(bytes));
+    writer.writeBoolean(lacksGapLocks);
     return writer.toByteArray();
   }
 
@@ -51,6 +62,9 @@ public record StatementPayload(Kind kind, byte[] sql, byte @Nullable [] argument
       throw new MalformedDataException("unknown statement kind " + kindIndex);
     }
     return new StatementPayload(
-        KINDS.get(kindIndex), reader.readBytes(), reader.readNullable(ByteReader::readBytes));
+        KINDS.get(kindIndex),
+        reader.readBytes(),
+        reader.readNullable(ByteReader::readBytes),
+        reader.readBoolean());
   }
 }

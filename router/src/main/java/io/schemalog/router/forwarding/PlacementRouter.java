@@ -134,6 +134,24 @@ public final class PlacementRouter {
     return lookups;
   }
 
+  /**
+   * Returns the lookup functions whose moves would change the result of {@code sql} on several
+   * shards. Each shard of a split insert gets only its own rows.
+   */
+  public List<ShardFunction.Lookup> listSpreadLookups(ForwardedSql sql) {
+    Statement.Insert insert = sql.findInsert();
+    if (lookups.isEmpty() || (insert != null && insert.query() == null)) {
+      return List.of();
+    }
+    return sql.getTables().stream()
+        .flatMap(table ->
+            placement.findRule(table)
+                    instanceof PlacementRule.ByColumn(_, ShardFunction.Lookup lookup)
+                ? Stream.of(lookup)
+                : Stream.empty())
+        .toList();
+  }
+
   /** Returns the keys whose entries in lookup tables {@link #findRoute} needs. */
   public Set<ShardLookup.Key> listLookupKeys(
       ForwardedSql sql, @Nullable Object[] arguments, List<List<TableDefinition>> definitions) {

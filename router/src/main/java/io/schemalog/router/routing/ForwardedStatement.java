@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.catalog.placement.ShardFunction;
 import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.PlanKind;
@@ -41,6 +42,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   private @Nullable SpreadWrite spread;
   private @Nullable ForwardedCall call;
   private @Nullable MergedRead merged;
+  private boolean hasExcludedMoves;
   private boolean interrupted;
   private boolean finished;
 
@@ -121,6 +123,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     if (options.session() != null && route.destination() instanceof Destination.ManyShards many) {
       options.session().checkSeveralShards(many.reason());
     }
+    if (route.destination() instanceof Destination.ManyShards && tryExcludeMoves()) {
+      return;
+    }
     switch (route.destination()) {
       case Destination.OneShard(int shard) -> runOnShard(shard, route);
       case Destination.AnyShard _ -> runOnShard(chooseAnyShard(), route);
@@ -183,14 +188,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       return false;
     }
     Transaction transaction = joinTransaction();
-    lookupRead =
-        new LookupRead(
-            router,
-            placement,
-            transaction,
-            options.transaction() == null ? null : options.session(),
-            query.settings(),
-            getDeadlineNanos());
+    lookupRead = createLookupRead(transaction);
     lookupRead.start(
         keys,
         takesSnapshots,
@@ -202,6 +200,34 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
         },
         reply -> reply.sendTo(this));
     return true;
+  }
+
+  /** Returns false if no moved key can affect the statement. Otherwise it starts again later. */
+  private boolean tryExcludeMoves() {
+    List<ShardFunction.Lookup> functions = placement.listSpreadLookups(query.sql());
+    if (functions.isEmpty() || hasExcludedMoves) {
+      return false;
+    }
+    lookupRead = createLookupRead(joinTransaction());
+    lookupRead.excludeMoves(
+        functions,
+        () -> {
+          hasExcludedMoves = true;
+          restartDeadline();
+          start();
+        },
+        reply -> reply.sendTo(this));
+    return true;
+  }
+
+  private LookupRead createLookupRead(Transaction transaction) {
+    return new LookupRead(
+        router,
+        placement,
+        transaction,
+        options.transaction() == null ? null : options.session(),
+        query.settings(),
+        getDeadlineNanos());
   }
 
   /** Locks exclude each other only on one shard, so a locking statement takes no arbitrary one. */

@@ -29,10 +29,12 @@ import org.jspecify.annotations.Nullable;
  * none can change before that ends. Nothing is cached. See journal/lookup-placement.md.
  */
 final class LookupRead {
-  /** An entry's key and shard, and its shard in the transaction's snapshot if it is there. */
-  private static final Pattern ENTRY = Pattern.compile("\"([^ \"]*) ([^ \"]*) ([^\"]*)\"");
+  /** An entry's key and shard, and whether the transaction's snapshot has it in that version. */
+  private static final Pattern ENTRY = Pattern.compile("\"([^ \"]*) ([^ \"]*) ([01])\"");
 
-  private record Step(ShardFunction.Lookup function, String sql, boolean readsEntries) {}
+  /** {@code onLocked} gets the first row of the result, and is null if the query locks nothing. */
+  private record Step(
+      String table, String sql, @Nullable Consumer<List<@Nullable String>> onLocked) {}
 
   private final QueryRouter router;
   private final PlacementRouter placement;
@@ -76,9 +78,9 @@ final class LookupRead {
       if (takesSnapshots) {
         steps.add(
             new Step(
-                function,
+                function.table(),
                 "SELECT 1 FROM %s LIMIT 1".formatted(quoteIdentifier(function.table())),
-                false));
+                null));
       }
       String values =
           keys.stream()
@@ -86,7 +88,11 @@ final class LookupRead {
               .map(key -> key.value().toString())
               .collect(joining(", "));
       if (!values.isEmpty()) {
-        steps.add(new Step(function, formatQuery(function, values), true));
+        steps.add(
+            new Step(
+                function.table(),
+                formatEntryQuery(function, values),
+                row -> addEntries(function, row.getFirst())));
       }
     }
     runNextStep(
@@ -97,6 +103,20 @@ final class LookupRead {
         onFailure);
   }
 
+  /**
+   * Keeps moves of the keys of {@code functions} from starting before the transaction ends. Fails
+   * with error 9001 if one is unfinished, or was so at any time since the transaction's snapshot.
+   */
+  void excludeMoves(
+      List<ShardFunction.Lookup> functions, Runnable onExcluded, Consumer<ShortReply> onFailure) {
+    functions.stream()
+        .map(ShardFunction.Lookup::moveTable)
+        .distinct()
+        .forEach(table ->
+            steps.add(new Step(table, formatMoveQuery(table), row -> checkMoves(table, row))));
+    runNextStep(onExcluded, onFailure);
+  }
+
   void interrupt() {
     if (call != null && !call.isFinished()) {
       call.interrupt();
@@ -104,17 +124,49 @@ final class LookupRead {
   }
 
   /** The locking clause does not apply to the subquery, which so reads the snapshot. */
-  private static String formatQuery(ShardFunction.Lookup function, String values) {
+  private static String formatEntryQuery(ShardFunction.Lookup function, String values) {
     return """
-    SELECT JSON_ARRAYAGG(CONCAT(entry.%2$s, ' ', entry.%3$s, ' ',
-      IFNULL((SELECT MAX(seen.%3$s) FROM %1$s AS seen WHERE seen.%2$s = entry.%2$s), '')))
+    SELECT JSON_ARRAYAGG(CONCAT(entry.%2$s, ' ', entry.%3$s, ' ', IFNULL(
+      (SELECT MIN(seen.%3$s <=> entry.%3$s AND seen.%5$s <=> entry.%5$s)
+        FROM %1$s AS seen WHERE seen.%2$s = entry.%2$s),
+      IFNULL(entry.%5$s, 0) = 0)))
     FROM %1$s AS entry WHERE entry.%2$s IN (%4$s) LIMIT 1 FOR SHARE\
     """
         .formatted(
             quoteIdentifier(function.table()),
             quoteIdentifier(function.keyColumn()),
             quoteIdentifier(function.shardColumn()),
-            values);
+            values,
+            quoteIdentifier(function.versionColumn()));
+  }
+
+  private static String formatMoveQuery(String table) {
+    return """
+    SELECT COUNT(*), MAX(started_count), MAX(finished_count),
+      (SELECT MAX(seen.finished_count) FROM %1$s AS seen)
+    FROM %1$s LIMIT 1 FOR SHARE\
+    """
+        .formatted(quoteIdentifier(table));
+  }
+
+  private static void checkMoves(String table, List<@Nullable String> row) {
+    String startedCount = row.get(1);
+    if (!"1".equals(row.getFirst()) || startedCount == null) {
+      throw new SqlException(
+          SqlError.NOT_SUPPORTED,
+          "The move table '%s' has %s row(s); expected one, with integers in started_count and finished_count"
+              .formatted(table, row.getFirst()));
+    } else if (!startedCount.equals(row.get(2))) {
+      throw new SqlException(
+          SqlError.SCHEMA_MISMATCH,
+          "The statement spans shards while a key is being moved: table '%s' has started_count %s and finished_count %s; retry when they are equal"
+              .formatted(table, startedCount, row.get(2)));
+    } else if (!startedCount.equals(row.get(3))) {
+      throw new SqlException(
+          SqlError.SCHEMA_MISMATCH,
+          "The statement spans shards, and table '%s' shows that a key has moved after the transaction's snapshot; retry the transaction"
+              .formatted(table));
+    }
   }
 
   private void runNextStep(Runnable onRead, Consumer<ShortReply> onFailure) {
@@ -123,15 +175,14 @@ final class LookupRead {
       onRead.run();
       return;
     }
-    ShardClient shard =
-        router.getShardForCall(Math.max(0, placement.findHomeShard(step.function.table())));
+    ShardClient shard = router.getShardForCall(Math.max(0, placement.findHomeShard(step.table)));
     ForwardedQuery query = ForwardedQuery.ofInternalRead(step.sql, settings);
     CompletableFuture<ShortReply> result = new CompletableFuture<>();
     call =
         new ForwardedCall(
             shard,
             query,
-            new TablePlanner(shard, placement, query, List.of(step.function.table()), null),
+            new TablePlanner(shard, placement, query, List.of(step.table), null),
             // The transaction must begin on the session's own connection, if it has one there.
             new QueryOptions(
                 Target.DEFAULT,
@@ -146,13 +197,13 @@ final class LookupRead {
     var _ =
         result
             .thenAccept(reply -> {
-              if (step.readsEntries && reply.isSuccess()) {
-                addEntries(step.function, reply);
+              if (step.onLocked != null && reply.isSuccess()) {
+                step.onLocked.accept(ResultPackets.readFirstRow(reply.content()));
                 requireNonNull(transaction.findBranch(shard.getNumber())).locksEntries = true;
               }
               // A statement may precede the creation of a lookup table that it does not need.
               if (reply.isSuccess()
-                  || (!step.readsEntries
+                  || (step.onLocked == null
                       && reply.getErrorNumber() == SqlError.NO_SUCH_TABLE.number())) {
                 runNextStep(onRead, onFailure);
               } else {
@@ -166,8 +217,7 @@ final class LookupRead {
     call.start();
   }
 
-  private void addEntries(ShardFunction.Lookup function, ShortReply reply) {
-    String list = ResultPackets.readFirstRow(reply.content()).getFirst();
+  private void addEntries(ShardFunction.Lookup function, @Nullable String list) {
     for (MatchResult entry : ENTRY.matcher(list == null ? "" : list).results().toList()) {
       String key = entry.group(1);
       String shard = entry.group(2);
@@ -183,7 +233,7 @@ final class LookupRead {
             "The lookup table '%s' gives the shard %s for the key %s; expected one row with an integer key and an existing shard"
                 .formatted(function.table(), shard, key));
       }
-      if (!entry.group(3).isEmpty() && !entry.group(3).equals(shard)) {
+      if (entry.group(3).equals("0")) {
         throw new SqlException(
             SqlError.SCHEMA_MISMATCH,
             "The key %s of the lookup table '%s' has moved to shard %s after the transaction's snapshot; retry the transaction"

@@ -167,7 +167,7 @@ final class SpreadWrite {
 
   /** Only gap locks keep other writes from changing what the later copies will match. */
   private CompletableFuture<?> checkIsolation(Planned planned) {
-    if (!planned.plan.isCopied() || planned.planner.onlyInsertsValues() || !errors.isEmpty()) {
+    if (!planned.plan.isCopied() || !errors.isEmpty()) {
       return completedFuture(null);
     }
     return runStep(planned.plan.shards().getFirst(), "SELECT @@transaction_isolation LIMIT 1")
@@ -176,7 +176,9 @@ final class SpreadWrite {
               && requireNonNull(ResultPackets.readFirstRow(reply.content()).getFirst())
                   .startsWith("READ-")) {
             lacksGapLocks = true;
-            planned.planner.checkWithoutGapLocks(plannedVersions);
+            if (!planned.planner.onlyInsertsValues()) {
+              planned.planner.checkWithoutGapLocks(plannedVersions);
+            }
           }
         });
   }
@@ -203,7 +205,13 @@ final class SpreadWrite {
     }
     // The earlier parts may have waited for locks, which query_timeout does not limit.
     writes.setDeadlineNanos(getNewDeadlineNanos());
-    return run(writes, shard, planned.parts.getOrDefault(shard, query), route)
+    ForwardedQuery part = planned.parts.getOrDefault(shard, query);
+    if (lacksGapLocks) {
+      part =
+          new ForwardedQuery(
+              part.sql(), part.arguments(), part.settings(), part.payload().withoutGapLocks());
+    }
+    return run(writes, shard, part, route)
         .thenCompose(reply -> {
           if (reply.isSuccess()) {
             addSummary(planned.plan, shard, WriteSummary.decode(reply.content()));
