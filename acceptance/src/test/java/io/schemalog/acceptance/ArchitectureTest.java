@@ -67,7 +67,11 @@ final class ArchitectureTest {
   @Test
   void protocolPackagesDependOnlyOnLowerModules() {
     List<String> packagesByModule =
-        List.of("cluster", "transport|datagram|rpc", "change|control|query|stream", "admin|backup");
+        List.of(
+            "cluster",
+            "transport|datagram|rpc",
+            "change|control|query|stream",
+            "admin|backup|statistics");
     for (int index = 1; index < packagesByModule.size(); index++) {
       noClasses()
           .that()

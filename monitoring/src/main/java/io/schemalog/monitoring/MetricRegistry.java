@@ -43,6 +43,15 @@ public final class MetricRegistry {
     addLabeledCounter(name, help, values, key -> Labels.of(label, key));
   }
 
+  /** Adds a counter whose keys hold one value for each of {@code labels}. */
+  public void addCounter(
+      String name,
+      String help,
+      List<String> labels,
+      Supplier<Map<List<String>, ? extends Number>> values) {
+    addLabeledCounter(name, help, values, key -> Labels.of(labels, key));
+  }
+
   public void addGauge(String name, String help, DoubleSupplier value) {
     addLabeledGauge(name, help, () -> Map.of(Labels.EMPTY, value.getAsDouble()), labels -> labels);
   }

@@ -89,7 +89,8 @@ public final class RolloutService implements SchemaChangeService {
       ServiceRegistry services,
       Supplier<Optional<String>> healthProblem,
       Function<RouterRequest.InterruptQuery, CompletableFuture<RouterResponse.Interruption>>
-          queryInterrupter) {
+          queryInterrupter,
+      Function<RouterRequest.StatisticsRequest, CompletableFuture<RouterResponse>> statistics) {
     RouterRequest.PROTOCOL.register(
         services,
         new RpcProtocol.Handler<>() {
@@ -101,6 +102,8 @@ public final class RolloutService implements SchemaChangeService {
                       ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
             } else if (request instanceof RouterRequest.InterruptQuery interrupt) {
               queryInterrupter.apply(interrupt).thenAcceptAsync(responder, loop);
+            } else if (request instanceof RouterRequest.StatisticsRequest query) {
+              statistics.apply(query).thenAcceptAsync(responder, loop);
             } else {
               CompletableFuture.supplyAsync(() -> handleCommand(request), THREADS)
                   .thenAcceptAsync(responder, loop);
@@ -242,7 +245,9 @@ public final class RolloutService implements SchemaChangeService {
       case RouterRequest.UsageChecked checked ->
           dispatchCommand(checked.command(), handler.withUsageRequirement(checked.requirement()));
       case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());
-      case RouterRequest.GetStatus _, RouterRequest.InterruptQuery _ ->
+      case RouterRequest.GetStatus _,
+          RouterRequest.InterruptQuery _,
+          RouterRequest.StatisticsRequest _ ->
           throw new IllegalArgumentException(request + " is not a command");
     };
   }

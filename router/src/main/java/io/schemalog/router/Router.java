@@ -33,6 +33,7 @@ import io.schemalog.router.routing.RoutingMetrics;
 import io.schemalog.router.routing.RoutingSettings;
 import io.schemalog.router.session.SessionContext;
 import io.schemalog.router.session.SessionRegistry;
+import io.schemalog.router.statistics.RouterStatistics;
 import io.schemalog.router.usage.RouterUsage;
 import io.schemalog.router.web.DriftMonitor;
 import io.schemalog.router.web.ShardMonitor;
@@ -113,6 +114,8 @@ final class Router {
             config.settings(),
             shard -> config.findLocalMember(shard, name));
     RoutingMetrics metrics = new RoutingMetrics();
+    RouterStatistics statistics =
+        new RouterStatistics(name.toString(), Runtime.getRuntime().maxMemory());
 
     SessionRegistry sessionRegistry = createSessionRegistry(controlLoop, config, name);
     // One thread, so that only one large result at a time has working copies.
@@ -161,6 +164,7 @@ final class Router {
                   rollouts,
                   metadata,
                   usage.createRecorder(loop),
+                  statistics.createRecorder(loop),
                   sessionRegistry,
                   sources)));
     }
@@ -198,6 +202,7 @@ final class Router {
     MetricRegistry registry = new MetricRegistry();
     ProcessMetrics.register(registry, directory, traffic);
     metrics.register(registry);
+    statistics.register(registry);
     registry.addGauge("router_connections", "Open client connections.", mysql::getConnectionCount);
     registry.addGauge(
         "router_working_bytes",
@@ -229,7 +234,8 @@ final class Router {
     monitoring.listen(controlLoop, name);
 
     ServiceRegistry services = new ServiceRegistry();
-    rollouts.register(services, findProblem, sessionRegistry::interruptLocalQuery);
+    rollouts.register(
+        services, findProblem, sessionRegistry::interruptLocalQuery, statistics::handleRequest);
     controlLoop.listen(name, services);
     rollouts.start();
     LOG.info("{} accepts MySQL connections at {}", name, address);

@@ -5,6 +5,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
 import io.schemalog.protocol.rpc.RpcProtocol;
+import io.schemalog.protocol.statistics.StatementQuery;
 import io.schemalog.protocol.transport.Service;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -42,6 +43,12 @@ public sealed interface RouterRequest {
               GetUsage.class,
               (request, writer) -> writer.writeList(request.subjects(), UsageSubject::encode),
               reader -> new GetUsage(reader.readList(UsageSubject::decode)))
+          .add(
+              20,
+              GetStatements.class,
+              (request, writer) -> request.query().encode(writer),
+              reader -> new GetStatements(StatementQuery.decode(reader)))
+          .add(21, GetShardTraffic.class, GetShardTraffic::encode, GetShardTraffic::decode)
           .add(75, UsageChecked.class, UsageChecked::encode, UsageChecked::decode)
           .add(
               100,
@@ -64,6 +71,29 @@ public sealed interface RouterRequest {
 
   /** Gets the {@link RouterResponse.Usage} that this router has recorded. */
   record GetUsage(List<UsageSubject> subjects) implements RouterRequest {}
+
+  /** A request about the statements that this router has run. */
+  sealed interface StatisticsRequest extends RouterRequest {}
+
+  /** Gets {@link RouterResponse.Statements}. */
+  record GetStatements(StatementQuery query) implements StatisticsRequest {}
+
+  /**
+   * Gets {@link RouterResponse.Traffic}, with an interval between each two successive ages.
+   *
+   * @param tables empty for all tables
+   * @param agesMillis descending times before the request's arrival, so that no clocks are compared
+   */
+  record GetShardTraffic(List<String> tables, List<Long> agesMillis) implements StatisticsRequest {
+    private void encode(ByteWriter writer) {
+      writer.writeStrings(tables);
+      writer.writeList(agesMillis, (age, _) -> writer.writeVarLong(age));
+    }
+
+    private static GetShardTraffic decode(ByteReader reader) {
+      return new GetShardTraffic(reader.readStrings(), reader.readList(ByteReader::readVarLong));
+    }
+  }
 
   /**
    * Checks a script of DDL statements and, unless {@code dryRun}, starts or queues it.

@@ -4,6 +4,8 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.statistics.ShardTraffic;
+import io.schemalog.protocol.statistics.StatementReport;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -17,6 +19,16 @@ public sealed interface RouterResponse {
           .add(2, Rollouts.class, Rollouts::encode, Rollouts::decode)
           .add(3, Failed.class, Failed::encode, Failed::decode)
           .add(4, Usage.class, Usage::encode, Usage::decode)
+          .add(
+              20,
+              Statements.class,
+              (response, writer) -> response.report().encode(writer),
+              reader -> new Statements(StatementReport.decode(reader)))
+          .add(
+              21,
+              Traffic.class,
+              (response, writer) -> writer.writeList(response.intervals(), ShardTraffic::encode),
+              reader -> new Traffic(reader.readList(ShardTraffic::decode)))
           .add(100, Interruption.class, Interruption::encode, Interruption::decode)
           .build();
 
@@ -101,6 +113,10 @@ public sealed interface RouterResponse {
       return new Failed(reader.readString(), reader.readList(UsageSubject::decode));
     }
   }
+
+  record Statements(StatementReport report) implements RouterResponse {}
+
+  record Traffic(List<ShardTraffic> intervals) implements RouterResponse {}
 
   /** Whether a router has the connection, and has ended its query without effect. */
   record Interruption(boolean hasConnection, boolean isCancelled) implements RouterResponse {

@@ -663,6 +663,7 @@ public final class ClientConnection {
       channel.writeAndFlush(
           new ChunkedStream(writer.drainToStream(), CHUNK_BYTES), written.unvoid());
     }
+    commands.getSession().onReplySent();
     if (next == null) {
       commands.onReplySent();
     }

@@ -67,6 +67,9 @@ public interface SessionHandler {
   /** Called for every error that the client gets. */
   default void onErrorSent(int number, String message) {}
 
+  /** Called after the reply to a command, or to one of its statements, is written. */
+  default void onReplySent() {}
+
   /** Returns the session to its state after connecting, but keeps its database. */
   void reset();
 

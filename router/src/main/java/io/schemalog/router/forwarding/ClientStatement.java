@@ -22,6 +22,15 @@ public sealed interface ClientStatement
     return 0;
   }
 
+  /** Returns the tables whose rows it uses. */
+  default List<String> listTables() {
+    return switch (this) {
+      case ForwardedSql forwarded -> forwarded.getTables();
+      case StatefulSql stateful -> stateful.sql().getTables();
+      default -> List.of();
+    };
+  }
+
   /** A SELECT of only values that the router has. */
   record LocalSelect(List<String> labels, List<SessionValue> values) implements ClientStatement {}
 

@@ -6,6 +6,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.merge.MergePlanner;
+import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.TableName;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,9 @@ public final class ForwardedSql implements ClientStatement {
 
   /** The latest result of {@link PlacementRouter}. */
   PlacementRouter.@Nullable Plans plans;
+
+  /** Of a template, the digest of its instances. */
+  private @Nullable StatementDigest digest;
 
   /** Created when the statement first reads several shards. */
   @Nullable MergePlanner mergePlanner;
@@ -120,6 +124,18 @@ public final class ForwardedSql implements ClientStatement {
   /** Returns the tables of the routed database that the guard must check. */
   public List<String> getTables() {
     return tables;
+  }
+
+  /** Returns null unless the statement's shape is cached. */
+  public @Nullable StatementDigest findCachedDigest() {
+    if (instance == null) {
+      return null;
+    }
+    if (instance.template.digest == null) {
+      instance.template.digest =
+          instance.parser.createDigest(instance.text, 0, instance.text.length).withTables(tables);
+    }
+    return instance.template.digest;
   }
 
   public boolean isExplanation() {

@@ -12,6 +12,7 @@ import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
@@ -90,6 +91,10 @@ public record ForwardingParser(
             ? parseSavepoint(cursor)
             : parseShow(sql, cursor);
     return other != null ? other : new ClientStatement.Control(text);
+  }
+
+  public StatementDigest createDigest(byte[] sql, int offset, int length) {
+    return StatementDigest.of(sql, offset, length, characterSet::decodeLeniently, dialect);
   }
 
   /** Returns null unless {@code sql} is DDL on one of a session's {@code temporaryTables}. */

@@ -61,13 +61,13 @@ abstract class AdmittedStatement {
   }
 
   /**
-   * Counts {@code error}, rolls back if it is retryable, and runs {@code sender} when it is due.
+   * Counts the statement, rolls back if {@code error} is retryable, and runs {@code sender} when it
+   * is due.
    */
   final void reportFailure(
       PlanKind kind, SqlError error, @Nullable Transaction transaction, Runnable sender) {
     long elapsedNanos = context.loop().nanoTime() - startNanos;
     context.metrics().countQuery(kind, elapsedNanos);
-    context.metrics().countError(error);
     if (transaction != null && error.isRetryable()) {
       transaction.rollBack();
     }

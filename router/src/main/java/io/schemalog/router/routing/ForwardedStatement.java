@@ -173,7 +173,8 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
               transaction,
               options.countFoundRows(),
               options.shortCommandBytes(),
-              options.session());
+              options.session(),
+              options.observer());
     }
     return transaction;
   }
@@ -248,6 +249,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   }
 
   private void runOnShard(int shard, PlacementRouter.@Nullable Route route) {
+    options.observer().onShardChosen(shard);
     Transaction transaction = options.transaction();
     int lockedShard = transaction == null ? -1 : transaction.findLockedShard();
     if (lockedShard >= 0

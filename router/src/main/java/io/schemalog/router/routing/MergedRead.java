@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.Refusals;
+import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.merge.ResultMerge;
@@ -151,7 +152,8 @@ final class MergedRead implements ResultMerge.Host {
             query.sql(), query.arguments(), query.settings(), merge.createShardStatement());
     List<ResultMerge.Input> inputs = shards.stream().map(_ -> merge.addShard()).toList();
     for (int index = 0; index < shards.size() && !isEnding(); index++) {
-      calls.startCall(shards.get(index), shardQuery, route, new Part(inputs.get(index)));
+      calls.startCall(
+          shards.get(index), shardQuery, route, new Part(inputs.get(index), shards.get(index)));
     }
   }
 
@@ -184,7 +186,7 @@ final class MergedRead implements ResultMerge.Host {
         new ForwardedQuery(
             ForwardedSql.ofInternalRead(), new Object[0], query.settings(), statement),
         null,
-        new Part(input));
+        new Part(input, Execution.NO_SHARD));
   }
 
   @Override
@@ -250,27 +252,48 @@ final class MergedRead implements ResultMerge.Host {
   /** Receives the reply of one call. */
   private final class Part implements ForwardedQuery.Receiver {
     private final ResultMerge.Input input;
+    private final int shard;
+    private boolean hasChunks;
 
-    Part(ResultMerge.Input input) {
+    /** {@code shard} is {@link Execution#NO_SHARD} for an evaluation. */
+    Part(ResultMerge.Input input, int shard) {
+      this.shard = shard;
       this.input = input;
       unfinishedCount++;
     }
 
     @Override
     public void onChunk(byte[] content, Runnable onConsumed) {
+      if (!hasChunks) {
+        // The later chunks wait for the merge, and so for the other shards.
+        recordOutcome(0);
+        hasChunks = true;
+      }
       input.addChunk(content, onConsumed);
     }
 
     @Override
     public void onLastChunk(byte[] content) {
+      if (!hasChunks) {
+        recordOutcome(ResultPackets.readErrorNumber(content));
+      }
       input.addChunk(content, () -> {});
       onPartFinished();
     }
 
     @Override
     public void onFailure(SqlException error) {
+      if (!hasChunks) {
+        recordOutcome(error.error().number());
+      }
       onCallFailed(error);
       onPartFinished();
+    }
+
+    private void recordOutcome(int errorNumber) {
+      if (shard != Execution.NO_SHARD && !isEnding()) {
+        options.observer().onPartFinished(shard, errorNumber);
+      }
     }
   }
 }

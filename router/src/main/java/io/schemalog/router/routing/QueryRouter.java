@@ -167,7 +167,6 @@ public final class QueryRouter {
             commitBranches(transaction, listener);
           } else {
             transaction.rollBack();
-            context.metrics().countError(failure.error());
             listener.accept(new Outcome.Failed(failure));
           }
         });
@@ -186,26 +185,23 @@ public final class QueryRouter {
     branches.stream()
         .filter(branch -> lost.isPresent() || !(branch.needsCommit || branch.locksEntries))
         .forEach(Transaction.Branch::rollBack);
-    Consumer<CallOutcome> countingListener =
+    Consumer<CallOutcome> releasingListener =
         outcome -> {
           branches.stream()
               .filter(branch -> lost.isEmpty() && branch.locksEntries && !branch.needsCommit)
               .forEach(Transaction.Branch::rollBack);
-          if (outcome instanceof Outcome.Failed failed) {
-            context.metrics().countError(failed.error().error());
-          }
           listener.accept((Outcome) outcome);
         };
     if (lost.isPresent()) {
-      countingListener.accept(
+      releasingListener.accept(
           new Outcome.Failed(RoutingErrors.createTransactionLost(lost.get().shard.getNumber())));
     } else if (written.isEmpty()) {
-      countingListener.accept(Outcome.Written.NOTHING);
+      releasingListener.accept(Outcome.Written.NOTHING);
     } else {
       scheduleTick();
       long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
       WriteGatherer gatherer =
-          new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, countingListener);
+          new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, releasingListener);
       for (int index = 0; index < written.size(); index++) {
         Consumer<CallOutcome> part = gatherer.createPartListener(index);
         ShardCall call =

@@ -61,6 +61,7 @@ final class ReadGatherer {
 
   private void onPartFinished(int partIndex, CallOutcome outcome) {
     remainingCount--;
+    statement.recordPart(parts.get(partIndex).shard(), outcome);
     if (outcome instanceof Outcome.Rows rows) {
       results[partIndex] = new ShardResult(rows.plan(), rows.rowCount(), rows.rows());
       if (rows.table() != null) {

@@ -195,6 +195,7 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
   }
 
   private void runOnShard(int shard, @Nullable TableDefinition routedWith) {
+    options.observer().onShardChosen(shard);
     Transaction transaction = options.transaction();
     if (transaction != null
         && !context.settings().allowsMultiShardWrites()
@@ -336,6 +337,14 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
       QueryPart part =
           createPart(routed.query(), routedWith, /* partial= */ true, chooseTableUses(null));
       gatherer.startPart(partListener -> createCall(routed.shard(), part, partListener));
+    }
+  }
+
+  void recordPart(int shard, CallOutcome outcome) {
+    if (outcome instanceof Outcome result && !finished) {
+      int errorNumber =
+          result instanceof Outcome.Failed(SqlException error) ? error.error().number() : 0;
+      options.observer().onPartFinished(shard, errorNumber);
     }
   }
 

@@ -2,7 +2,6 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.monitoring.LatencyHistogram;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.plan.PlanKind;
@@ -32,7 +31,6 @@ public final class RoutingMetrics {
   private final Map<PlanKind, LatencyHistogram> queries =
       createAll(PlanKind.class, LatencyHistogram::new);
   private final Map<Retry, LongAdder> retries = createAll(Retry.class, LongAdder::new);
-  private final Map<SqlError, LongAdder> errors = createAll(SqlError.class, LongAdder::new);
 
   public void register(MetricRegistry registry) {
     registry.addCounter(
@@ -54,12 +52,6 @@ public final class RoutingMetrics {
         "Attempts repeated inside the router.",
         "reason",
         () -> mapByLabel(retries, LongAdder::sum));
-    // Includes the zeros, since Prometheus sees no increase in a series' first sample.
-    registry.addCounter(
-        "router_errors",
-        "Queries and commits that failed.",
-        "error",
-        () -> mapByLabel(errors, LongAdder::sum));
   }
 
   void countQuery(PlanKind kind, long nanos) {
@@ -68,10 +60,6 @@ public final class RoutingMetrics {
 
   void countRetry(Retry reason) {
     requireNonNull(retries.get(reason)).increment();
-  }
-
-  void countError(SqlError error) {
-    requireNonNull(errors.get(error)).increment();
   }
 
   private static <E extends Enum<E>, V> Map<E, V> createAll(Class<E> type, Supplier<V> factory) {

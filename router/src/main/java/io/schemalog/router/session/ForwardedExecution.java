@@ -193,7 +193,8 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
             transaction,
             connection.countsFoundRows(),
             connection.getShortCommandBytes(),
-            state.reserved.link);
+            state.reserved.link,
+            session.trace);
     state.reserved.link.beginStatement(use);
     session.setExecution(this);
     session.queries.onQueryStarting();

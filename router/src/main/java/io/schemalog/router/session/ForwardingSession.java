@@ -30,6 +30,9 @@ import io.schemalog.router.routing.RoutingContext;
 import io.schemalog.router.routing.Savepoints;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.router.statistics.StatementRecorder;
+import io.schemalog.router.statistics.StatementTrace;
+import io.schemalog.sql.parser.StatementDigest;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -60,12 +63,20 @@ final class ForwardingSession implements SessionHandler {
     final Target target;
     final byte[] sql;
     final ClientStatement parsed;
+    private @Nullable StatementDigest digest;
 
     Prepared(ForwardingParser parser, Target target, byte[] sql, ClientStatement parsed) {
       this.parser = parser;
       this.target = target;
       this.sql = sql;
       this.parsed = parsed;
+    }
+
+    StatementDigest getDigest() {
+      if (digest == null) {
+        digest = parser.createDigest(sql, 0, sql.length).withTables(parsed.listTables());
+      }
+      return digest;
     }
 
     static long estimateTreeBytes(byte[] sql) {
@@ -96,6 +107,7 @@ final class ForwardingSession implements SessionHandler {
   final ForwardingContext context;
   final ClientConnection connection;
   final QueryTracker queries;
+  final StatementTrace trace;
   final RollbackGuard rollbackGuard;
   final SentColumnNames sentNames = new SentColumnNames();
   private final RoutingContext routing;
@@ -105,7 +117,9 @@ final class ForwardingSession implements SessionHandler {
   private @Nullable ForwardedExecution execution;
   private volatile boolean closed;
 
-  ForwardingSession(ForwardingContext context, ClientConnection connection) {
+  ForwardingSession(
+      ForwardingContext context, StatementRecorder statistics, ClientConnection connection) {
+    this.trace = statistics.createTrace(connection, this::createDigest);
     this.context = context;
     this.routing = context.getRouter().getContext();
     this.connection = connection;
@@ -157,6 +171,7 @@ final class ForwardingSession implements SessionHandler {
   }
 
   private void executeText(byte[] sql) {
+    trace.begin(sql, 0, sql.length);
     if (state.reserved.isEmpty()) {
       parseAndExecute(sql);
     } else {
@@ -172,6 +187,7 @@ final class ForwardingSession implements SessionHandler {
             throw new SqlException(
                 SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
           }
+          traceParsed(parsed);
           executeParsed(parsed, sql, ForwardedExecution.NO_ARGUMENTS, target);
         });
   }
@@ -179,6 +195,8 @@ final class ForwardingSession implements SessionHandler {
   @Override
   public void execute(SessionHandler.Statement statement, @Nullable Object[] arguments) {
     Prepared prepared = (Prepared) statement;
+    trace.begin();
+    trace.setDigest(prepared.getDigest(), null);
     checkSameSyntax(prepared.parser, state.getSettings().getParser());
     if (state.reserved.isEmpty() || prepared.parsed instanceof ForwardedSql) {
       executeParsed(prepared.parsed, prepared.sql, arguments, prepared.target);
@@ -222,9 +240,11 @@ final class ForwardingSession implements SessionHandler {
   public void startPrepare(
       byte[] text, int offset, int length, Consumer<SessionHandler.Statement> listener) {
     byte[] sql = Arrays.copyOfRange(text, offset, offset + length);
+    trace.beginPrepare(sql, 0, sql.length);
     parseStatement(
         sql,
         parsed -> {
+          traceParsed(parsed);
           Prepared prepared =
               context.shareStatement(
                   new Prepared(state.getSettings().getParser(), target, sql, parsed));
@@ -715,7 +735,29 @@ final class ForwardingSession implements SessionHandler {
 
   @Override
   public void onErrorSent(int number, String message) {
+    trace.onErrorSent(number);
     state.values.diagnostics.setError(number, message);
+  }
+
+  @Override
+  public void onReplySent() {
+    trace.onReplySent();
+  }
+
+  private void traceParsed(ClientStatement parsed) {
+    StatementDigest cached = parsed instanceof ForwardedSql sql ? sql.findCachedDigest() : null;
+    if (cached == null) {
+      trace.setTables(parsed.listTables());
+    } else {
+      trace.setDigest(cached, null);
+    }
+  }
+
+  /** Without the session's {@code sql_mode}, the end of a string is not known. */
+  private StatementDigest createDigest(byte[] sql, int offset, int length) {
+    return state.hasSettings()
+        ? state.getSettings().getParser().createDigest(sql, offset, length)
+        : StatementDigest.ofLabel("(first statement of a session)");
   }
 
   @Override
@@ -753,6 +795,7 @@ final class ForwardingSession implements SessionHandler {
   @Override
   public void close() {
     closed = true;
+    trace.close();
     context.getSessions().removeSession(connection.getId());
     backgroundParser.close();
     state.endTransaction();

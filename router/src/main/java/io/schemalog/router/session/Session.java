@@ -21,10 +21,14 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.router.statistics.StatementRecorder;
+import io.schemalog.router.statistics.StatementTrace;
 import io.schemalog.router.usage.ClientLabel;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
+import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.query.KeyGeneration;
 import io.schemalog.sql.query.MergedResult;
@@ -50,6 +54,7 @@ final class Session implements SessionHandler {
   private final ClientLabel client;
   private SessionState state;
   private final QueryTracker queries;
+  private final StatementTrace trace;
   private final RollbackGuard rollbackGuard;
   private final FirstLayouts firstLayouts;
   private final BackgroundParser backgroundParser;
@@ -57,7 +62,8 @@ final class Session implements SessionHandler {
   /** Also read by the thread that runs this session's schema change. */
   private volatile boolean closed;
 
-  Session(SessionContext context, ClientConnection connection) {
+  Session(SessionContext context, StatementRecorder statistics, ClientConnection connection) {
+    this.trace = statistics.createTrace(connection, Session::createDigest);
     this.context = context;
     this.connection = connection;
     this.client =
@@ -72,6 +78,7 @@ final class Session implements SessionHandler {
 
   @Override
   public void execute(byte[] sql, int offset, int length) {
+    trace.begin(sql, offset, length);
     SessionVariables variables = state.getVariables();
     if (length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
       executeParsed(
@@ -90,6 +97,7 @@ final class Session implements SessionHandler {
   private void executeParsed(QueryText<Query> parsed, byte[] sql, int offset, int length) {
     Query query = parsed.query();
     if (query != null) {
+      trace.setDigest(query.getDigest(), query.getTableName());
       executeQuery(query, state.getTarget());
       return;
     }
@@ -97,7 +105,8 @@ final class Session implements SessionHandler {
     if (statement.parameterCount() > 0) {
       throw new SqlException(SqlError.SYNTAX_ERROR, "Only a prepared statement can contain '?'");
     }
-    execute(statement, new Object[0]);
+    trace.setTables(List.of());
+    executeOther(statement, new Object[0]);
   }
 
   private Statement prepare(byte[] sql, int offset, int length) {
@@ -117,23 +126,29 @@ final class Session implements SessionHandler {
 
   @Override
   public void execute(Statement statement, @Nullable Object[] arguments) {
+    trace.begin();
     if (statement instanceof QueryStatement prepared) {
+      trace.setDigest(prepared.query().getDigest(), prepared.query().tableName());
       executeQuery(
           prepared
               .query()
               .bind(arguments, prepared.collation(), state.getVariables().allowsDivisionByZero()),
           prepared.defaultTarget());
     } else {
-      OtherStatement other = (OtherStatement) statement;
-      if (!other.labels().isEmpty()) {
-        rollbackGuard.onBatchEnded();
-      }
-      other.action().accept(arguments);
+      executeOther((OtherStatement) statement, arguments);
     }
+  }
+
+  private void executeOther(OtherStatement other, @Nullable Object[] arguments) {
+    if (!other.labels().isEmpty()) {
+      rollbackGuard.onBatchEnded();
+    }
+    other.action().accept(arguments);
   }
 
   @Override
   public void startPrepare(byte[] sql, int offset, int length, Consumer<Statement> listener) {
+    trace.beginPrepare(sql, offset, length);
     if (length <= BackgroundParser.MAX_INLINE_TEXT_BYTES) {
       listener.accept(prepare(sql, offset, length));
       return;
@@ -174,6 +189,21 @@ final class Session implements SessionHandler {
   }
 
   @Override
+  public void onErrorSent(int number, String message) {
+    trace.onErrorSent(number);
+  }
+
+  @Override
+  public void onReplySent() {
+    trace.onReplySent();
+  }
+
+  private static StatementDigest createDigest(byte[] sql, int offset, int length) {
+    return StatementDigest.of(
+        sql, offset, length, StatementDigest.Decoder.UTF_8, SqlDialect.DEFAULT);
+  }
+
+  @Override
   public int getStatusFlags() {
     return state.getStatusFlags()
         | (rollbackGuard.awaitsTransactionEnd() ? StatusFlag.IN_TRANSACTION : 0);
@@ -182,6 +212,7 @@ final class Session implements SessionHandler {
   @Override
   public void close() {
     closed = true;
+    trace.close();
     context.getSessions().removeSession(connection.getId());
     backgroundParser.close();
     state.rollBack();
@@ -245,7 +276,9 @@ final class Session implements SessionHandler {
             target,
             target.replica() ? null : transaction,
             connection.countsFoundRows(),
-            connection.getShortCommandBytes());
+            connection.getShortCommandBytes(),
+            null,
+            trace);
 
     queries.setInterruption(
         context

@@ -19,6 +19,7 @@ import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingSettings;
+import io.schemalog.router.statistics.StatementRecorder;
 import io.schemalog.router.usage.UsageRecorder;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.QueryParser;
@@ -38,6 +39,7 @@ public final class SessionContext {
   private final SchemaChangeService schemaChanges;
   private final MetadataService metadata;
   private final UsageRecorder usage;
+  private final StatementRecorder statistics;
   private final @Nullable MysqlSources mysql;
   private final @Nullable ForwardingContext forwarding;
   private final SessionRegistry sessions;
@@ -52,6 +54,7 @@ public final class SessionContext {
       SchemaChangeService schemaChanges,
       MetadataService metadata,
       UsageRecorder usage,
+      StatementRecorder statistics,
       SessionRegistry sessions,
       @Nullable MysqlSources mysql) {
     this.sessions = sessions;
@@ -61,27 +64,29 @@ public final class SessionContext {
             ? null
             : new ForwardingContext(router, sessions, mysql.placement(), schemaChanges);
     this.usage = usage;
+    this.statistics = statistics;
     this.router = router;
     this.parser = new QueryParser(router.getContext().plans(), InstantSource.system());
     this.schemaChanges = schemaChanges;
     this.metadata = metadata;
   }
 
-  /** Returns a context whose sessions do not record the use of columns. */
+  /** Returns a context whose sessions record neither the use of columns nor statistics. */
   public SessionContext withoutUsage() {
     return new SessionContext(
         router,
         schemaChanges,
         metadata,
         new UsageRecorder(0, 0),
+        statistics.withoutStatistics(),
         new SessionRegistry(_ -> List.of()),
         mysql);
   }
 
   public SessionHandler createSession(ClientConnection connection) {
     return mysql != null && mysql.accounts().contains(connection.getUser())
-        ? new ForwardingSession(requireNonNull(forwarding), connection)
-        : new Session(this, connection);
+        ? new ForwardingSession(requireNonNull(forwarding), statistics, connection)
+        : new Session(this, statistics, connection);
   }
 
   /** Refuses {@code feature}, a plural, if the shards are MySQL's. */

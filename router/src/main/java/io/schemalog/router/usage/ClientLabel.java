@@ -23,7 +23,7 @@ public final class ClientLabel {
   }
 
   /** Returns one printable line, with the application's attributes before the driver's. */
-  static String formatText(String address, Map<String, String> attributes) {
+  public static String formatText(String address, Map<String, String> attributes) {
     String text =
         attributes.entrySet().stream()
             .filter(entry ->

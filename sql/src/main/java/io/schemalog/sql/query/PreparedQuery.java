@@ -10,6 +10,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.Values;
 import io.schemalog.plan.Arithmetic;
 import io.schemalog.plan.Expression;
+import io.schemalog.sql.parser.StatementDigest;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;
@@ -77,6 +78,11 @@ public final class PreparedQuery {
    */
   public PreparedQuery withDefinitions(Supplier<List<TableDefinition>> currentDefinitions) {
     return new PreparedQuery(shape, scanned, clock, currentDefinitions);
+  }
+
+  /** Returns a template, which lacks the table. */
+  public StatementDigest getDigest() {
+    return shape.getDigest();
   }
 
   public int parameterCount() {

@@ -14,6 +14,7 @@ import io.schemalog.plan.FieldValues;
 import io.schemalog.plan.OperandCheck;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.sql.parser.StatementDigest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -129,6 +130,11 @@ public final class Query {
                     : 0)
             .toList()
             .hashCode();
+  }
+
+  /** Returns a template, which lacks the table. */
+  public StatementDigest getDigest() {
+    return shape.getDigest();
   }
 
   public ColumnReferences getColumnReferences() {

@@ -5,6 +5,7 @@ import io.schemalog.plan.ColumnCondition;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.OperandCheck;
 import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.Token;
 import java.util.Collection;
 import java.util.List;
@@ -25,6 +26,7 @@ final class Shape {
   private static final Pattern PARAMETER_PRODUCT = Pattern.compile("\\?[ )]*+[*/]");
 
   private final Statement statement;
+  private final StatementDigest digest;
   private final int textLength;
   private final boolean usesDoublePipe;
   private final boolean mayMultiplyOrDivide;
@@ -55,6 +57,7 @@ final class Shape {
       @Nullable String tableAlias) {
     this.tableAlias = tableAlias;
     this.statement = statement;
+    this.digest = StatementDigest.ofTemplate(text);
     this.textLength = text.length();
     this.ownPlans = textLength <= MAX_CACHED_TEXT_BYTES ? null : new ConcurrentHashMap<>();
     this.usesDoublePipe = text.contains("||") && hasPipeToken(text);
@@ -72,6 +75,7 @@ final class Shape {
     this.parameterCount = parameterCount;
     this.equalities = findEqualities(statement);
     this.computedKeyValues = findComputedValues(equalities);
+    this.digest = original.digest;
     this.textLength = original.textLength;
     this.ownPlans = original.ownPlans;
     this.usesDoublePipe = original.usesDoublePipe;
@@ -136,6 +140,10 @@ final class Shape {
 
   @Nullable String getTableAlias() {
     return tableAlias;
+  }
+
+  StatementDigest getDigest() {
+    return digest;
   }
 
   int getTextLength() {

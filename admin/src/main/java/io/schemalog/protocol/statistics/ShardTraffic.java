@@ -1,0 +1,91 @@
+package io.schemalog.protocol.statistics;
+
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * The statements on some tables that ended in one interval, by shape and shard. A read of several
+ * shards counts under {@link Execution#NO_SHARD}, and each of its parts under that part's shard.
+ * Not thread-safe.
+ */
+public final class ShardTraffic {
+  /** The reads of all other tables, which show whether a whole shard is slow. */
+  public static final Shape OTHER_READS = new Shape(0, "", "", true);
+
+  /** The shapes on the tables that are too many to be listed by themselves. */
+  public static final Shape OTHER_SHAPES = new Shape(1, "", "", false);
+
+  /** {@code table} is the first of its tables that was asked for. */
+  public record Shape(long id, String text, String table, boolean isRead) {}
+
+  private final Map<Shape, Map<Integer, Outcomes>> outcomesByShape = new LinkedHashMap<>();
+  private final Outcomes total;
+
+  public ShardTraffic() {
+    this(new Outcomes());
+  }
+
+  private ShardTraffic(Outcomes total) {
+    this.total = total;
+  }
+
+  /** Returns what the clients saw: each statement on the tables once, and no part. */
+  public Outcomes getTotal() {
+    return total;
+  }
+
+  /** Returns the outcomes to which executions of {@code shape} on {@code shard} are added. */
+  public Outcomes getOutcomes(Shape shape, int shard) {
+    return outcomesByShape
+        .computeIfAbsent(shape, _ -> new HashMap<>())
+        .computeIfAbsent(shard, _ -> new Outcomes());
+  }
+
+  /** Returns the outcomes of each shape on each shard. */
+  public Map<Shape, Map<Integer, Outcomes>> getOutcomesByShape() {
+    return Collections.unmodifiableMap(outcomesByShape);
+  }
+
+  public void addAll(ShardTraffic other) {
+    total.addAll(other.total);
+    other.outcomesByShape.forEach((shape, shards) ->
+        shards.forEach((shard, outcomes) -> getOutcomes(shape, shard).addAll(outcomes)));
+  }
+
+  public void encode(ByteWriter writer) {
+    total.encode(writer);
+    writer.writeList(
+        outcomesByShape.entrySet(),
+        (entry, _) -> {
+          writer.writeLong(entry.getKey().id());
+          writer.writeString(entry.getKey().text());
+          writer.writeString(entry.getKey().table());
+          writer.writeBoolean(entry.getKey().isRead());
+          writer.writeList(
+              entry.getValue().entrySet(),
+              (shard, _) -> {
+                writer.writeVarInt(shard.getKey() - Execution.NO_SHARD);
+                shard.getValue().encode(writer);
+              });
+        });
+  }
+
+  public static ShardTraffic decode(ByteReader reader) {
+    ShardTraffic traffic = new ShardTraffic(Outcomes.decode(reader));
+    for (int shapeCount = reader.readLength(); shapeCount > 0; shapeCount--) {
+      Map<Integer, Outcomes> shards = new HashMap<>();
+      traffic.outcomesByShape.put(
+          new Shape(
+              reader.readLong(), reader.readString(), reader.readString(), reader.readBoolean()),
+          shards);
+      for (int shardCount = reader.readLength(); shardCount > 0; shardCount--) {
+        shards.put(reader.readVarInt() + Execution.NO_SHARD, Outcomes.decode(reader));
+      }
+    }
+    return traffic;
+  }
+}

@@ -1,0 +1,157 @@
+package io.schemalog.router.statistics;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.schemalog.protocol.statistics.Execution;
+import io.schemalog.protocol.statistics.Failures;
+import io.schemalog.protocol.statistics.LatencyDistribution;
+import io.schemalog.protocol.statistics.Summary;
+import io.schemalog.sql.parser.StatementDigest;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The statistics of one minute. Once its shapes have taken three quarters of its memory, further
+ * ones are counted under their first table, and once it is full, under no table.
+ */
+final class Period {
+  static final Duration LENGTH = Duration.ofMinutes(1);
+  static final StatementDigest OTHER_STATEMENTS = StatementDigest.ofLabel("(other statements)");
+
+  /** Estimates an entry with a wide distribution and a slow execution, without its text. */
+  private static final int ENTRY_BYTES = 700;
+
+  private static final int MAX_FAILURE_KEY_COUNT = 1000;
+
+  /** The executions of one shape. */
+  static final class Entry {
+    final StatementDigest digest;
+    private final LatencyDistribution latency = new LatencyDistribution();
+    private long errorCount;
+    private long totalMicros;
+    @Nullable Execution slowest;
+
+    Entry(StatementDigest digest) {
+      this.digest = digest;
+    }
+
+    void addSample(long sample) {
+      latency.addLatency(Sample.getMicros(sample));
+      totalMicros += Sample.getMicros(sample);
+      errorCount += Sample.getErrorNumber(sample) == 0 ? 0 : 1;
+    }
+
+    /** The result shares this entry's distribution, so it is only to be summed. */
+    Summary summarize(long id, String name, double windowSeconds) {
+      return new Summary(
+          id,
+          name,
+          digest.tables(),
+          latency.getCount() / windowSeconds,
+          errorCount,
+          totalMicros,
+          latency);
+    }
+
+    boolean isEmpty() {
+      return latency.getCount() == 0;
+    }
+  }
+
+  private record FailureKey(List<String> tables, int errorNumber) {}
+
+  private static final class FailureCount {
+    final BitSet shards = new BitSet();
+    long count;
+    Execution latest;
+
+    FailureCount(Execution first) {
+      latest = first;
+    }
+  }
+
+  final long startNanos;
+  final Entry total = new Entry(OTHER_STATEMENTS);
+  private final long maxBytes;
+  private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
+  private final Map<FailureKey, FailureCount> failures = new HashMap<>();
+  private long usedBytes;
+
+  Period(long startNanos, long maxBytes) {
+    this.startNanos = startNanos;
+    this.maxBytes = maxBytes;
+  }
+
+  /** Returns the id that the digest has with its table. */
+  static long computeId(StatementDigest digest, @Nullable String templateTable) {
+    return templateTable == null
+        ? digest.id()
+        : StatementDigest.hashText(digest.id(), templateTable);
+  }
+
+  @Nullable Entry findEntry(long id) {
+    return entries.get(id);
+  }
+
+  /** Returns the entry that counts {@code digest}, which has its tables. */
+  Entry findOrAddEntry(StatementDigest digest) {
+    Entry entry = findOrAddEntry(digest, maxBytes / 4 * 3);
+    if (entry == null && !digest.tables().isEmpty()) {
+      entry = findOrAddEntry(OTHER_STATEMENTS.forTable(digest.tables().getFirst()), maxBytes);
+    }
+    return entry != null
+        ? entry
+        : entries.computeIfAbsent(OTHER_STATEMENTS.id(), _ -> new Entry(OTHER_STATEMENTS));
+  }
+
+  private @Nullable Entry findOrAddEntry(StatementDigest digest, long limitBytes) {
+    Entry entry = entries.get(digest.id());
+    if (entry == null && usedBytes < limitBytes) {
+      entry = new Entry(digest);
+      entries.put(digest.id(), entry);
+      usedBytes += ENTRY_BYTES + 2L * digest.text().length() + 64L * digest.tables().size();
+    }
+    return entry;
+  }
+
+  void addFailure(List<String> tables, Execution execution) {
+    FailureKey key = new FailureKey(tables, execution.errorNumber());
+    if (failures.size() >= MAX_FAILURE_KEY_COUNT && !failures.containsKey(key)) {
+      key = new FailureKey(List.of(ErrorMetrics.OTHER_TABLES), execution.errorNumber());
+    }
+    FailureCount failure = failures.get(key);
+    if (failure == null) {
+      failure = new FailureCount(execution);
+      failures.put(key, failure);
+      usedBytes += ENTRY_BYTES;
+    }
+    failure.count++;
+    failure.latest = execution;
+    if (execution.shard() != Execution.NO_SHARD) {
+      failure.shards.set(execution.shard());
+    }
+  }
+
+  Collection<Entry> getEntries() {
+    return entries.values();
+  }
+
+  Stream<Failures> streamFailures() {
+    return failures.entrySet().stream()
+        .map(entry ->
+            new Failures(
+                entry.getKey().tables(),
+                entry.getValue().count,
+                (BitSet) entry.getValue().shards.clone(),
+                entry.getValue().latest));
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+}

@@ -1,0 +1,193 @@
+package io.schemalog.router.statistics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.schemalog.protocol.statistics.Execution;
+import io.schemalog.protocol.statistics.Failures;
+import io.schemalog.protocol.statistics.ShardTraffic;
+import io.schemalog.protocol.statistics.StatementQuery;
+import io.schemalog.protocol.statistics.StatementReport;
+import io.schemalog.protocol.statistics.Summary;
+import io.schemalog.sql.parser.StatementDigest;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Adds batches to a router's statistics, and derives reports from them. Owned by one thread. */
+final class StatementAggregator {
+  private static final long PERIOD_NANOS = Period.LENGTH.toNanos();
+
+  private final String router;
+  private final long maxPeriodsBytes;
+  private final LongSupplier nanoClock;
+  private final Deque<Period> periods = new ArrayDeque<>();
+  private final RecentSamples recent;
+  private final long[] batchIds = new long[SampleBatch.CAPACITY];
+  private final Period.@Nullable Entry[] batchEntries = new Period.Entry[SampleBatch.CAPACITY];
+
+  /** The statistics take about {@code maxBytes} at most. */
+  StatementAggregator(String router, long maxBytes, LongSupplier nanoClock) {
+    this.router = router;
+    this.nanoClock = nanoClock;
+    this.maxPeriodsBytes = maxBytes / 8 * 7;
+    this.recent =
+        new RecentSamples(
+            Integer.highestOneBit(
+                Math.clamp(maxBytes / 8 / RecentSamples.BYTES_PER_SAMPLE, 1024, 1 << 18)));
+    periods.add(createPeriod(nanoClock.getAsLong()));
+  }
+
+  /** Each pass follows one pointer for every sample, so that the processor overlaps the misses. */
+  void addBatch(SampleBatch batch) {
+    Period period = advancePeriods();
+    for (int index = 0; index < batch.size; index++) {
+      batchIds[index] = Period.computeId(batch.digests[index], batch.templateTables[index]);
+    }
+    for (int index = 0; index < batch.size; index++) {
+      batchEntries[index] = period.findEntry(batchIds[index]);
+    }
+    for (int index = 0; index < batch.size; index++) {
+      Period.Entry entry = batchEntries[index];
+      if (entry == null) {
+        entry = period.findOrAddEntry(getDigest(batch, index));
+      }
+      long sample = batch.samples[index];
+      recent.addSample(entry.digest, batch.endNanos[index], sample);
+      if (!Sample.isPart(sample)) {
+        entry.addSample(sample);
+        period.total.addSample(sample);
+      }
+      if (batch.clients[index] != null) {
+        addExecution(period, entry, batch, index);
+      }
+    }
+    Arrays.fill(batchEntries, 0, batch.size, null);
+  }
+
+  private static StatementDigest getDigest(SampleBatch batch, int index) {
+    String table = batch.templateTables[index];
+    return table == null ? batch.digests[index] : batch.digests[index].forTable(table);
+  }
+
+  private void addExecution(Period period, Period.Entry entry, SampleBatch batch, int index) {
+    long sample = batch.samples[index];
+    long micros = Sample.getMicros(sample);
+    boolean isSlowest =
+        micros >= StatementReport.MIN_SLOW_MICROS
+            && (entry.slowest == null || micros > entry.slowest.durationMicros());
+    if (!isSlowest && Sample.getErrorNumber(sample) == 0) {
+      return;
+    }
+    StatementTrace.Client client = requireNonNull(batch.clients[index]);
+    StatementDigest digest =
+        entry.digest.id() == batchIds[index] ? entry.digest : getDigest(batch, index);
+    long ageMicros = (nanoClock.getAsLong() - batch.endNanos[index]) / 1000 + micros;
+    Execution execution =
+        new Execution(
+            digest.text(),
+            router,
+            client.connectionId(),
+            client.description(),
+            Sample.getShard(sample),
+            System.currentTimeMillis() - ageMicros / 1000,
+            micros,
+            Sample.getErrorNumber(sample));
+    if (isSlowest) {
+      entry.slowest = execution;
+    }
+    if (execution.errorNumber() != 0) {
+      period.addFailure(digest.tables(), execution);
+    }
+  }
+
+  /** Returns the current period. The earlier ones leave it its third of the memory. */
+  private Period advancePeriods() {
+    long nowNanos = nanoClock.getAsLong();
+    long elapsedCount = (nowNanos - periods.getLast().startNanos) / PERIOD_NANOS;
+    if (elapsedCount > 0) {
+      long previousNanos = periods.getLast().startNanos;
+      // Idle periods are added too, since a rate is a count over the time of the retained ones.
+      long firstNumber = elapsedCount - StatementQuery.MAX_WINDOW.dividedBy(Period.LENGTH);
+      for (long number = Math.max(1, firstNumber); number <= elapsedCount; number++) {
+        periods.add(createPeriod(previousNanos + number * PERIOD_NANOS));
+      }
+      while (!overlapsWindow(periods.getFirst(), nowNanos, StatementQuery.MAX_WINDOW.toNanos())
+          || countUsedBytes() > maxPeriodsBytes / 3 * 2) {
+        periods.removeFirst();
+      }
+      recent.discardBefore(nowNanos - PERIOD_NANOS);
+    }
+    return periods.getLast();
+  }
+
+  private Period createPeriod(long startNanos) {
+    return new Period(startNanos, maxPeriodsBytes / 3);
+  }
+
+  private static boolean overlapsWindow(Period period, long nowNanos, long windowNanos) {
+    return nowNanos - period.startNanos < windowNanos + PERIOD_NANOS;
+  }
+
+  long countUsedBytes() {
+    return periods.stream().mapToLong(Period::getUsedBytes).sum();
+  }
+
+  StatementReport createReport(StatementQuery query, List<Execution> running, long droppedCount) {
+    var _ = advancePeriods();
+    long nowNanos = nanoClock.getAsLong();
+    List<Period> covered =
+        periods.stream()
+            .filter(period ->
+                period == periods.getLast()
+                    || overlapsWindow(period, nowNanos, query.window().toNanos()))
+            .toList();
+    long windowMillis = Math.max(1, (nowNanos - covered.getFirst().startNanos) / 1_000_000);
+    double seconds = windowMillis / 1e3;
+    String table = query.table();
+    List<Period.Entry> entries =
+        query.limit() == 0 && table == null
+            ? List.of()
+            : covered.stream()
+                .flatMap(period -> period.getEntries().stream())
+                .filter(entry -> !entry.isEmpty())
+                .filter(entry -> table == null || entry.digest.tables().contains(table))
+                .toList();
+    Stream<Period.Entry> totals =
+        table == null ? covered.stream().map(period -> period.total) : entries.stream();
+    return new StatementReport(
+        windowMillis,
+        Summary.sum(0, "", List.of(), totals.map(each -> each.summarize(0, "", seconds)).toList()),
+        StatementReport.selectSummaries(
+            entries.stream()
+                .flatMap(entry ->
+                    entry.digest.tables().stream()
+                        .filter(name -> table == null || name.equals(table))
+                        .map(name ->
+                            entry.summarize(StatementDigest.hashText(0, name), name, seconds))),
+            query),
+        StatementReport.selectSummaries(
+            entries.stream()
+                .map(entry -> entry.summarize(entry.digest.id(), entry.digest.text(), seconds)),
+            query),
+        Failures.merge(
+            covered.stream()
+                .flatMap(Period::streamFailures)
+                .filter(failures -> table == null || failures.tables().contains(table))
+                .toList(),
+            StatementReport.MAX_FAILURE_COUNT),
+        StatementReport.selectSlowest(
+            entries.stream().flatMap(entry -> Stream.ofNullable(entry.slowest)), query),
+        StatementReport.selectLongest(running.stream(), query),
+        droppedCount);
+  }
+
+  /** See {@link RecentSamples#collectTraffic}. */
+  List<ShardTraffic> collectTraffic(Set<String> tables, long[] boundaryNanos) {
+    return recent.collectTraffic(tables, boundaryNanos);
+  }
+}
