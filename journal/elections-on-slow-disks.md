@@ -8,3 +8,18 @@
 - **Left.** The syncs are still on the event loop, so on such disks a new segment can cost an election.
 - **Test.** `SlowMemberTest`, for which the simulator blocks its event loop during syncs.
 - **Cost.** After several failed terms, a candidate that dies is replaced later. Not measured.
+
+## A slow disk loses to a healthy one
+
+With equal logs the lower member number won, whatever its disk, and a handover went to the first follower that had the whole log.
+
+| Option | Result |
+|---|---|
+| A slow member delays its campaign | Rejected on paper: the two followers notice a silent leader up to an election timeout apart, so any shorter delay still loses the race, and a longer one slows every failover with one slow survivor. |
+| A slow member never campaigns | The shard would stop when only that member has the last entries. |
+| **Requests and acknowledgements carry the sender's sync time** | Chosen. A voter with an equal log refuses the pre-vote of a much slower candidate and campaigns at once. It has no timer, and sends no further message. |
+
+Without the comparison, `SlowMemberTest` fails at seed 0 for a crash, an isolation and a handover; with it, all 100 seeds of each elect the healthy replica. No existing simulation changed.
+A disk that became slow while its shard was idle is unknown until its next syncs.
+
+A replica behind a cut link also took the role to balance the load, which left the third server without a primary. Clock replies now say whether the sender hears the third member.

@@ -207,7 +207,7 @@ final class ShardMember {
             name,
             PrimaryRanking.rankMembers(config, name.shard()),
             config.settings().get(Settings.REBALANCE_DELAY),
-            machine::mayRequestPrimaryRole,
+            () -> machine.mayRequestPrimaryRole() && !replica.isCutOffFromReplica(),
             (peer, request) -> peers.call(peer, request, PEER_CALL_TIMEOUT))
         .start();
   }

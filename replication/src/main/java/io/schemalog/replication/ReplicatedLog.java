@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public interface ReplicatedLog {
+  /** A member whose syncs take longer leaves the primary's role to a faster one. */
+  long SLOW_SYNC_MILLIS = 100;
+
   int MEMBER_COUNT = 3;
   int NO_MEMBER = -1;
   long NO_TERM = -1;
@@ -127,6 +130,11 @@ public interface ReplicatedLog {
 
   /** Returns a moving average of how long entries have waited for a sync. */
   long getMeanSyncMillis();
+
+  /** Returns the mean, or more while a sync hangs. One sync may take five times the mean. */
+  default long estimateSyncMillis() {
+    return Math.max(getMeanSyncMillis(), getSyncStallMillis() / 5);
+  }
 
   /** Returns for how long this primary's entries have waited without any being committed. */
   long getCommitStallMillis();

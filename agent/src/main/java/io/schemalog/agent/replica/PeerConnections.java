@@ -122,6 +122,18 @@ final class PeerConnections {
         .toList();
   }
 
+  /** Returns whether {@code leader} hears a member that this one does not. */
+  boolean isCutOffFromFollower(int leader) {
+    return leader >= 0
+        && leader != name.member()
+        && peers.get(leader).hearsThirdMember
+        && !getThirdPeer(peers.get(leader)).isHeard();
+  }
+
+  private Peer getThirdPeer(Peer second) {
+    return peers.get(NodeName.MEMBER_COUNT - name.member() - second.name.member());
+  }
+
   List<Integer> listDisconnectedPeers() {
     return peers.stream()
         .filter(peer -> !peer.name.equals(name) && peer.connections.isEmpty())
@@ -143,6 +155,7 @@ final class PeerConnections {
     private int generation;
     private boolean dialing;
     private boolean awaitingAnswer;
+    private boolean hearsThirdMember;
     private long requestNanos;
     private long receivedNanos = loop.nanoTime();
 
@@ -177,6 +190,11 @@ final class PeerConnections {
       }
     }
 
+    boolean isHeard() {
+      return !connections.isEmpty()
+          && loop.nanoTime() - receivedNanos < CLOCK_SAMPLE_INTERVAL.toNanos() * 3 / 2;
+    }
+
     void requestClockSample() {
       send(member.createEnvelope(new ClockRequest(clock.getMonotonicMillis())));
     }
@@ -200,10 +218,15 @@ final class PeerConnections {
         case ClockRequest request ->
             send(
                 member.createEnvelope(
-                    new ClockReply(request.requestMillis(), System.currentTimeMillis())));
+                    new ClockReply(
+                        request.requestMillis(),
+                        System.currentTimeMillis(),
+                        getThirdPeer(this).isHeard())));
         case ClockStepNotice _ -> requestClockSample();
-        case ClockReply reply ->
-            clock.addSample(name.member(), reply.requestMillis(), reply.wallClockMillis());
+        case ClockReply reply -> {
+          hearsThirdMember = reply.hearsThirdMember();
+          clock.addSample(name.member(), reply.requestMillis(), reply.wallClockMillis());
+        }
         default -> {
           awaitingAnswer = false;
           member.receive(envelope);

@@ -23,12 +23,6 @@ public final class PrimaryBalancer {
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final long MAX_LAG_MILLIS = 500;
 
-  /** A handover stalls writes for several syncs of the new primary. */
-  private static final long MAX_SYNC_MILLIS = 100;
-
-  /** One unfinished sync may take this many times longer than the mean. */
-  private static final long STALL_TOLERANCE = 5;
-
   /** The primary of so short a log is no warmer than this server. */
   private static final long NEW_LOG_ENTRY_COUNT = 8;
 
@@ -53,7 +47,7 @@ public final class PrimaryBalancer {
    * Creates a balancer.
    *
    * @param delay how long this replica must have been current; zero disables the balancer
-   * @param mayLead false while an operator's choice keeps this server a replica
+   * @param mayLead false while an operator's choice or a cut link keeps this server a replica
    * @param peers calls a peer, and fails if that does not answer
    */
   public PrimaryBalancer(
@@ -114,8 +108,7 @@ public final class PrimaryBalancer {
     return log.role() == Role.REPLICA
         && ranking.indexOf(log.leader()) > ranking.indexOf(name.member())
         && log.lagMillis() <= MAX_LAG_MILLIS
-        && Math.max(log.getMeanSyncMillis(), log.getSyncStallMillis() / STALL_TOLERANCE)
-            <= MAX_SYNC_MILLIS
+        && log.estimateSyncMillis() <= ReplicatedLog.SLOW_SYNC_MILLIS
         && mayLead.getAsBoolean();
   }
 

@@ -140,6 +140,11 @@ public final class ReplicaHost {
     connections.start(connector);
   }
 
+  /** Returns whether this replica, as the primary, would lose a follower that the primary has. */
+  public boolean isCutOffFromReplica() {
+    return connections.isCutOffFromFollower(member.leader());
+  }
+
   /** Returns the handler for one accepted connection of {@link #PROTOCOL}. */
   public ConnectionHandler<Envelope> newConnectionHandler() {
     return connections.createHandler();

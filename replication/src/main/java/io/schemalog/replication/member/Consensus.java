@@ -18,6 +18,7 @@ import io.schemalog.replication.storage.MemberFile;
 import io.schemalog.replication.storage.SegmentLog;
 import io.schemalog.replication.storage.StopRecord;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class Consensus implements RaftHost, Peers {
   private final SegmentLog log;
   private final Checkpointer checkpointer;
 
+  private final LongSupplier syncMillis;
   private RaftNode raft;
   private boolean replayLimited;
   private boolean stopping;
@@ -47,7 +49,9 @@ final class Consensus implements RaftHost, Peers {
       MemberFile memberFile,
       SegmentLog log,
       Checkpointer checkpointer,
+      LongSupplier syncMillis,
       @Nullable StopRecord lastStop) {
+    this.syncMillis = syncMillis;
     this.config = config;
     this.environment = environment;
     this.fileOperations = fileOperations;
@@ -219,6 +223,11 @@ final class Consensus implements RaftHost, Peers {
   @Override
   public boolean isNonVoter() {
     return memberFile.hasNonVoterFlag();
+  }
+
+  @Override
+  public long estimateSyncMillis() {
+    return syncMillis.getAsLong();
   }
 
   void setRebuild(ReplicatedLog.Rebuild newRebuild) {

@@ -93,7 +93,14 @@ public final class Member implements ReplicatedLog {
             runtime, new CheckpointStore(disk, settings.batchBytes()), log, applier, config);
     consensus =
         new Consensus(
-            config, environment, runtime, memberFile, log, checkpointer, StopRecord.read(disk));
+            config,
+            environment,
+            runtime,
+            memberFile,
+            log,
+            checkpointer,
+            this::estimateSyncMillis,
+            StopRecord.read(disk));
     transfer = new CheckpointTransfer(runtime, consensus, checkpointer, settings);
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
     backfill = new LogBackfill(runtime, consensus, log, settings);

@@ -75,11 +75,13 @@ final class EnvelopeCodec implements Codec<Envelope> {
                 writer.writeBoolean(request.preVote());
                 writer.writeVarLong(request.lastIndex());
                 writer.writeVarLong(request.lastTerm());
+                writer.writeVarLong(request.syncMillis());
               },
               reader ->
                   new VoteRequest(
                       readNumber(reader),
                       reader.readBoolean(),
+                      readNumber(reader),
                       readNumber(reader),
                       readNumber(reader)))
           .add(
@@ -111,6 +113,7 @@ final class EnvelopeCodec implements Codec<Envelope> {
                 writer.writeVarLong(reply.durableIndex());
                 writer.writeVarLong(reply.readRound());
                 writer.writeBoolean(reply.recovering());
+                writer.writeVarLong(reply.syncMillis());
               },
               reader ->
                   new AppendAccepted(
@@ -118,7 +121,8 @@ final class EnvelopeCodec implements Codec<Envelope> {
                       readNumber(reader),
                       readNumber(reader),
                       readNumber(reader),
-                      reader.readBoolean()))
+                      reader.readBoolean(),
+                      readNumber(reader)))
           .add(
               8,
               AppendRejected.class,
@@ -249,8 +253,9 @@ final class EnvelopeCodec implements Codec<Envelope> {
               (reply, writer) -> {
                 writer.writeLong(reply.requestMillis());
                 writer.writeLong(reply.wallClockMillis());
+                writer.writeBoolean(reply.hearsThirdMember());
               },
-              reader -> new ClockReply(reader.readLong(), reader.readLong()))
+              reader -> new ClockReply(reader.readLong(), reader.readLong(), reader.readBoolean()))
           .build();
 
   @Override

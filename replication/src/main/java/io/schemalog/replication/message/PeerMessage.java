@@ -26,7 +26,9 @@ public sealed interface PeerMessage {
   /** {@code requestMillis} is a reading of the sender's monotonic clock, which the reply echoes. */
   record ClockRequest(long requestMillis) implements ClockMessage {}
 
-  record ClockReply(long requestMillis, long wallClockMillis) implements ClockMessage {}
+  /** {@code hearsThirdMember} is about the member that is neither the sender nor the recipient. */
+  record ClockReply(long requestMillis, long wallClockMillis, boolean hearsThirdMember)
+      implements ClockMessage {}
 
   /** Tells the recipient that its sample of the sender's clock may be outdated. */
   record ClockStepNotice() implements ClockMessage {}
@@ -83,8 +85,12 @@ public sealed interface PeerMessage {
       long recipientIncarnation, ContactProbe probe, long term, long lastIndex, boolean grantsLease)
       implements RaftMessage {}
 
-  /** Asks for a vote in {@code term}. A pre-vote changes no member's term. */
-  record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm)
+  /**
+   * Asks for a vote in {@code term}. A pre-vote changes no member's term.
+   *
+   * @param syncMillis how long the sender's syncs take; 0 while it needs every vote
+   */
+  record VoteRequest(long term, boolean preVote, long lastIndex, long lastTerm, long syncMillis)
       implements RaftMessage {}
 
   record VoteReply(
@@ -124,9 +130,15 @@ public sealed interface PeerMessage {
    *
    * @param matchIndex the follower's log equals the leader's through this index
    * @param durableIndex the part of that prefix that is synced
+   * @param syncMillis how long the follower's syncs take
    */
   record AppendAccepted(
-      long term, long matchIndex, long durableIndex, long readRound, boolean recovering)
+      long term,
+      long matchIndex,
+      long durableIndex,
+      long readRound,
+      boolean recovering,
+      long syncMillis)
       implements RaftMessage {}
 
   /** Reports a mismatch at {@code previousIndex}, and the last entry that could match. */

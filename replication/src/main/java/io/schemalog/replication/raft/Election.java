@@ -173,13 +173,14 @@ final class Election {
     if (liveLeader) {
       return false;
     }
-    if (comparison < 0 && phase != Phase.VOTE) {
+    boolean isBetterCandidate = comparison < 0 || (comparison == 0 && hasBetterDisk(request));
+    if (isBetterCandidate && phase != Phase.VOTE) {
       // The candidate has no leader either and cannot win, so this member need not wait. While it
       // recovers it may not win either, and an immediate request would cancel every pre-vote.
       deadlineMillis =
           context.recovering ? Math.min(deadlineMillis, drawFastDeadline()) : context.nowMillis();
     }
-    boolean granted = eligible && request.term() > context.term;
+    boolean granted = eligible && !isBetterCandidate && request.term() > context.term;
     if (granted && phase != Phase.VOTE && (comparison > 0 || candidate < context.self)) {
       // Both followers see the leader's connection close at once; yielding avoids a split vote.
       // An early retry would count the candidate's reply to the abandoned request.
@@ -188,6 +189,13 @@ final class Election {
           Math.max(deadlineMillis, context.nowMillis() + context.settings.heartbeatMillis());
     }
     return granted;
+  }
+
+  /** With equal logs, the candidate's vote elects this member if this member's would elect it. */
+  private boolean hasBetterDisk(VoteRequest request) {
+    return !context.recovering
+        && !context.applyLag.isLagging()
+        && RaftContext.isMuchSlower(request.syncMillis(), context.host.estimateSyncMillis());
   }
 
   private boolean decideVote(int candidate, VoteRequest request, boolean eligible) {
@@ -230,7 +238,8 @@ final class Election {
             getCampaignTerm(),
             phase == Phase.PRE_VOTE,
             context.log.lastIndex(),
-            context.log.lastTerm()));
+            context.log.lastTerm(),
+            context.recovering ? 0 : context.host.estimateSyncMillis()));
   }
 
   private long getCampaignTerm() {

@@ -101,7 +101,12 @@ final class Follower {
       context.host.send(
           leaderMember,
           new AppendAccepted(
-              context.term, matchIndex, durableIndex, readRound, context.recovering));
+              context.term,
+              matchIndex,
+              durableIndex,
+              readRound,
+              context.recovering,
+              context.host.estimateSyncMillis()));
     }
   }
 

@@ -35,6 +35,7 @@ final class FollowerProgress {
   long sentCommitIndex;
   long sentReadRound;
   int silentHeartbeatCount;
+  long syncMillis;
 
   /** Until when the follower's last report of a backlog of unapplied entries holds. */
   long applyLagEndMillis = Long.MIN_VALUE;
@@ -59,6 +60,7 @@ final class FollowerProgress {
   }
 
   void recordAccepted(AppendAccepted reply) {
+    syncMillis = reply.syncMillis();
     matchIndex = Math.max(matchIndex, reply.matchIndex());
     if (!reply.recovering()) {
       acknowledgedIndex = Math.max(acknowledgedIndex, reply.durableIndex());

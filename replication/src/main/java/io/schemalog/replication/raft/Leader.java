@@ -386,6 +386,11 @@ public final class Leader {
     if (transferring && transferTarget != NO_MEMBER) {
       return transferTarget == peer;
     }
+    int other = peer == activePeer ? standbyPeer : activePeer;
+    if (canServeAtOnce(other)
+        && RaftContext.isMuchSlower(followers[peer].syncMillis, followers[other].syncMillis)) {
+      return false;
+    }
     return (transferring && !canServeAtOnce(activePeer) && !canServeAtOnce(standbyPeer))
         ? followers[peer].silentHeartbeatCount <= 1
         : canServeAtOnce(peer);

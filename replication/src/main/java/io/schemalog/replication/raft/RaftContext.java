@@ -2,6 +2,7 @@ package io.schemalog.replication.raft;
 
 import static io.schemalog.replication.ReplicatedLog.MEMBER_COUNT;
 
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.ReplicationSettings;
 
 /** The state that all roles of one {@link RaftNode} share. */
@@ -61,6 +62,11 @@ final class RaftContext {
    */
   boolean mustAbstain() {
     return recovering && host.isNonVoter();
+  }
+
+  /** Returns whether syncs of {@code syncMillis} make a worse leader than {@code otherMillis}. */
+  static boolean isMuchSlower(long syncMillis, long otherMillis) {
+    return syncMillis > Math.max(ReplicatedLog.SLOW_SYNC_MILLIS, 2 * otherMillis);
   }
 
   boolean hasCommittedInTerm() {

@@ -25,5 +25,8 @@ public interface RaftHost {
   /** Returns whether a durable checkpoint covers {@code index}, and begins to obtain one if not. */
   boolean requireCheckpoint(long index);
 
+  /** See {@link ReplicatedLog#estimateSyncMillis}. */
+  long estimateSyncMillis();
+
   ReplicatedLog.Rebuild getRebuild();
 }

@@ -286,6 +286,10 @@ public final class Simulation {
         });
   }
 
+  void stopProposing() {
+    proposing = false;
+  }
+
   private void runClient(SimulatedProcess process) {
     if (process.member().role() == Role.PRIMARY && random.nextInt(3) == 0) {
       reads.issueReads(process);

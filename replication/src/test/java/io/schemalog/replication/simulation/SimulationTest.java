@@ -48,14 +48,16 @@ final class SimulationTest {
                 reply.matchIndex(),
                 reply.matchIndex(),
                 reply.readRound(),
-                reply.recovering());
+                reply.recovering(),
+                reply.syncMillis());
         case AppendAccepted reply when this == READ_ROUND_CONFIRMED_EARLY ->
             new AppendAccepted(
                 reply.term(),
                 reply.matchIndex(),
                 reply.durableIndex(),
                 reply.readRound() + 1,
-                reply.recovering());
+                reply.recovering(),
+                reply.syncMillis());
         case VoteReply reply when this == RECOVERING_MEMBER_VOTES ->
             new VoteReply(
                 reply.recipientIncarnation(),

@@ -3,6 +3,7 @@ package io.schemalog.replication.simulation;
 import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.replication.Role;
 import io.schemalog.replication.member.Member;
 import io.schemalog.replication.message.PeerMessage;
@@ -10,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Elections and handovers among members whose disks or state machines are slow. */
@@ -189,6 +191,70 @@ final class SlowMemberTest extends ScriptedScenario {
       runFor(10 * TIMEOUT);
       assertThat(primary.member().role() == Role.PRIMARY).isEqualTo(!blocksApply);
     });
+  }
+
+  @ParameterizedTest
+  @EnumSource(PrimaryLoss.class)
+  void healthyReplicaSucceedsThePrimaryBesideOneWithASlowDisk(PrimaryLoss loss) {
+    runScenario(() -> {
+      int slowIndex = simulation.random().nextInt(2);
+      Member slow = slowDownDisk(replicas.get(slowIndex));
+      Member healthy = replicas.get(1 - slowIndex).member();
+      assertThat(slow.lastIndex()).isEqualTo(healthy.lastIndex());
+
+      switch (loss) {
+        case CRASH -> simulation.removeProcess(primary);
+        case ISOLATION -> setIsolated(primary, true);
+        case HANDOVER -> primary.member().transferLeadership(NO_MEMBER, _ -> {});
+      }
+      simulation.runUntil(
+          "a primary", () -> slow.role() == Role.PRIMARY || healthy.role() == Role.PRIMARY);
+
+      assertThat(healthy.role()).isEqualTo(Role.PRIMARY);
+    });
+  }
+
+  @Test
+  void replicaWithASlowDiskLeadsIfTheOtherLacksEntries() {
+    runScenario(() -> {
+      Member slow = slowDownDisk(replicas.getFirst());
+      setIsolated(replicas.getLast(), true);
+      replicateEntry(slow);
+      assertThat(slow.lastIndex()).isGreaterThan(replicas.getLast().member().lastIndex());
+      simulation.removeProcess(primary);
+      simulation.network().heal();
+
+      simulation.runUntil("a primary", () -> slow.role() == Role.PRIMARY);
+    });
+  }
+
+  enum PrimaryLoss {
+    CRASH,
+    ISOLATION,
+    HANDOVER
+  }
+
+  private void replicateEntry(Member replica) {
+    primary.execute(() -> application.propose(primary));
+    runFor(TIMEOUT);
+    simulation.runUntil(
+        "the replica has synced the primary's log",
+        () ->
+            replica.appliedIndex() == primary.member().lastIndex()
+                && replica.getSyncStallMillis() == 0);
+    runFor(TIMEOUT);
+  }
+
+  private Member slowDownDisk(SimulatedProcess replica) {
+    application.stopPruning();
+    simulation.stopProposing();
+    runFor(TIMEOUT);
+    replica.delayBackgroundSyncs(2 * (int) ReplicatedLog.SLOW_SYNC_MILLIS);
+    for (int count = 0; count < 10; count++) {
+      replicateEntry(replica.member());
+    }
+    assertThat(replica.member().getMeanSyncMillis()).isGreaterThan(ReplicatedLog.SLOW_SYNC_MILLIS);
+    return replica.member();
   }
 
   /** Returns the other replica. */
