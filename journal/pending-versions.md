@@ -37,7 +37,23 @@ With both replicas' appliers stopped and 60 MB of unsaved writes, on a busy mach
 - The first fix covered only single shards, since merged reads require versions anyway. But the router's expected version was the old one too, and
   the lagging replicas of all shards agreed with it.
 
-## What remains
+## Swaps that leave the definition equal
 
-A statement on one shard does not wait for the history if the definition is equal. So until it is saved, a swap of the sharding column's name that
-also restores the columns' order routes by the old name.
+A statement on one shard required no version while the definition was equal. Until a swap was saved and in the router's view, it therefore went by
+the old name of the sharding column, or by the rule of the other table. An unchanged table must not wait for replicas, the history or Raft.
+
+| Option | Why not, or cost |
+|---|---|
+| A version only when a pin has become stale | A new connection, and the first use of a table, have no former pin. |
+| A version for every pin | A call to a Schemalog server and a dump on demand, 10 ms, for 6% of all statements. A paused server would stall unchanged tables. |
+| InnoDB's table id, or the counters of DDL statements | `innodb_tables` is a scan of all tables. `SHOW GLOBAL STATUS` takes 481 µs, and counts a statement when it begins. |
+| `SHOW BINLOG EVENTS` beside each pin | Nothing while pins are warm, but a pin then reads up to 2 s of a busy log as rows. Not measured. |
+| **A permanent dump for each process and shard, which keeps only DDL** | Chosen. One more dump thread on the primary, and one wake-up of ours, for each commit. |
+
+`DdlTail` starts at a member's saved set. A pin reads `gtid_executed` in its own round trip, and holds once the tail has read that set, which it
+mostly has: MySQL sends a transaction before it commits it. A table needs its version if DDL that was read may have removed its name or a column's,
+and the request's view may lack that DDL. Whenever the tail cannot tell, the version decides, so the tail's failures cost only time.
+It also removes the row changes from the set of a version's request, so a member opens a dump only for unsaved DDL.
+
+**A second fault, which the new test found:** a router took the first reported provenance of a table as the usual one, and checked only the former
+names of unusual ones. If the first report came after the swap, nothing was checked, for merged reads too.

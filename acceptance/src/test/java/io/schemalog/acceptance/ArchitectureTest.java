@@ -46,7 +46,7 @@ final class ArchitectureTest {
             Map.entry("client", "codec catalog protocol mysql"),
             Map.entry(
                 "router",
-                "codec catalog plan protocol monitoring tracker sql rollout agent mysql mysqlquery client"),
+                "codec catalog plan protocol monitoring tracker sql rollout agent mysql mysqlquery binlog client"),
             Map.entry("launcher", "codec protocol"),
             Map.entry("kafka", "codec catalog protocol stream"),
             Map.entry("examples", "catalog protocol stream"));

@@ -3,6 +3,7 @@ package io.schemalog.binlog;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.query.QueryService;
+import io.schemalog.binlog.pending.DdlTail;
 import io.schemalog.binlog.pending.PendingVersions;
 import io.schemalog.binlog.pending.SavedSchema;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
 final class RoutedQueries {
   private final MysqlExecutor executor;
   private final PendingVersions versions;
+  private final DdlTail ddlLog;
   private final QueryService service;
 
   RoutedQueries(
@@ -29,6 +31,7 @@ final class RoutedQueries {
       MysqlShard shard,
       Supplier<SavedSchema> saved) {
     this.versions = new PendingVersions(context.loop(), shard, saved);
+    this.ddlLog = new DdlTail(shard);
     this.executor =
         new MysqlExecutor(
             ExecutorHost.create(
@@ -42,6 +45,7 @@ final class RoutedQueries {
                     context.memory().getLimits().workingBytes() / shard.countServers())),
             shard.shard(),
             versions,
+            ddlLog,
             table -> context.state().getHistory().catalog().find(table));
     this.service =
         new QueryService(
@@ -64,5 +68,6 @@ final class RoutedQueries {
   void close() {
     executor.close();
     versions.close();
+    ddlLog.close();
   }
 }

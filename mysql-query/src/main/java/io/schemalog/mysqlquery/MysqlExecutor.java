@@ -35,6 +35,8 @@ public final class MysqlExecutor implements StatementExecutor {
   final MemoryBudget memory;
   final ShardServers servers;
   final VersionResolver versions;
+  final DdlLog ddlLog;
+  private final ExecutorHost host;
   private final Set<RouterSession> sessions = new HashSet<>();
 
   /** When each table last gave a result that could not be held until its sentinel's reply. */
@@ -46,9 +48,10 @@ public final class MysqlExecutor implements StatementExecutor {
   private final Map<String, ConnectionSettings> settingsByEncoding = new HashMap<>();
   private boolean isStarted;
   private boolean isClosed;
+  private boolean isReadingSavedSet;
 
   /**
-   * Opens no connection before the first statement.
+   * Opens no connection before {@link #startIfNeeded} or the first statement.
    *
    * @param history returns a table's saved definition, which only triggers and cascades need
    */
@@ -56,8 +59,11 @@ public final class MysqlExecutor implements StatementExecutor {
       ExecutorHost host,
       int shard,
       VersionResolver versions,
+      DdlLog ddlLog,
       Function<String, @Nullable TableDefinition> history) {
     this.versions = versions;
+    this.ddlLog = ddlLog;
+    this.host = host;
     this.loop = host.loop();
     this.memory = host.memory();
     this.servers = new ShardServers(host, shard, history);
@@ -101,7 +107,7 @@ public final class MysqlExecutor implements StatementExecutor {
         new String(encoding, ISO_8859_1), _ -> ConnectionSettings.decode(encoding));
   }
 
-  void startIfNeeded() {
+  public void startIfNeeded() {
     if (!isStarted) {
       isStarted = true;
       refresh();
@@ -128,10 +134,29 @@ public final class MysqlExecutor implements StatementExecutor {
     return !mismatches.isEmpty() && mismatches.contains(new Mismatch(serverUuid, tables));
   }
 
+  /** With one shard, no name decides where a statement runs. */
+  private void refreshDdlLog() {
+    ShardMonitor.Server primary = servers.monitor.findPrimary();
+    if (primary == null || host.getSources().shards().size() == 1) {
+      return;
+    }
+    ddlLog.follow(primary.address());
+    if (!isReadingSavedSet && ddlLog.needsSavedSet()) {
+      isReadingSavedSet = true;
+      versions.readSavedSet(saved -> {
+        isReadingSavedSet = false;
+        if (saved != null) {
+          ddlLog.recordSaved(saved);
+        }
+      });
+    }
+  }
+
   private void refresh() {
     if (!isClosed) {
       loop.schedule(REFRESH_INTERVAL, this::refresh);
       servers.refresh();
+      refreshDdlLog();
       long now = loop.nanoTime();
       largeResultNanosByTable
           .values()

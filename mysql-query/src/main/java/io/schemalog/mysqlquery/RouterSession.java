@@ -162,6 +162,11 @@ final class RouterSession implements StatementExecutor.Session {
           table, uuid, gtids, version -> channel.respond(new QueryResponse.Version(id, version)));
       return true;
     }
+    if (request instanceof QueryRequest.GetSavedSet(long id)) {
+      channel.recordRequest();
+      executor.versions.readSavedSet(saved -> channel.respond(new QueryResponse.Saved(id, saved)));
+      return true;
+    }
     return false;
   }
 

@@ -14,9 +14,9 @@ import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.PreparedSql;
 import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.TableProvenance;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +46,9 @@ final class StatementAttempt implements TableGuard.Listener {
   record Mismatched(
       String table, @Nullable TableDefinition definition, @Nullable TableProvenance provenance)
       implements Outcome {}
+
+  /** See {@link TableGuard.Listener#onVersionRequired}. The statement has not run. */
+  record Unversioned(String table) implements Outcome {}
 
   /** The result of a read without a transaction was too large, and the connection is closed. */
   record Overflowed() implements Outcome {}
@@ -80,7 +83,7 @@ final class StatementAttempt implements TableGuard.Listener {
   StatementAttempt(
       PooledConnection connection,
       @Nullable Transaction transaction,
-      List<PlannedTable> tables,
+      QueryRequest.Execute request,
       MysqlExecutor executor,
       StatementPayload statement,
       Consumer<Reply> onProgress,
@@ -93,13 +96,25 @@ final class StatementAttempt implements TableGuard.Listener {
     this.onFinished = onFinished;
     this.memory = executor.memory;
     Pin.Purpose purpose = Pin.Purpose.of(statement.kind());
-    this.guard = new TableGuard(connection, tables, executor.versions, purpose, statement, this);
+    this.guard =
+        new TableGuard(
+            connection,
+            request.tables(),
+            request.viewSchemaIndex(),
+            executor,
+            purpose,
+            statement,
+            this);
   }
 
   void start() {
     prepared = statement.arguments() == null ? null : connection.findStatement(statement.sql());
     isSelfGuarded =
-        transaction == null && !isCancelled && prepared != null && prepared.guards(guard.tables());
+        transaction == null
+            && !isCancelled
+            && prepared != null
+            && prepared.guards(guard.tables(), guard.viewIndex() > 0)
+            && !guard.mayBeRenamed();
     if (isSelfGuarded) {
       // The pool prefers a connection by this pin, which must therefore stay.
       connection.findPin(guard.getKey(guard.tables().getFirst()));
@@ -136,6 +151,11 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   @Override
+  public void onVersionRequired(String table) {
+    finish(new Unversioned(table));
+  }
+
+  @Override
   public void onStalePin() {
     if (++stalePinCount < MAX_STALE_PIN_COUNT) {
       start();
@@ -155,6 +175,7 @@ final class StatementAttempt implements TableGuard.Listener {
     return guard.tables().stream()
             .allMatch(table ->
                 table.getStrictestFingerprint().equals(open.lockedTables.get(guard.getKey(table))))
+        && guard.findDoubtfulTable() == null
         // The pin says whether the table may be written.
         && (!statement.kind().isWrite()
             || (guard.tables().stream().allMatch(this::isKnownTransactional)
@@ -252,7 +273,7 @@ final class StatementAttempt implements TableGuard.Listener {
       return;
     }
     if (prepared != null && reply.findFailure() == null) {
-      prepared.recordGuardedExecution(guard.tables());
+      prepared.recordGuardedExecution(guard.tables(), prepared.isSentinel && guard.isLogRead());
     }
     if (reply.getWarningCount() > 0) {
       connection.onWarnings();

@@ -13,6 +13,7 @@ import io.schemalog.mysqlquery.StatementAttempt.Failed;
 import io.schemalog.mysqlquery.StatementAttempt.Mismatched;
 import io.schemalog.mysqlquery.StatementAttempt.Outcome;
 import io.schemalog.mysqlquery.StatementAttempt.Overflowed;
+import io.schemalog.mysqlquery.StatementAttempt.Unversioned;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.Pin;
@@ -234,7 +235,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
         new StatementAttempt(
             requireNonNull(connection),
             transaction,
-            request.tables(),
+            request,
             executor,
             statement,
             this::forwardRows,
@@ -309,6 +310,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
               new QueryResponse.DefinitionDiffers(
                   getId(), mismatch.table(), mismatch.definition(), mismatch.provenance()),
               !beganHere);
+      case Unversioned(String table) ->
+          respond(new QueryResponse.VersionRequired(getId(), table), !beganHere);
       case Failed(SqlException error) -> {
         boolean isLost = !beganHere && isTransactionAbandoned;
         respond(

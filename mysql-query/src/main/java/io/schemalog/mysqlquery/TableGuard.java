@@ -9,9 +9,9 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ResultPackets;
-import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.mysqlquery.pool.ExecutedSet;
 import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.SideEffects;
@@ -20,13 +20,19 @@ import io.schemalog.protocol.query.ResolvedVersion;
 import io.schemalog.protocol.query.TableProvenance;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Proves that the tables of one statement have their planned definitions on one connection. */
+/**
+ * Proves that the tables of one statement have their planned definitions on one connection.
+ *
+ * @param viewIndex of the view by which the placement has chosen the shard, or 0
+ */
 record TableGuard(
     PooledConnection connection,
     List<PlannedTable> tables,
-    VersionResolver versions,
+    long viewIndex,
+    MysqlExecutor executor,
     Pin.Purpose purpose,
     StatementPayload statement,
     Listener listener) {
@@ -38,6 +44,11 @@ record TableGuard(
      */
     void onMismatch(
         String table, @Nullable TableDefinition definition, @Nullable TableProvenance provenance);
+
+    /**
+     * The definition of {@code table} does not show that its names mean what they do in the view.
+     */
+    void onVersionRequired(String table);
 
     /** DDL has committed since a table was pinned. The pin is discarded. */
     void onStalePin();
@@ -64,6 +75,11 @@ record TableGuard(
                     + "' is not one"));
         return;
       }
+    }
+    String doubtfulTable = findDoubtfulTable();
+    if (doubtfulTable != null) {
+      listener.onVersionRequired(doubtfulTable);
+      return;
     }
     String escape = findEscape();
     if (escape == null) {
@@ -124,6 +140,63 @@ record TableGuard(
     }
   }
 
+  /**
+   * Returns a table whose names may have changed since the view, unless its version is required.
+   * That includes one without a pin, and one on which the proof of a trigger or cascade rests.
+   */
+  @Nullable String findDoubtfulTable() {
+    for (int index = 0; viewIndex > 0 && index < tables.size(); index++) {
+      PlannedTable table = tables.get(index);
+      Pin pin = connection.findPin(getKey(table));
+      if (pin == null || (table.version() == null && !isLogRead(table, pin))) {
+        return table.name();
+      }
+      for (String reached : pin.sideEffects().savedDefinitions().keySet()) {
+        if (mayBeRenamed(reached)) {
+          return reached;
+        }
+      }
+      if (table.version() == null && mayBeRenamed(table.name())) {
+        return table.name();
+      }
+    }
+    return null;
+  }
+
+  /** Returns whether the DDL log has read all that precedes the pin of each table. */
+  boolean isLogRead() {
+    for (PlannedTable table : tables) {
+      Pin pin = connection.findPin(getKey(table));
+      if (pin == null || !isLogRead(table, pin)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Returns whether DDL that was read rules out planning by the view's names. */
+  boolean mayBeRenamed() {
+    for (int index = 0; viewIndex > 0 && index < tables.size(); index++) {
+      if (mayBeRenamed(tables.get(index).name())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean mayBeRenamed(String table) {
+    return executor.ddlLog.getMinimumViewIndex(table) > viewIndex;
+  }
+
+  private boolean isLogRead(PlannedTable table, Pin pin) {
+    ExecutedSet executed = pin.unreadSet();
+    if (executed != null && executor.ddlLog.hasRead(executed)) {
+      connection.markPinRead(getKey(table), pin);
+      return true;
+    }
+    return executed == null;
+  }
+
   Pin.Key getKey(PlannedTable table) {
     return new Pin.Key(table.name(), purpose);
   }
@@ -162,26 +235,43 @@ record TableGuard(
       implements PooledConnection.PinListener {
     @Override
     public void onPinned(@Nullable TableDefinition definition) {
-      if (definition == null || table.version() == null) {
+      Pin pin = guard.connection.findPin(guard.getKey(table));
+      if (definition == null || pin == null || (table.version() == null && guard.viewIndex == 0)) {
         comparePin(definition, null);
         return;
       }
-      // The set is read after the pin and before its sentinel, so it has the table's last change.
-      MysqlChannel channel = guard.connection.getChannel();
-      channel.sendQuery(
-          "SELECT CAST(@@global.gtid_executed AS BINARY) AS gtids LIMIT 1",
-          reply -> {
-            if (reply.findFailure() != null) {
-              onFailure(reply.findFailure());
-              return;
+      ExecutedSet executed = requireNonNull(pin.unreadSet());
+      DdlLog log = guard.executor.ddlLog;
+      if (log.hasRead(executed)) {
+        onLogRead(definition, executed);
+      } else {
+        var _ =
+            log.awaitRead(executed)
+                .thenRun(() -> guard.executor.loop.execute(() -> onLogRead(definition, executed)));
+      }
+    }
+
+    private void onLogRead(TableDefinition shown, ExecutedSet executed) {
+      if (table.version() == null) {
+        onResolved(shown, null);
+        return;
+      }
+      // Without unsaved DDL in the set, the resolver need not read the binary log.
+      String reduced = guard.executor.ddlLog.omitRowChanges(executed.gtids());
+      resolveVersion(
+          reduced,
+          version -> {
+            if (version != null || reduced.equals(executed.gtids())) {
+              onResolved(shown, version);
+            } else {
+              resolveVersion(executed.gtids(), second -> onResolved(shown, second));
             }
-            guard.versions.resolveVersion(
-                table.name(),
-                guard.connection.getServerUuid(),
-                requireNonNull(reply.decodeRows().getFirst().get("gtids")),
-                version -> onResolved(definition, version));
           });
-      channel.flush();
+    }
+
+    private void resolveVersion(String gtids, Consumer<@Nullable ResolvedVersion> listener) {
+      guard.executor.versions.resolveVersion(
+          table.name(), guard.connection.getServerUuid(), gtids, listener);
     }
 
     private void onResolved(TableDefinition shown, @Nullable ResolvedVersion version) {

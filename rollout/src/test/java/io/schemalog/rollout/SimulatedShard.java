@@ -55,6 +55,14 @@ final class SimulatedShard {
     this.history = SchemaHistory.empty(shard);
   }
 
+  /** Gives it the lineages of an upgrade after an eviction, which finds only rollouts' changes. */
+  void replayLineages() {
+    lineages = TableLineages.createUnknown(1);
+    for (SavedChange change : savedChanges) {
+      lineages = change.rolloutId() == null ? lineages : lineages.apply(change, 1);
+    }
+  }
+
   /** Returns the ids of the changes that the rollout has ever saved here, in order. */
   List<String> listSavedIds(String rolloutId) {
     return savedChanges.stream()

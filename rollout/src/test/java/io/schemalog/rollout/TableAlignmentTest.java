@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.SystemRecord;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -52,6 +54,25 @@ final class TableAlignmentTest {
           router.startRollout("ALTER TABLE blue RENAME TO blue", Duration.ZERO, 0));
       assertThat(hasConflict("blue")).isFalse();
       assertThat(hasConflict("green")).isTrue();
+    });
+  }
+
+  @Test
+  void swapThatSpansAnUpgradeLeavesNoConflict() {
+    cluster.run(() -> {
+      SimulatedCluster.Router router = cluster.startRouter();
+      cluster.waitUntilStopped(router.startRollout(SWAP, Duration.ZERO, 1));
+      cluster.shards.forEach(SimulatedShard::replayLineages);
+      first.handleRequest(
+          new ControlRequest.WriteRecords(
+              new ControlRequest.WriteRecord("guard", SystemRecord.ABSENT, new byte[0]),
+              List.of(RecordKind.AGREEMENT.createUpdate("r1", null))));
+      assertThat(hasConflict("blue")).isTrue();
+
+      router.commands().resume(new RouterRequest.ResumeRollout("r1", null, null));
+      assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
+      assertThat(hasConflict("blue")).isFalse();
+      assertThat(hasConflict("green")).isFalse();
     });
   }
 

@@ -7,6 +7,7 @@ import io.schemalog.monitoring.PollScheduler;
 import io.schemalog.monitoring.ProcessMetrics;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
+import io.schemalog.mysqlquery.DdlLog;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -48,7 +49,9 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -130,6 +133,7 @@ final class Router {
                 settings.queryTimeout(), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
+    Map<Integer, DdlLog> ddlLogs = new HashMap<>();
 
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
@@ -150,7 +154,8 @@ final class Router {
               mysql.getBufferBudget(),
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
-      LocalExecutors executors = LocalExecutors.createIfEnabled(loop, getQueryThreadCount(config));
+      LocalExecutors executors =
+          LocalExecutors.createIfEnabled(loop, getQueryThreadCount(config), ddlLogs);
       if (executors != null) {
         router.useLocalExecutors(executors);
       }

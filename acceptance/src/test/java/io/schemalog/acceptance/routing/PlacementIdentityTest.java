@@ -4,6 +4,7 @@ import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
@@ -11,11 +12,15 @@ import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.protocol.cluster.NodeName;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Renames, cascades and triggers cannot take rows out of their placement unnoticed. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
@@ -74,6 +79,78 @@ class PlacementIdentityTest {
       for (LocalMysql replica : replicas) {
         replica.execute("START REPLICA SQL_THREAD");
       }
+    }
+  }
+
+  /** The old connection has pins and a self-guarded statement, and the restarted router none. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          swapped_columns | ALTER TABLE swapped_columns CHANGE other seller_id INT FIRST, CHANGE seller_id other INT | 9001
+          swapped_tables  | RENAME TABLE swapped_tables TO spare, local_swapped_tables TO swapped_tables, spare TO local_swapped_tables | 1235
+          """)
+  void unsavedSwapThatKeepsTheDefinitionIsNoticed(String table, String swap, int errorNumber)
+      throws Exception {
+    for (String name : List.of(table, "local_" + table, table + "_bystander")) {
+      fleet.migrate("CREATE TABLE " + name + " (seller_id INT, other INT)");
+    }
+    String read = "SELECT other FROM " + table + " WHERE seller_id = 0";
+    List<LocalMysql> replicas = fleet.shards.getFirst().getReplicas();
+    try {
+      try (Connection connection = fleet.connect("orders", "useServerPrepStmts=true");
+          PreparedStatement prepared = connection.prepareStatement(read)) {
+        execute(connection, "INSERT INTO " + table + " (seller_id, other) VALUES (0, 1)");
+        for (int count = 0; count < 10; count++) {
+          prepared.executeQuery().close();
+        }
+        fleet.shards.getFirst().waitForReplicas();
+        for (LocalMysql replica : replicas) {
+          replica.execute("STOP REPLICA SQL_THREAD");
+        }
+        fleet.executeOnShard(0, swap);
+        assertThatThrownBy(prepared::executeQuery).extracting("errorCode").isEqualTo(errorNumber);
+        assertSwapIsNoticed(connection, table, errorNumber);
+      }
+      fleet.getNodes().kill(NodeName.router(0));
+      fleet.getNodes().startAll();
+      try (Connection connection = fleet.connect("orders")) {
+        assertSwapIsNoticed(connection, table, errorNumber);
+      }
+    } finally {
+      for (LocalMysql replica : replicas) {
+        replica.execute("START REPLICA SQL_THREAD");
+      }
+    }
+  }
+
+  private static void assertSwapIsNoticed(Connection connection, String table, int errorNumber)
+      throws SQLException {
+    for (String sql :
+        List.of(
+            "SELECT other FROM %s WHERE seller_id = 0",
+            "INSERT INTO %s (seller_id, other) VALUES (2, 3)",
+            "DELETE FROM %s WHERE seller_id = 0")) {
+      assertError(connection, sql.formatted(table), errorNumber, table);
+    }
+    assertThat(queryRows(connection, "SELECT * FROM " + table + "_bystander WHERE seller_id = 0"))
+        .isEmpty();
+  }
+
+  @Test
+  void unchangedTableNeedsNoSchemalogServer() throws Exception {
+    fleet.migrate(
+        "CREATE TABLE unused (seller_id INT)", "CREATE TABLE altered (seller_id INT, x INT)");
+    try (Connection connection = fleet.connect("orders")) {
+      assertThat(queryRows(connection, "SELECT COUNT(*) FROM altered")).containsExactly("0");
+      NodeName.serversOf(0).forEach(fleet.getNodes()::kill);
+      fleet.executeOnShard(0, "ALTER TABLE altered RENAME COLUMN x TO unused");
+      execute(connection, "INSERT INTO unused VALUES (0)");
+      assertThat(queryRows(connection, "SELECT * FROM unused WHERE seller_id = 0"))
+          .containsExactly("0");
+    } finally {
+      fleet.getNodes().startAll();
     }
   }
 

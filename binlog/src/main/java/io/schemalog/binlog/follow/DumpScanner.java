@@ -2,6 +2,7 @@ package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.BinlogScanner;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;
@@ -10,17 +11,31 @@ import java.sql.SQLException;
 
 /** Scans a binary log from a byte offset, which unlike a GTID set needs no search of a file. */
 public record DumpScanner(MysqlConnector connector) implements BinlogScanner {
+  /**
+   * Passes {@code visitor} the events of all transactions but {@code excluded}, also of future
+   * ones, until it returns false or {@code session} ends.
+   *
+   * @throws UnfollowableException if the server cannot send them
+   */
+  public static void followEvents(MysqlSession session, GtidSet excluded, Visitor visitor)
+      throws IOException, SQLException, UnfollowableException {
+    visitEvents(new BinlogDump(session, excluded), visitor);
+  }
+
+  private static void visitEvents(BinlogDump dump, Visitor visitor)
+      throws IOException, UnfollowableException {
+    while (!dump.readEvent() || visitor.visitEvent(dump.getEvent())) {
+      // A heartbeat is no event.
+    }
+  }
+
   @Override
   public boolean scanEvents(BinlogOffset start, Visitor visitor) throws IOException {
     try {
       MysqlSession session = new MysqlSession(connector);
       try {
-        BinlogDump dump = new BinlogDump(session, start);
-        while (true) {
-          if (dump.readEvent() && !visitor.visitEvent(dump.getEvent())) {
-            return false;
-          }
-        }
+        visitEvents(new BinlogDump(session, start), visitor);
+        return false;
       } finally {
         session.abort();
       }

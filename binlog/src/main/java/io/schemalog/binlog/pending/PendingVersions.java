@@ -8,6 +8,7 @@ import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.mysqlquery.VersionResolver;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.query.ResolvedVersion;
+import io.schemalog.protocol.query.SavedSet;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,6 +73,17 @@ public final class PendingVersions implements VersionResolver {
         .ifPresentOrElse(
             watcher -> watcher.submit(new ServerWatcher.Request(table, executed, result)),
             () -> result.complete(null));
+  }
+
+  @Override
+  public void readSavedSet(Consumer<@Nullable SavedSet> listener) {
+    SavedSchema current = saved.get();
+    listener.accept(
+        current.source().state() == null
+            ? null
+            : new SavedSet(
+                current.source().getSavedSet().toString(),
+                current.history().schemaPosition().index()));
   }
 
   public void close() {

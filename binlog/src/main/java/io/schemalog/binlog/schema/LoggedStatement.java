@@ -24,6 +24,7 @@ import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.Arrays;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +52,14 @@ public final class LoggedStatement {
 
   private static final Set<String> VERBS = Set.of("CREATE", "ALTER", "DROP", "RENAME");
   private static final Set<String> MODIFIERS = Set.of("TEMPORARY", "UNIQUE", "FULLTEXT", "SPATIAL");
+
+  /** Reserved words for what no statement on rows names. */
+  private static final List<String> UNNAMED_OBJECTS =
+      List.of("INDEX", "KEY", "PRIMARY", "FOREIGN", "CHECK", "CONSTRAINT", "PARTITION", "DEFAULT");
+
+  /** The tokens of {@code ALTER TABLE database.name}. */
+  private static final int ALTER_PREFIX_LENGTH = 5;
+
   private static final int MAX_QUOTED_LENGTH = 300;
   private static final Pattern GENERATED_TEXT =
       Pattern.compile(
@@ -256,6 +266,32 @@ public final class LoggedStatement {
     return subject == Subject.TABLE
         ? mayNameTrackedTable()
         : subject == Subject.DATABASE && names.isTrackedDatabase(null);
+  }
+
+  /**
+   * Returns a superset of the tracked tables that lose their name or a column's, folded to lower
+   * case, or null if that may be any table.
+   */
+  public @Nullable Set<String> listTablesLosingNames() {
+    if (dropsTrackedDatabase() || (subject == Subject.TABLE && !isValidText)) {
+      return null;
+    }
+    if (subject != Subject.TABLE || !mayNameTrackedTable()) {
+      return Set.of();
+    }
+    List<Token> tokens = streamTokens().toList();
+    boolean removesName = false;
+    for (int index = 0; index < tokens.size() - 1; index++) {
+      Token token = tokens.get(index);
+      removesName |=
+          token.matches("CHANGE")
+              || ((token.matches("DROP") || token.matches("RENAME"))
+                  && UNNAMED_OBJECTS.stream().noneMatch(tokens.get(index + 1)::matches));
+    }
+    return tokens.stream()
+        .limit(!removesName ? 0 : verb.equals("ALTER") ? ALTER_PREFIX_LENGTH : tokens.size())
+        .map(token -> TableName.foldCase(token.value()))
+        .collect(Collectors.toSet());
   }
 
   /** Returns whether the statement may drop or rename an object of the database {@code name}. */

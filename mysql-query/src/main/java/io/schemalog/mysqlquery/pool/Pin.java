@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fingerprint of the definition that was read after the sentinel was prepared
  * @param isTransactional whether a rollback undoes writes to the table
+ * @param unreadSet null once the DDL log is known to have read the set, which has the table's last
+ *     change because it was queried after the sentinel was prepared
  * @param version null until a statement needs it; see {@link PlannedTable#version}
  * @param sideEffects the sentinel also covers the tables that these reach
  */
@@ -24,6 +26,7 @@ public record Pin(
     int statementId,
     Fingerprint fingerprint,
     boolean isTransactional,
+    @Nullable ExecutedSet unreadSet,
     @Nullable Fingerprint version,
     SideEffects sideEffects) {
   static final String SQL_MODE = "'HIGH_NOT_PRECEDENCE'";
@@ -49,11 +52,15 @@ public record Pin(
   }
 
   Pin withVersion(Fingerprint resolved) {
-    return new Pin(statementId, fingerprint, isTransactional, resolved, sideEffects);
+    return new Pin(statementId, fingerprint, isTransactional, unreadSet, resolved, sideEffects);
   }
 
   Pin withSideEffects(SideEffects effects) {
-    return new Pin(statementId, fingerprint, isTransactional, version, effects);
+    return new Pin(statementId, fingerprint, isTransactional, unreadSet, version, effects);
+  }
+
+  Pin withoutUnreadSet() {
+    return new Pin(statementId, fingerprint, isTransactional, null, version, sideEffects);
   }
 
   /** {@code DO} is answered without a result set. */

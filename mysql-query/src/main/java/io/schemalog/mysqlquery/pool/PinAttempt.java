@@ -26,6 +26,7 @@ record PinAttempt(
         connection.hasWorkingSentinels() ? preparation : channel.sendQuery(sentinel, _ -> {});
     Reply shown =
         channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
+    Reply executed = channel.sendQuery(ExecutedSet.QUERY, _ -> {});
     channel.sendQuery(
         connection.getFacts().restoreSql(),
         restored -> {
@@ -49,14 +50,22 @@ record PinAttempt(
                     "the account needs SELECT on %s, which its triggers or cascades use"
                         .formatted(reachedTables)));
           } else {
-            finishPin(reachedTables, preparation, locking.findFailure() == null ? shown : locking);
+            finishPin(
+                reachedTables,
+                preparation,
+                locking.findFailure() == null ? shown : locking,
+                executed);
           }
         });
     channel.flush();
   }
 
-  private void finishPin(List<String> reachedTables, Reply preparation, Reply shown) {
-    Reply failed = preparation.findFailure() != null ? preparation : shown;
+  private void finishPin(
+      List<String> reachedTables, Reply preparation, Reply shown, Reply executed) {
+    Reply failed =
+        preparation.findFailure() != null
+            ? preparation
+            : shown.findFailure() != null ? shown : executed;
     Exception failure = failed.findFailure();
     ShownTable table = null;
     try {
@@ -71,6 +80,7 @@ record PinAttempt(
               preparation.getStatementId(),
               table.fingerprint(),
               table.isTransactional(),
+              ExecutedSet.decode(executed),
               null,
               SideEffects.NONE));
     } else if (preparation.findFailure() == null) {

@@ -183,6 +183,11 @@ public final class PooledConnection {
     }
   }
 
+  /** Removes the {@link Pin#unreadSet} of {@code pin}, which is that of {@code key}. */
+  public void markPinRead(Pin.Key key, Pin pin) {
+    statements.putPin(key, pin.withoutUnreadSet());
+  }
+
   /** Returns whether the history has changed a table on which {@code pin} depends. */
   public boolean isOutdated(Pin pin) {
     return !pool.sideEffects.isCurrent(pin.sideEffects());

@@ -39,6 +39,7 @@ public final class PreparedSql {
 
   private long executionCount;
   private boolean hasObstacle;
+  private boolean isLogRead;
   private @Nullable List<PlannedTable> guardedTables;
 
   PreparedSql(Reply preparation, boolean isSentinel, int replacementCount) {
@@ -75,9 +76,15 @@ public final class PreparedSql {
     return true;
   }
 
-  /** Returns whether an execution gets error 1064 unless MySQL has {@code tables}. */
-  public boolean guards(List<PlannedTable> tables) {
-    if (guardedTables == null || guardedTables.size() != tables.size()) {
+  /**
+   * Returns whether an execution gets error 1064 unless MySQL has {@code tables}.
+   *
+   * @param needsLog whether the DDL log must also have read all that precedes their pins
+   */
+  public boolean guards(List<PlannedTable> tables, boolean needsLog) {
+    if (guardedTables == null
+        || (needsLog && !isLogRead)
+        || guardedTables.size() != tables.size()) {
       return false;
     }
     for (int index = 0; index < tables.size(); index++) {
@@ -93,7 +100,8 @@ public final class PreparedSql {
   }
 
   /** Records a success, which the sentinels of {@code tables} have followed. */
-  public void recordGuardedExecution(List<PlannedTable> tables) {
+  public void recordGuardedExecution(List<PlannedTable> tables, boolean hasReadLog) {
+    isLogRead = hasReadLog;
     executionCount++;
     guardedTables = isSentinel ? tables : null;
   }

@@ -60,6 +60,21 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryResponse.Version.class,
               QueryResponse.Version::encode,
               QueryResponse.Version::decode)
+          .add(
+              23,
+              QueryRequest.GetSavedSet.class,
+              QueryRequest.GetSavedSet::encode,
+              QueryRequest.GetSavedSet::decode)
+          .add(
+              24,
+              QueryResponse.Saved.class,
+              QueryResponse.Saved::encode,
+              QueryResponse.Saved::decode)
+          .add(
+              25,
+              QueryResponse.VersionRequired.class,
+              QueryResponse.VersionRequired::encode,
+              QueryResponse.VersionRequired::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

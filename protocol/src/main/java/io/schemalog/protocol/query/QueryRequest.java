@@ -23,7 +23,8 @@ public sealed interface QueryRequest extends QueryMessage {
    * Runs one statement, if each of its tables has the planned version.
    *
    * @param tables every table that the statement names; exactly one for a stand-in
-   * @param viewSchemaIndex the schema index of the view that the plan was built from
+   * @param viewSchemaIndex the schema index of the view that the plan was built from. On MySQL it
+   *     is 0 unless the tables' placement has chosen the shard.
    * @param requestId for a stand-in's autocommit write, otherwise null
    * @param transactionId {@link #AUTOCOMMIT}, or a number that is unique on this connection
    * @param beginsTransaction true for the first statement only, so that a lost transaction is never
@@ -231,6 +232,17 @@ public sealed interface QueryRequest extends QueryMessage {
     static ResolveVersion decode(ByteReader reader) {
       return new ResolveVersion(
           reader.readVarLong(), reader.readString(), reader.readString(), reader.readString());
+    }
+  }
+
+  /** Asks what a member has {@link QueryResponse.Saved} of MySQL's binary log. */
+  record GetSavedSet(long correlationId) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+    }
+
+    static GetSavedSet decode(ByteReader reader) {
+      return new GetSavedSet(reader.readVarLong());
     }
   }
 

@@ -322,6 +322,34 @@ public sealed interface QueryResponse extends QueryMessage {
     }
   }
 
+  /** Answers {@link QueryRequest.GetSavedSet}, with null if nothing is saved yet. */
+  record Saved(long correlationId, @Nullable SavedSet set) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeNullable(set, SavedSet::encode);
+    }
+
+    static Saved decode(ByteReader reader) {
+      return new Saved(reader.readVarLong(), reader.readNullable(SavedSet::decode));
+    }
+  }
+
+  /**
+   * The executor cannot rule out that DDL beyond the request's view has given the name of {@code
+   * table}, or of one of its columns, to another. The statement had no effect, and a transaction
+   * that it was to begin has not begun.
+   */
+  record VersionRequired(long correlationId, String table) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeString(table);
+    }
+
+    static VersionRequired decode(ByteReader reader) {
+      return new VersionRequired(reader.readVarLong(), reader.readString());
+    }
+  }
+
   /** Answers {@link QueryRequest.ResolveVersion}, with null if the server cannot tell. */
   record Version(long correlationId, @Nullable ResolvedVersion version) implements QueryResponse {
     void encode(ByteWriter writer) {

@@ -1,9 +1,14 @@
 package io.schemalog.router.executor;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.agent.query.QueryService;
+import io.schemalog.binlog.pending.DdlTail;
+import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysqlquery.DdlLog;
 import io.schemalog.mysqlquery.ExecutorHost;
 import io.schemalog.mysqlquery.MysqlExecutor;
 import io.schemalog.mysqlquery.VersionResolver;
@@ -16,6 +21,7 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
+import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
@@ -31,8 +37,10 @@ public final class LocalExecutors {
 
   private final ExecutorHost host;
   private final LoopbackQueue queue;
+  private final Map<Integer, DdlLog> ddlLogs;
 
-  private LocalExecutors(ExecutorHost host) {
+  private LocalExecutors(ExecutorHost host, Map<Integer, DdlLog> ddlLogs) {
+    this.ddlLogs = ddlLogs;
     this.host = host;
     this.queue = new LoopbackQueue(host.loop());
   }
@@ -42,8 +50,13 @@ public final class LocalExecutors {
     return Math.max(1, Math.min(MAX_AUTOMATIC_LOOP_COUNT / routerCount, coreCount / 4));
   }
 
-  /** Returns null if the shards' servers are to execute the statements of this router. */
-  public static @Nullable LocalExecutors createIfEnabled(NettyEventLoop loop, int loopsPerRouter) {
+  /**
+   * Returns null if the shards' servers are to execute the statements of this router.
+   *
+   * @param ddlLogs by shard, which the router's loops share and fill before they start
+   */
+  public static @Nullable LocalExecutors createIfEnabled(
+      NettyEventLoop loop, int loopsPerRouter, Map<Integer, DdlLog> ddlLogs) {
     ClusterDirectory directory = loop.getDirectory();
     int loopCount = loopsPerRouter * directory.config().routers().size();
     boolean isEnabled =
@@ -70,19 +83,27 @@ public final class LocalExecutors {
             CREDENTIAL_READER,
             memory,
             new ServerPool.Share(
-                loopCount, loopCount, memory.getLimits().workingBytes() / serverCount)));
+                loopCount, loopCount, memory.getLimits().workingBytes() / serverCount)),
+        ddlLogs);
   }
 
   /** Returns the function that connects a handler to a new executor of {@code shard}. */
   public Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> createExecutor(
       int shard, VersionResolver versions, Function<String, @Nullable TableDefinition> history) {
+    DdlLog ddlLog =
+        ddlLogs.computeIfAbsent(shard, _ -> new DdlTail(new MysqlShard(host.directory(), shard)));
+    MysqlExecutor executor = new MysqlExecutor(host, shard, versions, ddlLog, history);
+    if (!requireNonNull(host.directory().config().findMysql()).accounts().isEmpty()) {
+      // Its first statement then finds the servers' roles known, and needs no Schemalog server.
+      host.loop().execute(executor::startIfNeeded);
+    }
     QueryService service =
         new QueryService(
             host.loop(),
             host.memory(),
             host.directory().config().settings().get(Settings.QUERY_TIMEOUT),
             () -> 0,
-            new MysqlExecutor(host, shard, versions, history));
+            executor);
     return client -> queue.connect(client, service.newConnectionHandler());
   }
 }

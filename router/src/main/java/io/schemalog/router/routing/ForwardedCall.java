@@ -30,6 +30,9 @@ final class ForwardedCall extends ShardCall {
   /** The ticks between two attempts while the executor cannot resolve a version. */
   private static final int MISMATCH_RETRY_TICKS = 2;
 
+  /** From then on, each such attempt goes to another executor. */
+  private static final int MAX_MISMATCH_TICKS = 10;
+
   /** A deadlock, and a lock wait under {@code innodb_rollback_on_timeout}. */
   private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1213, 1205);
 
@@ -103,6 +106,7 @@ final class ForwardedCall extends ShardCall {
 
   private void send(ServerLink link, Transaction.@Nullable Branch branch) {
     try {
+      long viewIndex = planner.getViewIndex();
       List<PlannedTable> tables = planner.planTables(readsReplica);
       byte[] sessionState =
           session == null
@@ -117,7 +121,7 @@ final class ForwardedCall extends ShardCall {
           new QueryRequest.Execute(
               beginAttempt(link),
               tables,
-              /* viewSchemaIndex= */ 0,
+              viewIndex,
               readsReplica ? ReadMode.REPLICA : ReadMode.READ_INDEX,
               /* requestId= */ null,
               transactionId,
@@ -157,6 +161,13 @@ final class ForwardedCall extends ShardCall {
         receiver.onLastChunk(last.content());
       }
       case QueryResponse.DefinitionDiffers differs -> replan(differs);
+      case QueryResponse.VersionRequired(_, String table) -> {
+        if (planner.tryRequireVersions()) {
+          retry(RoutingMetrics.Retry.ROUTER_BEHIND);
+        } else {
+          awaitSavedChange(table);
+        }
+      }
       case QueryResponse.Unavailable(_, String reason) -> {
         obstacle =
             new SqlException(
@@ -217,8 +228,11 @@ final class ForwardedCall extends ShardCall {
     }
     try {
       if (!planner.recordDefinition(differs)) {
-        nextAttemptTick = getTickCount() + MISMATCH_RETRY_TICKS;
-        obstacle = RoutingErrors.createUnsavedChange(differs.table(), shard.getNumber());
+        if (getTickCount() >= MAX_MISMATCH_TICKS) {
+          // Another member may have a later history, or a connection to that MySQL server.
+          triedMembers |= getLatestLink().getMemberBit();
+        }
+        awaitSavedChange(differs.table());
       } else if (++replanCount > PlannedCall.MAX_REPLAN_COUNT) {
         fail(RoutingErrors.createTooManyChanges(differs.table(), shard.getNumber()));
       } else {
@@ -227,6 +241,11 @@ final class ForwardedCall extends ShardCall {
     } catch (SqlException e) {
       fail(e);
     }
+  }
+
+  private void awaitSavedChange(String table) {
+    nextAttemptTick = getTickCount() + MISMATCH_RETRY_TICKS;
+    obstacle = RoutingErrors.createUnsavedChange(table, shard.getNumber());
   }
 
   @Override

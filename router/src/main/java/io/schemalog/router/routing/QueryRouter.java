@@ -82,8 +82,7 @@ public final class QueryRouter {
       shard.setLocalExecutor(
           executors.createExecutor(
               number,
-              (table, uuid, gtids, listener) ->
-                  new VersionCall(getShardForCall(number), table, uuid, gtids, listener).start(),
+              new HistoryCall.Resolver(() -> getShardForCall(number)),
               table -> context.findTable(number, table)));
     }
   }

@@ -39,6 +39,7 @@ final class TablePlanner {
   private final @Nullable TableProvenance[] provenances;
   private final boolean[] hasRequiredVersion;
   private boolean requiresVersions;
+  private boolean doubtsNames;
 
   /** Whether an executor has reported a definition to this statement. */
   private boolean hasReport;
@@ -68,6 +69,22 @@ final class TablePlanner {
   /** Requires a version of every table, whatever the route. */
   void requireVersions() {
     requiresVersions = true;
+  }
+
+  /**
+   * Requires versions because an executor doubts the view's names, and returns false if the latest
+   * attempt has done so already.
+   */
+  boolean tryRequireVersions() {
+    boolean isNew = !requiresVersions && !doubtsNames;
+    doubtsNames = isNew;
+    return isNew;
+  }
+
+  /** Returns the index of the view that later plans have at least, or 0 without a route. */
+  long getViewIndex() {
+    ShardView view = shard.getContext().view().getShardView(shard.getNumber());
+    return view == null || route == null ? 0 : view.schemaIndex();
   }
 
   /** Returns the versions for the next attempt, or throws error 9001 if they need another shard. */
@@ -119,15 +136,12 @@ final class TablePlanner {
     // announces the latest change, so that the executor is ready for the next replica read.
     long schemaIndex =
         view == null ? 0 : isForReplica ? view.getLastChangedIndex(table) : view.schemaIndex();
-    if (!requiresVersions && (definition.equals(saved) || route == null)) {
+    if (!requiresVersions && !doubtsNames && (definition.equals(saved) || route == null)) {
       return new PlannedTable(table, getFingerprint(definition), schemaIndex);
     }
     TableProvenance provenance =
         entry == null ? shard.getFoundVersions().findUsualProvenance(table) : entry.provenance();
     provenances[index] = provenance;
-    if (provenance != null && entry != null) {
-      placement.checkFormerNames(table, provenance.formerNames());
-    }
     if (provenance == null && route != null) {
       // No version matches, so the executor reports its own. A shown definition must not route.
       planned[index] = saved != null ? saved : route.definitions().get(index).getFirst();
@@ -152,12 +166,16 @@ final class TablePlanner {
   /**
    * Records what the primary has, and returns whether another attempt can follow at once.
    *
-   * @throws SqlException if the table does not exist
+   * @throws SqlException if the table does not exist, or was renamed from another placement rule
    */
   boolean recordDefinition(QueryResponse.DefinitionDiffers differs) {
     RoutingContext context = shard.getContext();
     String table = differs.table();
     TableDefinition found = differs.definition();
+    if (differs.provenance() != null) {
+      // No statement is ever planned on a version that fails this.
+      placement.checkFormerNames(table, differs.provenance().formerNames());
+    }
     if (found != null) {
       hasReport = true;
       TableDefinition saved = context.findTable(shard.getNumber(), table);
@@ -175,6 +193,8 @@ final class TablePlanner {
                 table,
                 new FoundVersions.Entry(saved, found, differs.provenance()));
       }
+      // Once the executor has read the binary log, it may need no version.
+      doubtsNames &= differs.provenance() != null;
       return differs.provenance() != null || !hasRequiredVersion[tables.indexOf(table)];
     }
     shard.getFoundVersions().removeEntry(shard.getNumber(), table);

@@ -196,6 +196,34 @@ class ForwardingTest {
   }
 
   @Test
+  void executorThatKeepsLackingAVersionIsReplaced() {
+    TableDefinition pending = define("(id INT PRIMARY KEY, a INT, extra INT)");
+    Reply reply = forward(READ);
+    while (reply.failure == null
+        && nextExecutor.requests.stream().noneMatch(QueryRequest.Execute.class::isInstance)) {
+      if (countExecutes() > 0) {
+        refuse(pending);
+      }
+      fixture.loop.runFor(QueryRouter.TICK);
+    }
+    var _ = complete(nextExecutor, false);
+    assertThat(reply.isComplete).isTrue();
+  }
+
+  @Test
+  void doubtedNamesNeedAVersionOnlyWhileItIsUnknown() {
+    Reply reply = forward(READ);
+    QueryRequest.Execute first = executor.takeExecute();
+    assertThat(first.viewSchemaIndex()).isPositive();
+    executor.respond(new QueryResponse.VersionRequired(first.correlationId(), "item"));
+    QueryRequest.Execute inquiry = refuse(executor.history.catalog().find("item"));
+    assertThat(inquiry.tables().getFirst().version()).isEqualTo(PlannedTable.ABSENT);
+    fixture.loop.runFor(QueryRouter.TICK.multipliedBy(3));
+    assertThat(complete(executor, false).tables().getFirst().version()).isNull();
+    assertThat(reply.isComplete).isTrue();
+  }
+
+  @Test
   void outdatedPendingVersionRefusesNoStatement() {
     TableDefinition reordered = define("(a INT, id INT PRIMARY KEY)");
     TableProvenance provenance =
@@ -339,8 +367,15 @@ class ForwardingTest {
   }
 
   private QueryRequest.Execute refuse(TableDefinition found) {
-    QueryRequest.Execute request = executor.takeExecute();
-    executor.respond(
+    ScriptedQueryServer server =
+        IntStream.range(0, 3)
+            .mapToObj(member -> fixture.getServer(1, member))
+            .filter(
+                member -> member.requests.stream().anyMatch(QueryRequest.Execute.class::isInstance))
+            .findFirst()
+            .orElseThrow();
+    QueryRequest.Execute request = server.takeExecute();
+    server.respond(
         new QueryResponse.DefinitionDiffers(request.correlationId(), "item", found, null));
     return request;
   }
