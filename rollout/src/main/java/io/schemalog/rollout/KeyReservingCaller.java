@@ -8,6 +8,7 @@ import io.schemalog.catalog.Values;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.CopyOptions;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,7 +48,8 @@ final class KeyReservingCaller implements PrimaryCaller {
                 batch.requiresExactValues(),
                 batch.encodedChanges().stream().map(this::reserveKeys).toList(),
                 batch.deadlineNanos(),
-                Map.of())
+                Map.of(),
+                CopyOptions.DEFAULT)
             : request);
   }
 

@@ -11,6 +11,7 @@ import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.sql.breaking.BreakingChanges;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.syntax.TableClause;
@@ -52,6 +53,7 @@ final class RevertCheck {
       RolloutPlan plan,
       boolean predatesArchive,
       boolean allowBreaking,
+      CopyMode copyMode,
       Set<Integer> revertedShards) {
     RevertCheck check = new RevertCheck();
     context

@@ -14,6 +14,7 @@ import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Duration;
@@ -101,7 +102,7 @@ final class RolloutCommands {
             statements,
             ddl.stream().map(statement -> statement.settings().mapMysqlAssignments()).toList(),
             request.shards(),
-            new RolloutPace(request.duration(), request.maxReplicaLag()),
+            new RolloutPace(request.duration(), request.maxReplicaLag(), request.copyMode()),
             request.pauseAfter(),
             request.allowBreaking(),
             request.keepOldNames(),
@@ -233,7 +234,9 @@ final class RolloutCommands {
     }
     Function<Rollout, RolloutStatus> transition =
         rollout -> getResumedStatus(rollout, request.observedEpoch());
-    if (request.duration() == null && request.maxReplicaLag() == null) {
+    if (request.duration() == null
+        && request.maxReplicaLag() == null
+        && request.copyMode() == null) {
       return controller.changeStatus(id, transition);
     }
     return controller.changePace(
@@ -242,7 +245,8 @@ final class RolloutCommands {
         pace ->
             new RolloutPace(
                 Objects.requireNonNullElse(request.duration(), pace.duration()),
-                request.maxReplicaLag() != null ? request.maxReplicaLag() : pace.maxReplicaLag()));
+                request.maxReplicaLag() != null ? request.maxReplicaLag() : pace.maxReplicaLag(),
+                Objects.requireNonNullElse(request.copyMode(), pace.copyMode())));
   }
 
   /** Throws if {@code rollout} may have been paused after a command observed its epoch. */
@@ -311,14 +315,14 @@ final class RolloutCommands {
   /**
    * Pauses the rollout; the revert cancels it once it is queued, so that no other starts between.
    */
-  RouterResponse.Rollouts revert(
-      String id, Duration duration, boolean allowBreaking, long observedEpoch) {
+  RouterResponse.Rollouts revert(RouterRequest.RevertRollout request) {
+    String id = request.id();
     RolloutPlan plan = loadRevertiblePlan(id);
     Rollout stopping =
         controller.changeStatus(
             id,
             rollout -> {
-              requireNoLaterPause(rollout, observedEpoch);
+              requireNoLaterPause(rollout, request.observedEpoch());
               return rollout.status() == RolloutStatus.QUEUED
                       || rollout.status() == RolloutStatus.RUNNING
                   ? RolloutStatus.PAUSING
@@ -331,7 +335,7 @@ final class RolloutCommands {
               .formatted(id, stopped.status().getLabel()));
     }
     fenceShards(stopped);
-    RevertCheck check = checkRevert(stopped, plan, allowBreaking);
+    RevertCheck check = checkRevert(stopped, plan, request.allowBreaking(), request.copyMode());
     requireNoConflicts(stopped, check, List.of());
     List<Rollout> started = List.of();
     if (!check.listChangedShards().isEmpty()) {
@@ -339,7 +343,11 @@ final class RolloutCommands {
           controller
               .submit(
                   plan.createRevert(
-                          stopped, check.listChangedShards(), duration, allowBreaking, context)
+                          stopped,
+                          check.listChangedShards(),
+                          new RolloutPace(request.duration(), null, request.copyMode()),
+                          request.allowBreaking(),
+                          context)
                       .withUsageRequirement(usageRequirement),
                   "revert of " + id + ": " + stopped.summary(),
                   null,
@@ -393,10 +401,11 @@ final class RolloutCommands {
   }
 
   /** Describes what {@link #revert} would do now, or throws its refusal. Stops nothing. */
-  RouterResponse.Rollouts previewRevert(String id, boolean allowBreaking) {
+  RouterResponse.Rollouts previewRevert(RouterRequest.PreviewRevert request) {
+    String id = request.id();
     RolloutPlan plan = loadRevertiblePlan(id);
     Rollout rollout = store.get(id).rollout();
-    RevertCheck check = checkRevert(rollout, plan, allowBreaking);
+    RevertCheck check = checkRevert(rollout, plan, request.allowBreaking(), request.copyMode());
     List<String> lines = new ArrayList<>(check.listStatements());
     lines.addAll(check.listConflicts().isEmpty() ? listRevertNotes(id, check) : check.listNotes());
     requireNoConflicts(rollout, check, lines);
@@ -416,7 +425,8 @@ final class RolloutCommands {
     return plan;
   }
 
-  private RevertCheck checkRevert(Rollout rollout, RolloutPlan plan, boolean allowBreaking) {
+  private RevertCheck checkRevert(
+      Rollout rollout, RolloutPlan plan, boolean allowBreaking, CopyMode copyMode) {
     Set<Integer> revertedShards = new HashSet<>();
     store
         .findRevert(rollout.id())
@@ -427,7 +437,13 @@ final class RolloutCommands {
               .forEach(progress -> revertedShards.add(progress.shard()));
         });
     return RevertCheck.run(
-        context, rollout, plan, store.predatesArchive(rollout.id()), allowBreaking, revertedShards);
+        context,
+        rollout,
+        plan,
+        store.predatesArchive(rollout.id()),
+        allowBreaking,
+        copyMode,
+        revertedShards);
   }
 
   private static void requireNoConflicts(Rollout rollout, RevertCheck check, List<String> preview) {

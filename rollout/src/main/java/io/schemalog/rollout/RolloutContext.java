@@ -11,6 +11,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.CopyOptions;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.control.VersionReference;
 import io.schemalog.sql.ddl.DdlRules;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,12 +60,21 @@ record RolloutContext(
 
   /** Returns a context whose statements run on MySQL with the session {@code variables}. */
   RolloutContext withSessionVariables(Map<String, String> variables) {
+    return mapChangeRequests(request -> request.withSessionVariables(variables));
+  }
+
+  RolloutContext withCopyOptions(CopyOptions options) {
+    return mapChangeRequests(request -> request.withCopyOptions(options));
+  }
+
+  private RolloutContext mapChangeRequests(
+      UnaryOperator<ControlRequest.ApplySchemaChanges> mapper) {
     PrimaryCaller caller =
         (shard, request) ->
             control.callPrimary(
                 shard,
                 request instanceof ControlRequest.ApplySchemaChanges changes
-                    ? changes.withSessionVariables(variables)
+                    ? mapper.apply(changes)
                     : request);
     return new RolloutContext(
         caller, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase, placement);

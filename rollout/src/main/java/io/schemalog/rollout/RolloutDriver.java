@@ -8,6 +8,7 @@ import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.admin.ShardUnreachableException;
+import io.schemalog.protocol.control.CopyOptions;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -52,6 +53,9 @@ final class RolloutDriver {
 
   /** Set by the driver's thread before it starts to migrate shards. */
   private ColumnAlignment alignment = ColumnAlignment.NONE;
+
+  /** Set together with {@link #alignment}. */
+  private CopyOptions copyOptions = CopyOptions.DEFAULT;
 
   private List<String> admissionNotes = List.of();
 
@@ -210,6 +214,8 @@ final class RolloutDriver {
       return;
     }
     admission.complete(admissionNotes);
+    RolloutPace pace = epoch > FIRST_EPOCH ? store.getPace(id, plan.spec()) : plan.spec().pace();
+    copyOptions = pace.getCopyOptions();
     List<ShardProgress> shards = lease.getRollout().shards();
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
     int endIndex =
@@ -225,7 +231,6 @@ final class RolloutDriver {
         targets.remove(target);
       }
     }
-    RolloutPace pace = epoch > FIRST_EPOCH ? store.getPace(id, plan.spec()) : plan.spec().pace();
     ReplicaLagGate gate = new ReplicaLagGate(context, lease, pace.maxReplicaLag());
     boolean isPaced = !pace.duration().isZero();
     Duration interval = pace.duration().dividedBy(shards.size());
@@ -406,10 +411,12 @@ final class RolloutDriver {
   private ShardTask createTask(ShardProgress known) {
     int shard = known.shard();
     RolloutContext waiting =
-        context.withWaiting(reason -> {
-          lease.setProgress(known.withHold(reason));
-          lease.sleep(Duration.ZERO);
-        });
+        context
+            .withCopyOptions(copyOptions)
+            .withWaiting(reason -> {
+              lease.setProgress(known.withHold(reason));
+              lease.sleep(Duration.ZERO);
+            });
     String revertedId = plan.spec().revertedId();
     return revertedId != null
         ? new ShardRevert(

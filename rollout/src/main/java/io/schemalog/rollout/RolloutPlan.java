@@ -104,7 +104,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
   RolloutPlan createRevert(
       Rollout reverted,
       List<Integer> shards,
-      Duration duration,
+      RolloutPace pace,
       boolean allowBreaking,
       RolloutContext context) {
     return parse(
@@ -112,7 +112,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             RolloutSpec.Origin.REVERT,
             List.of(new RolloutSpec.Script(shards, List.of())),
             spec.tables(),
-            new RolloutPace(duration, null),
+            pace,
             0,
             allowBreaking,
             spec.defaultCollation(),

@@ -47,7 +47,7 @@ public record RolloutReport(
 
   /** Returns the label of the shard's state, or else held, skipped, partial or reverted. */
   public String getShardState(ShardProgress progress) {
-    if (progress.isHeld()) {
+    if (progress.isHeld() && !progress.isCopying()) {
       return "held";
     }
     return switch (progress.state()) {

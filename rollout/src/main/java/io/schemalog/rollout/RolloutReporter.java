@@ -7,6 +7,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.rollout.RolloutReport.NextStep;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -146,7 +147,16 @@ public final class RolloutReporter {
                   : NextStep.of("It continues by itself. To stop it", "pause " + id));
         }
       }
-      case PAUSED -> steps.addAll(List.of(NextStep.of("Continue", "resume " + id), revert, cancel));
+      case PAUSED -> {
+        if (store
+            .findSpec(id)
+            .filter(spec -> store.getPace(id, spec).copyMode() == CopyMode.POSTPONED)
+            .isPresent()) {
+          details.add("its cut-overs are postponed");
+          steps.add(NextStep.of("Continue, and cut over", "resume " + id + " --cut-over"));
+        }
+        steps.addAll(List.of(NextStep.of("Continue", "resume " + id), revert, cancel));
+      }
       case FAILED ->
           steps.addAll(
               List.of(

@@ -235,13 +235,10 @@ public final class RolloutService implements SchemaChangeService {
       case RouterRequest.PauseRollout pause -> describe(handler.pause(pause.id()));
       case RouterRequest.ResumeRollout resume -> describe(handler.resume(resume));
       case RouterRequest.CancelRollout cancel -> describe(handler.cancel(cancel.id()));
-      case RouterRequest.RevertRollout revert ->
-          handler.revert(
-              revert.id(), revert.duration(), revert.allowBreaking(), revert.observedEpoch());
+      case RouterRequest.RevertRollout revert -> handler.revert(revert);
       case RouterRequest.CompleteRollout complete ->
           handler.complete(complete.id(), complete.dryRun(), complete.mayQueue());
-      case RouterRequest.PreviewRevert preview ->
-          handler.previewRevert(preview.id(), preview.allowBreaking());
+      case RouterRequest.PreviewRevert preview -> handler.previewRevert(preview);
       case RouterRequest.UsageChecked checked ->
           dispatchCommand(checked.command(), handler.withUsageRequirement(checked.requirement()));
       case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());

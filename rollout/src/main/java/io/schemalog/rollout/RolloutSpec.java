@@ -5,7 +5,6 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.UsageRequirement;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -147,9 +146,7 @@ record RolloutSpec(
         Origin.valueOf(reader.readString()),
         reader.readList(Script::decode),
         reader.readStrings(),
-        formatVersion == 1
-            ? new RolloutPace(Duration.ofMillis(reader.readVarLong()), null)
-            : RolloutPace.decode(reader),
+        RolloutPace.decode(reader, formatVersion),
         reader.readVarInt(),
         reader.readBoolean(),
         formatVersion == 1 ? FORMAT_1_COLLATION : new Collation(reader.readString()),

@@ -253,7 +253,7 @@ final class RolloutStore {
 
   RolloutPace getPace(String id, RolloutSpec spec) {
     return findRecord(RecordKind.PACE, id)
-        .map(record -> decode(record, RolloutPace::decode))
+        .map(record -> RolloutRecords.decodeVersioned(record, RolloutPace::decode))
         .orElse(spec.pace());
   }
 

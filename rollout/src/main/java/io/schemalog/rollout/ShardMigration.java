@@ -54,6 +54,7 @@ final class ShardMigration implements ShardTask {
   private final Map<String, Integer> firstStepIndexes = new HashMap<>();
   private @Nullable LogPosition lastPosition;
   private boolean hasSentChange;
+  private boolean isPostponed;
 
   /** Creates the migration of a rollout, or of a direct change if {@code rolloutId} is null. */
   ShardMigration(
@@ -99,7 +100,7 @@ final class ShardMigration implements ShardTask {
 
   private void applyAligned(Function<Map<String, TableVersion>, ColumnAlignment> alignment) {
     for (List<Step> batch : script.batches()) {
-      while (!listRemaining(batch).isEmpty()) {
+      while (!isPostponed && !listRemaining(batch).isEmpty()) {
         try {
           applyBatch(listRemaining(batch), alignment);
         } catch (SqlException e) {
@@ -172,7 +173,7 @@ final class ShardMigration implements ShardTask {
     }
     return new ShardProgress(
         shard,
-        completed.length() <= script.aliasStepCount()
+        completed.length() <= script.aliasStepCount() && !isPostponed
             ? ShardProgress.State.QUEUED
             : ShardProgress.State.PENDING,
         count,
@@ -239,6 +240,7 @@ final class ShardMigration implements ShardTask {
         case ChangeOutcome.Saved saved -> markCompleted(step, saved.position());
         case ChangeOutcome.NoEffect _ -> markCompleted(step, describedPosition);
         case ChangeOutcome.Rejected rejected -> throw step.addLineTo(rejected.error());
+        case ChangeOutcome.Postponed _ -> isPostponed = true;
         case ChangeOutcome.Fenced _ -> throw new SupersededException(changeIdPrefix);
         case ChangeOutcome.Stale _,
             ChangeOutcome.Pending _,

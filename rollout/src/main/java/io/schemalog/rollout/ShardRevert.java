@@ -47,6 +47,7 @@ final class ShardRevert implements ShardTask {
   private final Set<List<String>> triedStatements = new HashSet<>();
   private Map<String, TableVersion> plannedTables = Map.of();
   private int savedCount;
+  private boolean isPostponed;
   private @Nullable LogPosition finalPosition;
 
   ShardRevert(
@@ -201,7 +202,7 @@ final class ShardRevert implements ShardTask {
 
   @Override
   public void apply(ColumnAlignment alignment) {
-    while (true) {
+    while (!isPostponed) {
       Revert revert = planRemaining(alignment);
       List<String> conflicts = new ArrayList<>(revert.conflicts());
       List<List<String>> statements =
@@ -233,7 +234,9 @@ final class ShardRevert implements ShardTask {
     ShardProgress.State state =
         finalPosition != null
             ? ShardProgress.State.SAVED
-            : savedCount > 0 ? ShardProgress.State.PENDING : ShardProgress.State.QUEUED;
+            : savedCount > 0 || isPostponed
+                ? ShardProgress.State.PENDING
+                : ShardProgress.State.QUEUED;
     return new ShardProgress(shard, state, savedCount, finalPosition, null);
   }
 
@@ -300,6 +303,7 @@ final class ShardRevert implements ShardTask {
           throw new SupersededException(rolloutId);
         }
       }
+      isPostponed = outcomes.contains(new ChangeOutcome.Postponed());
       if (!outcomes.stream().allMatch(ChangeOutcome.Saved.class::isInstance)) {
         return;
       }

@@ -18,7 +18,8 @@ interface ShardTask {
   default void checkDependents() {}
 
   /**
-   * Saves the remaining changes, each exactly once. Can be called again after it has thrown.
+   * Saves the remaining changes, each exactly once, up to one whose cut-over is postponed. Can be
+   * called again after it has thrown.
    *
    * @throws io.schemalog.catalog.SqlException if the shard's tables or rows do not allow a change
    * @throws java.io.UncheckedIOException if the shard has no primary

@@ -124,12 +124,17 @@ class AliasRolloutTest {
       String id = startRename(router, RENAME, Duration.ZERO, 0);
       cluster.waitUntilStopped(id);
       String completion = waitUntilDone(router.commands().complete(id, false, true));
-      assertThatThrownBy(() -> router.commands().revert(id, Duration.ZERO, false, 0))
+      assertThatThrownBy(() ->
+              router.commands().revert(new RouterRequest.RevertRollout(id, Duration.ZERO, false)))
           .hasMessageContaining("because of rollout " + completion);
 
-      waitUntilDone(router.commands().revert(completion, Duration.ZERO, false, 0));
+      waitUntilDone(
+          router
+              .commands()
+              .revert(new RouterRequest.RevertRollout(completion, Duration.ZERO, false)));
       assertThat(listNames("blue")).containsOnly("c (b)");
-      waitUntilDone(router.commands().revert(id, Duration.ZERO, false, 0));
+      waitUntilDone(
+          router.commands().revert(new RouterRequest.RevertRollout(id, Duration.ZERO, false)));
 
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").fingerprint())
@@ -143,10 +148,13 @@ class AliasRolloutTest {
       Router router = cluster.startRouter();
       String id = startRename(router, RENAME, Duration.ZERO, 0);
       cluster.waitUntilStopped(id);
-      String revert = waitUntilDone(router.commands().revert(id, Duration.ZERO, false, 0));
+      String revert =
+          waitUntilDone(
+              router.commands().revert(new RouterRequest.RevertRollout(id, Duration.ZERO, false)));
       assertThatThrownBy(() -> router.commands().complete(id, false, true))
           .hasMessageContaining("already reverted");
-      waitUntilDone(router.commands().revert(revert, Duration.ZERO, false, 0));
+      waitUntilDone(
+          router.commands().revert(new RouterRequest.RevertRollout(revert, Duration.ZERO, false)));
       assertThat(RolloutReporter.listReports(router.store(), Set.of(id)))
           .anyMatch(RolloutReport::keepsOldNames);
 
@@ -162,7 +170,8 @@ class AliasRolloutTest {
       String id = startRename(router, RENAME, Duration.ZERO, 1);
       cluster.waitUntilStopped(id);
 
-      RouterResponse.Rollouts revert = router.commands().revert(id, Duration.ZERO, false, 0);
+      RouterResponse.Rollouts revert =
+          router.commands().revert(new RouterRequest.RevertRollout(id, Duration.ZERO, false));
       waitUntilDone(revert);
 
       assertThat(revert.notes()).containsExactly("the name c of column blue.b stops working");

@@ -41,7 +41,12 @@ final class NamedMigrationTest {
           .hasMessageContaining("absent");
       String reverted = startAndWait(router, SCRIPT);
       cluster.waitUntilStopped(
-          router.commands().revert(reverted, Duration.ZERO, true, 0).rollouts().getFirst().id());
+          router
+              .commands()
+              .revert(new RouterRequest.RevertRollout(reverted, Duration.ZERO, true))
+              .rollouts()
+              .getFirst()
+              .id());
       router.store().delete(reverted);
 
       String repeated = startAndWait(router, SCRIPT);

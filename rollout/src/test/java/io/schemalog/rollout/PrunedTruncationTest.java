@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import java.time.Duration;
@@ -28,7 +29,7 @@ class PrunedTruncationTest {
       ControlResponse archived = shard.handleRequest(new ControlRequest.GetRolloutChanges("r1"));
       assertThat(((ControlResponse.RolloutChanges) archived).changes()).hasSize(2);
 
-      commands.revert("r1", Duration.ZERO, true, 0);
+      commands.revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, true));
       assertThat(cluster.waitUntilStopped("r2")).isEqualTo(RolloutStatus.DONE);
       assertThat(shard.getTables().get("blue").definition().columns())
           .extracting(Column::name)
@@ -44,7 +45,8 @@ class PrunedTruncationTest {
       shard.execute("CREATE TABLE blue (id INT PRIMARY KEY, b INT, c INT)");
       shard.execute("TRUNCATE blue");
       shard.prune();
-      assertThatThrownBy(() -> commands.revert("r1", Duration.ZERO, true, 0))
+      assertThatThrownBy(
+              () -> commands.revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, true)))
           .hasMessageContaining("renamed, dropped or replaced");
     });
   }

@@ -7,6 +7,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.rollout.SimulatedCluster.Router;
 import java.time.Duration;
 import java.util.List;
@@ -93,7 +94,7 @@ class RolloutControllerTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofMinutes(1), false, 0);
+      router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ofMinutes(1), false));
       SimulatedShard last = cluster.shards.getLast();
       last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
 
@@ -102,10 +103,13 @@ class RolloutControllerTest {
       assertThat(last.listSavedIds("r2")).isEmpty();
 
       router.commands().cancel("r2");
-      assertThatThrownBy(() -> router.commands().previewRevert("r1", false))
+      assertThatThrownBy(() ->
+              router
+                  .commands()
+                  .previewRevert(new RouterRequest.PreviewRevert("r1", false, CopyMode.ONLINE)))
           .hasMessageContaining("shard 2: column note");
       last.execute("ALTER TABLE blue RENAME COLUMN b TO note, RENAME COLUMN note TO b");
-      router.commands().revert("r1", Duration.ZERO, false, 0);
+      router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, false));
 
       assertThat(cluster.waitUntilStopped("r3")).isEqualTo(RolloutStatus.DONE);
       assertThat(cluster.shards)
@@ -151,7 +155,7 @@ class RolloutControllerTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofDays(1), false, 0);
+      router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ofDays(1), false));
       router.commands().pause("r2");
       for (int count = 0; count < 260; count++) {
         router.commands().runStatement("ALTER TABLE green COMMENT '" + count + "'", () -> false);
@@ -185,11 +189,17 @@ class RolloutControllerTest {
             }
           };
 
-      assertThatThrownBy(() -> router.commands().revert("r1", Duration.ZERO, false, 0))
+      assertThatThrownBy(() ->
+              router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, false)))
           .hasMessageContaining("r1 was resumed");
 
       String id =
-          router.commands().revert("r1", Duration.ZERO, false, 0).rollouts().getFirst().id();
+          router
+              .commands()
+              .revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, false))
+              .rollouts()
+              .getFirst()
+              .id();
       assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.DONE);
       assertThat(cluster.shards)
           .extracting(shard -> shard.getTables().get("blue").definition().toString())
@@ -208,11 +218,15 @@ class RolloutControllerTest {
       long epoch = commands.pause("r1").epoch();
 
       assertThatThrownBy(() ->
-              commands.resume(new RouterRequest.ResumeRollout("r1", null, null, earlierEpoch)))
+              commands.resume(
+                  new RouterRequest.ResumeRollout("r1", null, null, null, earlierEpoch)))
           .hasMessageContaining("stays paused");
-      assertThatThrownBy(() -> commands.revert("r1", Duration.ZERO, false, earlierEpoch))
+      assertThatThrownBy(() ->
+              commands.revert(
+                  new RouterRequest.RevertRollout(
+                      "r1", Duration.ZERO, false, CopyMode.ONLINE, earlierEpoch)))
           .hasMessageContaining("stays paused");
-      commands.resume(new RouterRequest.ResumeRollout("r1", null, null, epoch));
+      commands.resume(new RouterRequest.ResumeRollout("r1", null, null, null, epoch));
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });
   }
@@ -236,7 +250,8 @@ class RolloutControllerTest {
             router.commands().pause("r1");
           });
 
-      assertThatThrownBy(() -> router.commands().revert("r1", Duration.ZERO, true, 0))
+      assertThatThrownBy(() ->
+              router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, true)))
           .hasMessageContaining("stays paused");
       assertThat(cluster.listRollouts()).hasSize(1);
     });

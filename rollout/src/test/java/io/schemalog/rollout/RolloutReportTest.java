@@ -39,17 +39,17 @@ class RolloutReportTest {
     cluster.run(() -> {
       Router router = cluster.startRouter();
       cluster.waitUntilStopped(router.startRollout(ADD_COLUMN, Duration.ZERO, 0));
-      router.commands().revert("r1", Duration.ofHours(1), false, 0);
+      router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ofHours(1), false));
       assertThat(describe("r1")).startsWith("reverting").endsWith("> show r2");
       router.commands().cancel("r2");
       assertThat(describe("r1")).endsWith("its revert r2 was cancelled > revert r1");
 
-      router.commands().revert("r1", Duration.ZERO, false, 0);
+      router.commands().revert(new RouterRequest.RevertRollout("r1", Duration.ZERO, false));
       cluster.waitUntilStopped("r3");
       assertThat(describe("r1"))
           .isEqualTo("reverted [reverted, reverted, reverted] reverted by r3");
 
-      router.commands().revert("r3", Duration.ZERO, false, 0);
+      router.commands().revert(new RouterRequest.RevertRollout("r3", Duration.ZERO, false));
       cluster.waitUntilStopped("r4");
       assertThat(describe("r1")).startsWith("done").endsWith("r3 was itself reverted");
     });

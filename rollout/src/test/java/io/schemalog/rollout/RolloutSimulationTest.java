@@ -129,7 +129,9 @@ class RolloutSimulationTest {
     /** Repeats the command until a revert has run, is not needed, or may rightly be refused. */
     private void revertRollout() {
       while (true) {
-        boolean hasReturned = tryCommand(commands -> commands.revert(ID, Duration.ZERO, false, 0));
+        boolean hasReturned =
+            tryCommand(commands ->
+                commands.revert(new RouterRequest.RevertRollout(ID, Duration.ZERO, false)));
         Rollout last = cluster.listRollouts().getLast();
         boolean hasRun =
             !last.id().equals(ID) && cluster.waitUntilStopped(last.id()) != RolloutStatus.REJECTED;

@@ -33,7 +33,7 @@ public record Rollout(
     List<ShardProgress> held = shards.stream().filter(ShardProgress::isHeld).toList();
     return held.isEmpty()
         ? null
-        : "held on shard "
+        : (held.getFirst().isCopying() ? "shard " : "held on shard ")
             + held.getFirst().shard()
             + (held.size() > 1 ? " and " + (held.size() - 1) + " more" : "")
             + ": "

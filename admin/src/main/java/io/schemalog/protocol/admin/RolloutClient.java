@@ -134,12 +134,14 @@ public final class RolloutClient {
               resume.id(),
               resume.duration(),
               resume.maxReplicaLag(),
+              resume.copyMode(),
               fetchEpoch(router, resume.id()));
       case RouterRequest.RevertRollout revert ->
           new RouterRequest.RevertRollout(
               revert.id(),
               revert.duration(),
               revert.allowBreaking(),
+              revert.copyMode(),
               fetchEpoch(router, revert.id()));
       case RouterRequest.UsageChecked checked ->
           new RouterRequest.UsageChecked(

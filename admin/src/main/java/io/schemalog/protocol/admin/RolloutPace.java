@@ -2,7 +2,10 @@ package io.schemalog.protocol.admin;
 
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.control.CopyMode;
+import io.schemalog.protocol.control.CopyOptions;
 import java.time.Duration;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +14,28 @@ import org.jspecify.annotations.Nullable;
  * @param duration the time over which all of its shards are spread; zero changes all at once
  * @param maxReplicaLag a shard's step waits until one of its replicas is within this; null if not
  */
-public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag) {
+public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, CopyMode copyMode) {
+  public RolloutPace(Duration duration, @Nullable Duration maxReplicaLag) {
+    this(duration, maxReplicaLag, CopyMode.ONLINE);
+  }
+
+  public CopyOptions getCopyOptions() {
+    return new CopyOptions(
+        copyMode, Objects.requireNonNullElse(maxReplicaLag, CopyOptions.DEFAULT.maxReplicaLag()));
+  }
+
   public void encode(ByteWriter writer) {
     writer.writeVarLong(duration.toMillis());
     encodeOptional(maxReplicaLag, writer);
+    copyMode.encode(writer);
   }
 
-  public static RolloutPace decode(ByteReader reader) {
-    return new RolloutPace(Duration.ofMillis(reader.readVarLong()), decodeOptional(reader));
+  /** A rollout of a format before 3 was checked for statements that run as written. */
+  public static RolloutPace decode(ByteReader reader, int formatVersion) {
+    return new RolloutPace(
+        Duration.ofMillis(reader.readVarLong()),
+        formatVersion == 1 ? null : decodeOptional(reader),
+        formatVersion < 3 ? CopyMode.BLOCKING : CopyMode.decode(reader));
   }
 
   static void encodeOptional(@Nullable Duration duration, ByteWriter writer) {

@@ -4,6 +4,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.Codec;
 import io.schemalog.codec.TaggedCodec;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.statistics.StatementQuery;
 import io.schemalog.protocol.transport.Service;
@@ -119,7 +120,8 @@ public sealed interface RouterRequest {
       @Nullable Duration maxReplicaLag,
       List<Integer> shards,
       boolean mayQueue,
-      @Nullable String name)
+      @Nullable String name,
+      CopyMode copyMode)
       implements RouterRequest {
     private static final SecureRandom REQUEST_IDS = new SecureRandom();
 
@@ -153,7 +155,8 @@ public sealed interface RouterRequest {
           maxReplicaLag,
           shards,
           /* mayQueue= */ true,
-          null);
+          null,
+          CopyMode.ONLINE);
     }
 
     public StartRollout withQueueing(boolean isAllowed) {
@@ -168,7 +171,8 @@ public sealed interface RouterRequest {
           maxReplicaLag,
           shards,
           isAllowed,
-          name);
+          name,
+          copyMode);
     }
 
     public StartRollout withName(@Nullable String newName) {
@@ -183,7 +187,24 @@ public sealed interface RouterRequest {
           maxReplicaLag,
           shards,
           mayQueue,
-          newName);
+          newName,
+          copyMode);
+    }
+
+    public StartRollout withCopyMode(CopyMode mode) {
+      return new StartRollout(
+          requestId,
+          script,
+          duration,
+          pauseAfter,
+          allowBreaking,
+          dryRun,
+          keepOldNames,
+          maxReplicaLag,
+          shards,
+          mayQueue,
+          name,
+          mode);
     }
 
     private void encode(ByteWriter writer) {
@@ -198,6 +219,7 @@ public sealed interface RouterRequest {
       writer.writeList(shards, (shard, _) -> writer.writeVarInt(shard));
       writer.writeBoolean(mayQueue);
       writer.writeNullableString(name);
+      copyMode.encode(writer);
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -212,7 +234,8 @@ public sealed interface RouterRequest {
           RolloutPace.decodeOptional(reader),
           reader.readList(ByteReader::readVarInt),
           reader.readBoolean(),
-          reader.readNullableString());
+          reader.readNullableString(),
+          CopyMode.decode(reader));
     }
   }
 
@@ -234,16 +257,21 @@ public sealed interface RouterRequest {
    *     invalidates it; 0 if that is unknown
    */
   record ResumeRollout(
-      String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag, long observedEpoch)
+      String id,
+      @Nullable Duration duration,
+      @Nullable Duration maxReplicaLag,
+      @Nullable CopyMode copyMode,
+      long observedEpoch)
       implements RouterRequest {
     public ResumeRollout(String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag) {
-      this(id, duration, maxReplicaLag, 0);
+      this(id, duration, maxReplicaLag, null, 0);
     }
 
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       RolloutPace.encodeOptional(duration, writer);
       RolloutPace.encodeOptional(maxReplicaLag, writer);
+      writer.writeNullable(copyMode, CopyMode::encode);
       writer.writeVarLong(observedEpoch);
     }
 
@@ -252,6 +280,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           RolloutPace.decodeOptional(reader),
           RolloutPace.decodeOptional(reader),
+          reader.readNullable(CopyMode::decode),
           reader.readVarLong());
     }
   }
@@ -260,14 +289,16 @@ public sealed interface RouterRequest {
   record CancelRollout(String id) implements RouterRequest {}
 
   /** Gets notes on what {@link RevertRollout} would do, or its refusal. Changes nothing. */
-  record PreviewRevert(String id, boolean allowBreaking) implements RouterRequest {
+  record PreviewRevert(String id, boolean allowBreaking, CopyMode copyMode)
+      implements RouterRequest {
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       writer.writeBoolean(allowBreaking);
+      copyMode.encode(writer);
     }
 
     private static PreviewRevert decode(ByteReader reader) {
-      return new PreviewRevert(reader.readString(), reader.readBoolean());
+      return new PreviewRevert(reader.readString(), reader.readBoolean(), CopyMode.decode(reader));
     }
   }
 
@@ -298,16 +329,18 @@ public sealed interface RouterRequest {
    * @param allowBreaking whether it may discard or round stored values
    * @param observedEpoch as in {@link ResumeRollout}
    */
-  record RevertRollout(String id, Duration duration, boolean allowBreaking, long observedEpoch)
+  record RevertRollout(
+      String id, Duration duration, boolean allowBreaking, CopyMode copyMode, long observedEpoch)
       implements RouterRequest {
     public RevertRollout(String id, Duration duration, boolean allowBreaking) {
-      this(id, duration, allowBreaking, 0);
+      this(id, duration, allowBreaking, CopyMode.ONLINE, 0);
     }
 
     private void encode(ByteWriter writer) {
       writer.writeString(id);
       writer.writeVarLong(duration.toMillis());
       writer.writeBoolean(allowBreaking);
+      copyMode.encode(writer);
       writer.writeVarLong(observedEpoch);
     }
 
@@ -316,6 +349,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           Duration.ofMillis(reader.readVarLong()),
           reader.readBoolean(),
+          CopyMode.decode(reader),
           reader.readVarLong());
     }
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.protocol.control.CopyOptions;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,11 @@ public record ShardProgress(
 
   public ShardProgress withFailure(String failureReason) {
     return new ShardProgress(shard, State.FAILED, completedStatements, null, failureReason);
+  }
+
+  /** Returns whether the reason of the hold is the progress of an online copy. */
+  public boolean isCopying() {
+    return isHeld() && requireNonNull(reason).startsWith(CopyOptions.PROGRESS_PREFIX);
   }
 
   public boolean isHeld() {

@@ -11,6 +11,7 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.rollout.RolloutReport;
 import io.schemalog.rollout.RolloutReporter;
@@ -45,7 +46,9 @@ public final class RolloutCommand {
   private static final String DURATION_HELP =
       "The time over which the shards are spread; 0s changes all at once (default: 20m for 256 shards, in proportion).";
   private static final String LAG_HELP =
-      "Holds a shard's step while none of its replicas is within this lag.";
+      "Holds a shard's step while none of its replicas is within this lag. An online copy waits while any lags by more (default: 1s).";
+  private static final String BLOCKING_HELP =
+      "On MySQL, makes no online copy, so a statement can block its table's writes until it ends.";
   private static final long MAX_FILE_BYTES = 32 << 20;
 
   /** The cluster and the rollout that a command names. */
@@ -62,6 +65,28 @@ public final class RolloutCommand {
         names = "--wait",
         description = "Returns when the rollout is done, paused, failed or cancelled.")
     private boolean enabled;
+  }
+
+  /** How MySQL runs a statement that would block a large table's writes. */
+  static final class CopyModeOptions {
+    @Option(names = "--allow-blocking", description = BLOCKING_HELP)
+    private boolean allowsBlocking;
+
+    @Option(
+        names = "--postpone-cut-over",
+        description =
+            "On MySQL, pauses once the online copies are verified, until 'resume --cut-over'.")
+    private boolean postponesCutOver;
+
+    private CopyMode getMode() {
+      if (allowsBlocking && postponesCutOver) {
+        throw new IllegalArgumentException(
+            "--allow-blocking makes no online copy, so it excludes --postpone-cut-over");
+      }
+      return allowsBlocking
+          ? CopyMode.BLOCKING
+          : postponesCutOver ? CopyMode.POSTPONED : CopyMode.ONLINE;
+    }
   }
 
   /** The options that check a change against the recorded uses of what it removes. */
@@ -135,6 +160,7 @@ public final class RolloutCommand {
               paramLabel = "LIST",
               description = "Shards to change, such as 0,4-7 (default: all).")
           @Nullable String shardList,
+      @Mixin CopyModeOptions copyOptions,
       @Mixin EvidenceOptions evidence,
       @Mixin WaitOption wait) {
     if ((sql == null) == (file == null)) {
@@ -162,7 +188,8 @@ public final class RolloutCommand {
                       maxReplicaLag,
                       shards)
                   .withQueueing(evidence.unusedFor == null)
-                  .withName(name));
+                  .withName(name)
+                  .withCopyMode(copyOptions.getMode()));
     }
   }
 
@@ -224,11 +251,15 @@ public final class RolloutCommand {
               description =
                   "For a rollout that was started with this option, the period to check now (default: the same).")
           @Nullable Duration unusedFor,
+      @Option(names = "--cut-over", description = "Ends --postpone-cut-over.") boolean cutsOver,
+      @Option(names = "--allow-blocking", description = BLOCKING_HELP) boolean allowsBlocking,
       @Mixin WaitOption wait) {
+    CopyMode copyMode = allowsBlocking ? CopyMode.BLOCKING : cutsOver ? CopyMode.ONLINE : null;
     try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
       return launcher.launch(
           launcher.checkResume(
-              new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag), unusedFor),
+              new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag, copyMode, 0),
+              unusedFor),
           wait.enabled);
     }
   }
@@ -287,6 +318,7 @@ public final class RolloutCommand {
               names = "--allow-breaking",
               description = "Allows it to discard or round stored values.")
           boolean allowBreaking,
+      @Mixin CopyModeOptions copyOptions,
       @Mixin EvidenceOptions evidence,
       @Mixin WaitOption wait) {
     try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
@@ -295,8 +327,9 @@ public final class RolloutCommand {
           wait,
           dryRun ->
               dryRun
-                  ? new RouterRequest.PreviewRevert(target.id, allowBreaking)
-                  : new RouterRequest.RevertRollout(target.id, duration, allowBreaking));
+                  ? new RouterRequest.PreviewRevert(target.id, allowBreaking, copyOptions.getMode())
+                  : new RouterRequest.RevertRollout(
+                      target.id, duration, allowBreaking, copyOptions.getMode(), 0));
     }
   }
 

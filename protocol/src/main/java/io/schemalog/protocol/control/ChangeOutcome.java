@@ -37,6 +37,7 @@ public sealed interface ChangeOutcome {
               Waiting.class,
               (waiting, writer) -> writer.writeString(waiting.reason()),
               reader -> new Waiting(reader.readString()))
+          .add(9, Postponed.class, (_, _) -> {}, _ -> new Postponed())
           .build();
 
   /** Returns whether the statement is complete, so that the next one of its script may run. */
@@ -52,6 +53,9 @@ public sealed interface ChangeOutcome {
 
   /** From MySQL only, as a request's only outcome: it is unfinished, and must be sent again. */
   record Waiting(String reason) implements ChangeOutcome {}
+
+  /** From MySQL only: the online copy is verified, and {@link CopyMode#POSTPONED} keeps it. */
+  record Postponed() implements ChangeOutcome {}
 
   /** Status only: the change is queued, being validated, or logged but not committed. */
   record Pending() implements ChangeOutcome {}

@@ -167,7 +167,8 @@ public sealed interface ControlRequest {
       boolean requiresExactValues,
       List<byte[]> encodedChanges,
       long deadlineNanos,
-      Map<String, String> sessionVariables)
+      Map<String, String> sessionVariables,
+      CopyOptions copyOptions)
       implements ControlRequest {
     /** Creates a request without a deadline. */
     public ApplySchemaChanges(
@@ -181,7 +182,8 @@ public sealed interface ControlRequest {
           requiresExactValues,
           encodedChanges,
           RequestId.NO_DEADLINE,
-          Map.of());
+          Map.of(),
+          CopyOptions.DEFAULT);
     }
 
     /** Creates a request whose conversions may round stored values, as in MySQL. */
@@ -196,12 +198,35 @@ public sealed interface ControlRequest {
 
     public ApplySchemaChanges withDeadline(long nanos) {
       return new ApplySchemaChanges(
-          epoch, validateOnly, requiresExactValues, encodedChanges, nanos, sessionVariables);
+          epoch,
+          validateOnly,
+          requiresExactValues,
+          encodedChanges,
+          nanos,
+          sessionVariables,
+          copyOptions);
     }
 
     public ApplySchemaChanges withSessionVariables(Map<String, String> variables) {
       return new ApplySchemaChanges(
-          epoch, validateOnly, requiresExactValues, encodedChanges, deadlineNanos, variables);
+          epoch,
+          validateOnly,
+          requiresExactValues,
+          encodedChanges,
+          deadlineNanos,
+          variables,
+          copyOptions);
+    }
+
+    public ApplySchemaChanges withCopyOptions(CopyOptions options) {
+      return new ApplySchemaChanges(
+          epoch,
+          validateOnly,
+          requiresExactValues,
+          encodedChanges,
+          deadlineNanos,
+          sessionVariables,
+          options);
     }
 
     public static byte[] encodeChange(SchemaChange change) {
@@ -217,6 +242,7 @@ public sealed interface ControlRequest {
       writer.writeList(encodedChanges, (change, output) -> output.writeBytes(change));
       writer.writeLong(deadlineNanos);
       writer.writeMap(sessionVariables, (value, _) -> writer.writeString(value));
+      copyOptions.encode(writer);
     }
 
     private static ApplySchemaChanges decode(ByteReader reader) {
@@ -226,7 +252,8 @@ public sealed interface ControlRequest {
           reader.readBoolean(),
           reader.readList(ByteReader::readBytes),
           reader.readLong(),
-          reader.readMap(ByteReader::readString));
+          reader.readMap(ByteReader::readString),
+          CopyOptions.decode(reader));
     }
   }
 
