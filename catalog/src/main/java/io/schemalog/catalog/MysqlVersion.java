@@ -74,6 +74,14 @@ public record MysqlVersion(int id) {
     return id >= 90000;
   }
 
+  /**
+   * Returns whether {@code ENUM('0', '1') DEFAULT 1} is known to mean the label, and not the first
+   * member. The release that changed this is not known, so prefer the server's own definition.
+   */
+  public boolean readsNumericDefaultAsLabel() {
+    return id >= 90600;
+  }
+
   public boolean hasVectors() {
     return id >= 90000;
   }

@@ -1,5 +1,8 @@
 package io.schemalog.binlog.schema;
 
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
+import io.schemalog.sql.ddl.syntax.ColumnSpec;
+import java.math.BigDecimal;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
@@ -95,6 +98,48 @@ final class UnloggedSettings {
       options.add(new TableClause.SetEngine(inferEngine()));
     }
     return Stream.concat(clauses.stream(), options.stream()).toList();
+  }
+
+  /**
+   * Returns {@code clauses} with a label in place of each number that is the default of an ENUM or
+   * SET, which releases read differently.
+   *
+   * @param source the table before the statement, if it exists
+   */
+  List<TableClause> spellLabelDefaults(String table, @Nullable TableDefinition source, List<TableClause> clauses) {
+    List<TableClause> spelled = new ArrayList<>(clauses);
+    spelled.replaceAll(clause ->
+        switch (clause) {
+          case TableClause.AddColumn add -> new TableClause.AddColumn(spellLabelDefault(table, add.column()), add.position());
+          case TableClause.ChangeColumn change -> new TableClause.ChangeColumn(change.oldName(), spellLabelDefault(table, change.column()), change.position());
+          case TableClause.AlterDefault(String name, DefaultSpec.Literal value)
+              when source != null && source.findColumn(name) instanceof Column column && hasLabels(column) ->
+              new TableClause.AlterDefault(name, spellLabel(table, name, value));
+          default -> clause;
+        });
+    return spelled;
+  }
+
+  private ColumnSpec spellLabelDefault(String table, ColumnSpec column) {
+    return !column.type().labels().isEmpty() && column.defaultValue() instanceof DefaultSpec.Literal value
+        ? column.withDefault(spellLabel(table, column.name(), value))
+        : column;
+  }
+
+  private DefaultSpec spellLabel(String table, String column, DefaultSpec.Literal written) {
+    if (!(written.value() instanceof BigDecimal number) || TableNames.isForeignName(table)) {
+      return written;
+    }
+    ShownTable shown = readTable(table);
+    boolean isLabel =
+        shown != null && shown.findColumn(column) instanceof Column current && hasLabels(current)
+            ? current.defaultValue().equals(new ColumnDefault.Literal(number.toPlainString()))
+            : session.dialect().version().readsNumericDefaultAsLabel();
+    return isLabel ? new DefaultSpec.Literal(number.toPlainString()) : written;
+  }
+
+  private static boolean hasLabels(Column column) {
+    return column.type().kind() == TypeKind.ENUM || column.type().kind() == TypeKind.SET;
   }
 
   private String inferEngine() {
@@ -249,7 +294,19 @@ final class UnloggedSettings {
             check.kind() == other.kind() && check.name().equals(other.name()) ? other : check);
       }
     }
-    return target.withColumns(columns).withConstraints(constraints);
+    List<IndexDefinition> indexes = new ArrayList<>(target.indexes());
+    indexes.replaceAll(index -> {
+      IndexDefinition other = shown.findIndex(index, target);
+      List<IndexDefinition.KeyPart> parts = new ArrayList<>(index.parts());
+      for (int ordinal = 0; other != null && ordinal < parts.size(); ordinal++) {
+        IndexDefinition.KeyPart shownPart = other.parts().get(ordinal);
+        if (isAffected.test(parts.get(ordinal).expression()) && isAffected.test(shownPart.expression())) {
+          parts.set(ordinal, shownPart);
+        }
+      }
+      return index.withParts(parts);
+    });
+    return target.withColumns(columns).withIndexes(indexes).withConstraints(constraints);
   }
 
   private static boolean isPromotable(Column column) {

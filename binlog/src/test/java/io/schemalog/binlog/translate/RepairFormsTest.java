@@ -52,7 +52,9 @@ final class RepairFormsTest {
     String script = TABLES + "; " + migration;
     RepairPlanner.Shard migrated = createShard(script, database);
     Map<String, String> expected = RecordedRollout.readTexts(database);
-    for (boolean usesFile : List.of(true, false)) {
+    // A file is read as by MySQL 8.4.
+    boolean isFileReadAlike = !migration.contains("INT REFERENCES") || !database.session.getVersion().enforcesColumnReferences();
+    for (boolean usesFile : isFileReadAlike ? List.of(true, false) : List.of(false)) {
       TableScripts scripts = new TableScripts();
       String repair =
           new RepairPlanner(

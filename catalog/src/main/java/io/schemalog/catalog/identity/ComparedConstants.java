@@ -27,14 +27,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * MySQL converts a literal that a stored expression compares with a temporal or BIGINT column to
- * that column's type, and keeps the result: {@code t > 0} becomes {@code t > '00:00:00'}. The
+ * that column's type, and keeps the result: {@code t > 0} becomes {@code t > '00:00:00'}, or in later releases {@code t > TIME'00:00:00'}. The
  * history has either spelling, since a check is converted only by the table's next ALTER.
  */
 public final class ComparedConstants {
   private static final String NUMBER = "\\d{1,30}+(?:\\.\\d{0,30}+)?(?:[eE][+-]?\\d\\d?)?";
   private static final Pattern LITERAL =
       Pattern.compile(
-          "(?:-\\(%s\\)|-?%1$s|(?:_(?:utf8\\w*|latin1|ascii))?'[-+:. \\dT]{1,40}')"
+          "(?:-\\(%s\\)|-?%1$s|(?:_(?:utf8\\w*|latin1|ascii)|\\b(?i:time))?'[-+:. \\dT]{1,40}')"
               .formatted(NUMBER));
   private static final Pattern IDENTIFIER = Pattern.compile("(?:`[^`]*+`)++");
 
@@ -169,7 +169,8 @@ public final class ComparedConstants {
         .matcher(match.group())
         .replaceAll(operand -> {
           String text = operand.group();
-          String converted = text.equals(name) ? null : converter.apply(column, parseLiteral(text));
+          boolean isOtherType = text.regionMatches(true, 0, "time", 0, 4) && column.type().kind() != TypeKind.TIME;
+          String converted = text.equals(name) || isOtherType ? null : converter.apply(column, parseLiteral(text));
           return Matcher.quoteReplacement(Objects.requireNonNullElse(converted, text));
         });
   }

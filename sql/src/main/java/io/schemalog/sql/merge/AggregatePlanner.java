@@ -153,6 +153,7 @@ final class AggregatePlanner {
     for (Term argument : arguments) {
       Sql sql = terms.render(argument);
       distinctReferences.add(hidden.addReference(sql));
+      distinctReferences.addAll(hidden.addNullReferences(sql, terms.findType(argument)));
       keys.add(hidden.addKey(sql, terms.findType(argument).toTemporaryKey()));
     }
     return keys;

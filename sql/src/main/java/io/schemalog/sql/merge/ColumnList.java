@@ -63,6 +63,14 @@ final class ColumnList {
     return formatReference(add(expression));
   }
 
+  /**
+   * Returns what a shard must group by besides {@code expression}. MySQL 9.6.0 can put the rows
+   * with a NULL TIME into one group with those of the next value.
+   */
+  List<Sql> addNullReferences(Sql expression, ValueType type) {
+    return type.mayBeTime() ? List.of(addReference(expression.insertInto("($) IS NULL"))) : List.of();
+  }
+
   /** Returns what sorts a shard's groups in the order of {@link #addKey}. */
   Sql addOrderReference(Sql expression, ValueType type) {
     return type.kind() == ValueType.Kind.LOCAL_TIMESTAMP
@@ -80,7 +88,7 @@ final class ColumnList {
   /** Equal values get equal weights, so that these change no {@code DISTINCT}. */
   RowKey addKey(Sql expression, ValueType type) {
     return switch (type.kind()) {
-      case PLAIN -> createKey(addValue(expression), type);
+      case PLAIN, TIME -> createKey(addValue(expression), type);
       case FLOAT -> createKey(addDerived(expression, "($) + 0e0"), type);
       case TIMESTAMP -> createKey(addDerived(expression, "UNIX_TIMESTAMP($)"), type);
       case LOCAL_TIMESTAMP -> createKey(addDerived(expression, "($) + 0"), type);

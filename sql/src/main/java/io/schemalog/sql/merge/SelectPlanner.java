@@ -157,6 +157,7 @@ final class SelectPlanner {
     } else {
       groupKeys.keySet().forEach(key -> groupSql.add(hidden.addReference(key)));
     }
+    groupKeys.values().forEach(key -> groupSql.addAll(hidden.addNullReferences(key.sql, key.type)));
     groupSql.addAll(aggregates.getDistinctReferences());
     boolean hasOneRow = isAggregated && select.groupBy().isEmpty();
     if (hasOneRow && !groupSql.isEmpty()) {

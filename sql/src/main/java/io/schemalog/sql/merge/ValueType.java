@@ -26,6 +26,8 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
   enum Kind {
     /** A number, a time or bytes, which the client's value shows exactly. */
     PLAIN,
+    /** A {@code TIME}, which is otherwise {@link #PLAIN}. */
+    TIME,
     /** The text protocol shows six of its digits. */
     FLOAT,
     /** Its local time goes back at the end of daylight saving time. */
@@ -47,6 +49,7 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
     return switch (type.family()) {
       case FLOAT -> of(Kind.FLOAT);
       case ENUM, SET, BIT -> new ValueType(Kind.NUMBERED, type.kind().name(), type.labels(), false);
+      case TIME -> of(Kind.TIME);
       case JSON -> UNKNOWN;
       case STRING -> {
         String collation = requireNonNull(type.collation()).name();
@@ -74,6 +77,10 @@ record ValueType(Kind kind, String name, List<String> labels, boolean hasHiddenD
     return kind == Kind.TIMESTAMP
         ? new ValueType(Kind.LOCAL_TIMESTAMP, MergePlan.RowKey.LOCAL_TIMESTAMP, List.of(), false)
         : this;
+  }
+
+  boolean mayBeTime() {
+    return kind == Kind.TIME || kind == Kind.UNKNOWN;
   }
 
   boolean mayBeText() {

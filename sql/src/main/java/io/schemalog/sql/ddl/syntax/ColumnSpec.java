@@ -19,4 +19,8 @@ public record ColumnSpec(
     String comment,
     @Nullable String generation,
     boolean invisible,
-    @Nullable Integer srid) {}
+    @Nullable Integer srid) {
+  public ColumnSpec withDefault(@Nullable DefaultSpec value) {
+    return new ColumnSpec(name, type, nullable, value, onUpdatePrecision, autoIncrement, comment, generation, invisible, srid);
+  }
+}
