@@ -2,6 +2,7 @@ package io.schemalog.acceptance;
 
 import static org.junit.jupiter.api.Assumptions.abort;
 
+import io.schemalog.catalog.MysqlVersion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,14 @@ public enum ExternalTool {
   /** Returns the variable {@code MYSQLD_<release>}, or else the program on {@code PATH}. */
   private static String getServerProgram(String release) {
     return System.getenv().getOrDefault("MYSQLD_" + release, "mysqld");
+  }
+
+  /** Returns the release of {@link #MYSQL_SERVER}. */
+  public static MysqlVersion findServerVersion() {
+    return MysqlVersion.parse(
+        CommandResult.run(List.of("env", "mysqld", "--version"))
+            .output()
+            .replaceFirst("(?s).* Ver ", ""));
   }
 
   /** Returns the program that the probe runs. */

@@ -82,6 +82,11 @@ public record MysqlVersion(int id) {
     return id >= 90600;
   }
 
+  /** Returns whether {@code MD5} and {@code SHA1} exist without a component. */
+  public boolean hasClassicHashes() {
+    return id < 90600;
+  }
+
   public boolean hasVectors() {
     return id >= 90000;
   }

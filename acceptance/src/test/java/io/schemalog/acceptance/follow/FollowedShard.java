@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
@@ -39,6 +40,12 @@ import java.util.stream.Stream;
 
 /** One MySQL shard, and the cluster that follows it, as an operator's commands see them. */
 final class FollowedShard implements AutoCloseable {
+  /** An expression whose time grows with the column {@code weight}. */
+  static final String SLOW_HASH =
+      ExternalTool.findServerVersion().hasClassicHashes()
+          ? "MD5(REPEAT('x', weight))"
+          : "SHA2(REPEAT('x', weight), 256)";
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   final ReplicaSet mysql;

@@ -46,7 +46,8 @@ final class MysqlRolloutFaultTest {
   private static final int MAX_READ_ATTEMPTS = 10;
 
   /** Takes about 20 ms for each row with a weight. MySQL would accept it any number of times. */
-  private static final String ADD_INDEX = "ALTER TABLE item ADD KEY ((MD5(REPEAT('x', weight))))";
+  private static final String ADD_INDEX =
+      "ALTER TABLE item ADD KEY ((" + FollowedShard.SLOW_HASH + "))";
 
   private static final String ADD_COLUMN = "ALTER TABLE vendor ADD note TEXT FIRST";
   private static final String DROP_INDEX = "ALTER TABLE `item` DROP INDEX `functional_index`";

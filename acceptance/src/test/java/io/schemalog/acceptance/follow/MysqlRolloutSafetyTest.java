@@ -63,7 +63,7 @@ final class MysqlRolloutSafetyTest {
     shard.waitUntilSaved();
     LocalMysql former = shard.mysql.getPrimary();
     List<LocalMysql> replicas = shard.mysql.getReplicas();
-    String sql = "ALTER TABLE heavy ADD KEY ((MD5(REPEAT('x', weight)))), ALGORITHM=COPY";
+    String sql = "ALTER TABLE heavy ADD KEY ((" + FollowedShard.SLOW_HASH + ")), ALGORITHM=COPY";
     String id = shard.run("rollout", "start", "--sql", sql).requireSuccess().strip();
     waitUntil(() -> isAltering(former));
     if (refusesLogins) {

@@ -254,7 +254,7 @@ final class MysqlRolloutTest {
 
   @Test
   void slowRevertIsRefusedUnderALockAndOtherwiseOutlastsAPauseUntilItIsKilled() throws Exception {
-    createTable("CREATE TABLE heavy (weight INT, KEY slow ((MD5(REPEAT('x', weight)))))");
+    createTable("CREATE TABLE heavy (weight INT, KEY slow ((" + FollowedShard.SLOW_HASH + ")))");
     String id = runStart("ALTER TABLE heavy DROP KEY slow, ADD n INT").requireSuccess().strip();
     // Indexing these rows takes minutes.
     shard.execute(

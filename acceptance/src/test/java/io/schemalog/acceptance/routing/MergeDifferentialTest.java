@@ -91,7 +91,13 @@ final class MergeDifferentialTest {
         Connection routed = connectToRouter()) {
       // MySQL 9.6.0 makes a group of each NULL time, so it is no reference for such a query.
       boolean splitsNullTimes =
-          query(whole, "SELECT tm, COUNT(DISTINCT id) FROM a WHERE IFNULL(tm, 'x') = 'x' GROUP BY tm", false).rows.size() > 1;
+          query(
+                      whole,
+                      "SELECT tm, COUNT(DISTINCT id) FROM a WHERE IFNULL(tm, 'x') = 'x' GROUP BY tm",
+                      false)
+                  .rows
+                  .size()
+              > 1;
       for (int index = 0; index < STATEMENT_COUNT; index++) {
         String sql = generator.generateQuery();
         if (splitsNullTimes && sql.contains(".tm AS c") && sql.contains("GROUP BY")) {

@@ -193,9 +193,13 @@ final class RoutingDifferentialTest {
 
   @Test
   void functionsOfTheManualAreBuiltIn() throws SQLException {
+    List<String> removedNames =
+        ExternalTool.findServerVersion().hasClassicHashes()
+            ? List.of()
+            : List.of("MD5", "SHA", "SHA1");
     for (String name :
         execute(whole, "SELECT name FROM mysql.help_topic WHERE name RLIKE '^[A-Z0-9_]+$'")) {
-      if (Functions.isBuiltIn(name.strip())) {
+      if (Functions.isBuiltIn(name.strip()) && !removedNames.contains(name.strip())) {
         assertThatThrownBy(() -> execute(whole, "SELECT " + name.strip() + "(absent)"))
             .as(name)
             .hasMessageNotContaining("does not exist");

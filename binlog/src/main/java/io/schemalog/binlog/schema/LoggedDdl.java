@@ -208,7 +208,9 @@ public final class LoggedDdl {
             create.ifNotExists(),
             history.findCurrent(table.name()) != null
                 ? create.clauses()
-                : settings.addTableOptions(table.name(), settings.spellLabelDefaults(table.name(), null, create.clauses())));
+                : settings.addTableOptions(
+                    table.name(),
+                    settings.spellLabelDefaults(table.name(), null, create.clauses())));
       }
       case CreateTableLike create -> {
         TableName table = names.mapName(create.table());
@@ -231,8 +233,12 @@ public final class LoggedDdl {
                   && alter.clauses().isEmpty()
               ? null
               : new AlterTable(
-                  names.mapName(alter.table()), names.mapName(alter.newName()),
- settings.spellLabelDefaults(names.mapName(alter.newName()).name(), history.catalog().find(names.mapName(alter.table()).name()), alter.clauses()));
+                  names.mapName(alter.table()),
+                  names.mapName(alter.newName()),
+                  settings.spellLabelDefaults(
+                      names.mapName(alter.newName()).name(),
+                      history.catalog().find(names.mapName(alter.table()).name()),
+                      alter.clauses()));
       case DropTables drop ->
           new DropTables(drop.tables().stream().map(names::mapName).distinct().toList(), true);
       case RenameTables rename -> selectSteps(rename, history);

@@ -1,8 +1,5 @@
 package io.schemalog.binlog.schema;
 
-import io.schemalog.sql.ddl.syntax.DefaultSpec;
-import io.schemalog.sql.ddl.syntax.ColumnSpec;
-import java.math.BigDecimal;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
 import io.schemalog.catalog.Constraint;
@@ -12,8 +9,11 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.UnknownDefinitions;
 import io.schemalog.sql.ddl.LoggedSession;
+import io.schemalog.sql.ddl.syntax.ColumnSpec;
+import io.schemalog.sql.ddl.syntax.DefaultSpec;
 import io.schemalog.sql.ddl.syntax.StoredExpression;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -106,14 +106,18 @@ final class UnloggedSettings {
    *
    * @param source the table before the statement, if it exists
    */
-  List<TableClause> spellLabelDefaults(String table, @Nullable TableDefinition source, List<TableClause> clauses) {
+  List<TableClause> spellLabelDefaults(
+      String table, @Nullable TableDefinition source, List<TableClause> clauses) {
     List<TableClause> spelled = new ArrayList<>(clauses);
     spelled.replaceAll(clause ->
         switch (clause) {
-          case TableClause.AddColumn add -> new TableClause.AddColumn(spellLabelDefault(table, add.column()), add.position());
-          case TableClause.ChangeColumn change -> new TableClause.ChangeColumn(change.oldName(), spellLabelDefault(table, change.column()), change.position());
+          case TableClause.AddColumn add ->
+              new TableClause.AddColumn(spellLabelDefault(table, add.column()), add.position());
+          case TableClause.ChangeColumn change ->
+              new TableClause.ChangeColumn(
+                  change.oldName(), spellLabelDefault(table, change.column()), change.position());
           case TableClause.AlterDefault(String name, DefaultSpec.Literal value)
-              when source != null && source.findColumn(name) instanceof Column column && hasLabels(column) ->
+              when source != null && hasLabels(source.findColumn(name)) ->
               new TableClause.AlterDefault(name, spellLabel(table, name, value));
           default -> clause;
         });
@@ -121,7 +125,8 @@ final class UnloggedSettings {
   }
 
   private ColumnSpec spellLabelDefault(String table, ColumnSpec column) {
-    return !column.type().labels().isEmpty() && column.defaultValue() instanceof DefaultSpec.Literal value
+    return !column.type().labels().isEmpty()
+            && column.defaultValue() instanceof DefaultSpec.Literal value
         ? column.withDefault(spellLabel(table, column.name(), value))
         : column;
   }
@@ -131,15 +136,17 @@ final class UnloggedSettings {
       return written;
     }
     ShownTable shown = readTable(table);
+    Column current = shown == null ? null : shown.findColumn(column);
     boolean isLabel =
-        shown != null && shown.findColumn(column) instanceof Column current && hasLabels(current)
+        (current != null && hasLabels(current))
             ? current.defaultValue().equals(new ColumnDefault.Literal(number.toPlainString()))
             : session.dialect().version().readsNumericDefaultAsLabel();
     return isLabel ? new DefaultSpec.Literal(number.toPlainString()) : written;
   }
 
-  private static boolean hasLabels(Column column) {
-    return column.type().kind() == TypeKind.ENUM || column.type().kind() == TypeKind.SET;
+  private static boolean hasLabels(@Nullable Column column) {
+    return column != null
+        && (column.type().kind() == TypeKind.ENUM || column.type().kind() == TypeKind.SET);
   }
 
   private String inferEngine() {
@@ -300,7 +307,8 @@ final class UnloggedSettings {
       List<IndexDefinition.KeyPart> parts = new ArrayList<>(index.parts());
       for (int ordinal = 0; other != null && ordinal < parts.size(); ordinal++) {
         IndexDefinition.KeyPart shownPart = other.parts().get(ordinal);
-        if (isAffected.test(parts.get(ordinal).expression()) && isAffected.test(shownPart.expression())) {
+        if (isAffected.test(parts.get(ordinal).expression())
+            && isAffected.test(shownPart.expression())) {
           parts.set(ordinal, shownPart);
         }
       }

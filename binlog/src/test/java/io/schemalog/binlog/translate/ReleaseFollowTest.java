@@ -46,7 +46,8 @@ final class ReleaseFollowTest {
         "ALTER TABLE t ADD c ENUM('2', '1') NOT NULL DEFAULT 2, MODIFY a ENUM('0', '1', '2') DEFAULT 2",
         "ALTER TABLE t ALTER c SET DEFAULT 1");
     // The server no longer has the default when the first of these is read.
-    database.execute("ALTER TABLE t ADD d ENUM('0', '1') DEFAULT 1", "ALTER TABLE t ALTER d SET DEFAULT '1'");
+    database.execute(
+        "ALTER TABLE t ADD d ENUM('0', '1') DEFAULT 1", "ALTER TABLE t ALTER d SET DEFAULT '1'");
     database.check();
   }
 

@@ -53,7 +53,9 @@ final class RepairFormsTest {
     RepairPlanner.Shard migrated = createShard(script, database);
     Map<String, String> expected = RecordedRollout.readTexts(database);
     // A file is read as by MySQL 8.4.
-    boolean isFileReadAlike = !migration.contains("INT REFERENCES") || !database.session.getVersion().enforcesColumnReferences();
+    boolean isFileReadAlike =
+        !migration.contains("INT REFERENCES")
+            || !database.session.getVersion().enforcesColumnReferences();
     for (boolean usesFile : isFileReadAlike ? List.of(true, false) : List.of(false)) {
       TableScripts scripts = new TableScripts();
       String repair =

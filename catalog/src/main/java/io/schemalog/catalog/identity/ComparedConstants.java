@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * MySQL converts a literal that a stored expression compares with a temporal or BIGINT column to
- * that column's type, and keeps the result: {@code t > 0} becomes {@code t > '00:00:00'}, or in later releases {@code t > TIME'00:00:00'}. The
- * history has either spelling, since a check is converted only by the table's next ALTER.
+ * that column's type, and keeps the result: {@code t > 0} becomes {@code t > '00:00:00'}, or in
+ * later releases {@code t > TIME'00:00:00'}. The history has either spelling, since a check is
+ * converted only by the table's next ALTER.
  */
 public final class ComparedConstants {
   private static final String NUMBER = "\\d{1,30}+(?:\\.\\d{0,30}+)?(?:[eE][+-]?\\d\\d?)?";
@@ -169,8 +170,10 @@ public final class ComparedConstants {
         .matcher(match.group())
         .replaceAll(operand -> {
           String text = operand.group();
-          boolean isOtherType = text.regionMatches(true, 0, "time", 0, 4) && column.type().kind() != TypeKind.TIME;
-          String converted = text.equals(name) || isOtherType ? null : converter.apply(column, parseLiteral(text));
+          boolean isOtherType =
+              text.regionMatches(true, 0, "time", 0, 4) && column.type().kind() != TypeKind.TIME;
+          String converted =
+              text.equals(name) || isOtherType ? null : converter.apply(column, parseLiteral(text));
           return Matcher.quoteReplacement(Objects.requireNonNullElse(converted, text));
         });
   }

@@ -26,7 +26,9 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
           |sql_(?!calc_)\\w+|character_set_\\w+|collation_\\w+|lc_\\w+|transaction_isolation)\\b\
           """);
 
-  /** The other session variables of MySQL 8.4, which count only as an assignment's target. */
+  /**
+   * The other session variables of MySQL 8.0 to 9.6, which count only as an assignment's target.
+   */
   private static final Pattern SYSTEM_VARIABLE_ASSIGNMENT =
       Pattern.compile(
           """
@@ -48,6 +50,8 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
           |restrict_fk_on_non_standard_key|resultset_metadata|secondary_engine_cost_threshold\
           |select_into_disk_sync(_delay)?|show_(create_table_\\w+|gipk_\\w+)|timestamp\
           |terminology_use_previous|transaction_(allow_batching|read_only)|use_secondary_engine\
+          |new|show_old_temporals|transaction_write_set_extraction|external_table_\\w+\
+          |enable_secondary_engine_statistics\
           |updatable_views_with_limit|windowing_use_high_precision|xa_detach_on_prepare)\
           [`"]?\\s*:?=\
           """);

@@ -71,10 +71,19 @@ public final class Functions {
           WEEKOFYEAR WEIGHT_STRING YEAR YEARWEEK\
           """);
 
+  /**
+   * Those of MySQL 9.0. On an earlier release, a stored function of such a name is not inspected.
+   */
+  private static final Set<String> VECTOR_FUNCTIONS =
+      splitWords("FROM_VECTOR STRING_TO_VECTOR TO_VECTOR VECTOR_DIM VECTOR_TO_STRING");
+
   private Functions() {}
 
   public static boolean isBuiltIn(String name) {
-    return OTHERS.contains(name) || isAggregate(name) || usesConnectionState(name);
+    return OTHERS.contains(name)
+        || VECTOR_FUNCTIONS.contains(name)
+        || isAggregate(name)
+        || usesConnectionState(name);
   }
 
   public static boolean isAggregate(String name) {

@@ -68,7 +68,9 @@ final class ColumnList {
    * with a NULL TIME into one group with those of the next value.
    */
   List<Sql> addNullReferences(Sql expression, ValueType type) {
-    return type.mayBeTime() ? List.of(addReference(expression.insertInto("($) IS NULL"))) : List.of();
+    return type.mayBeTime()
+        ? List.of(addReference(expression.insertInto("($) IS NULL")))
+        : List.of();
   }
 
   /** Returns what sorts a shard's groups in the order of {@link #addKey}. */

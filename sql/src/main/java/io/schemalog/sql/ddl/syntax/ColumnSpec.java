@@ -21,6 +21,16 @@ public record ColumnSpec(
     boolean invisible,
     @Nullable Integer srid) {
   public ColumnSpec withDefault(@Nullable DefaultSpec value) {
-    return new ColumnSpec(name, type, nullable, value, onUpdatePrecision, autoIncrement, comment, generation, invisible, srid);
+    return new ColumnSpec(
+        name,
+        type,
+        nullable,
+        value,
+        onUpdatePrecision,
+        autoIncrement,
+        comment,
+        generation,
+        invisible,
+        srid);
   }
 }
