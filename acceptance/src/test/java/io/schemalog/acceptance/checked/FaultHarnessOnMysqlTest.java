@@ -22,7 +22,8 @@ final class FaultHarnessOnMysqlTest {
             "--rate=100",
             "--seed=1",
             "--kinds=MYSQL_DEPOSE_PRIMARY");
-    assertThat(Reports.requireOnlySlowQueries(result))
+    assertThat(result.exitStatus()).as(result.errors() + result.output()).isZero();
+    assertThat(result.output())
         .containsPattern("faults: MYSQL_DEPOSE_PRIMARY +[1-9]")
         .containsPattern("operations checked for linearizability +[1-9]");
   }

@@ -11,13 +11,14 @@ import org.junit.jupiter.api.Test;
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlDemoTest {
   @Test
-  void demoLosesAPendingChangeAndFindsNoWrongAnswer() {
+  void demoLosesAPendingChangeAndFindsNoViolation() {
     CommandResult result = CommandResult.runSchemalog("demo", "--mysql", "--duration", "12s");
-    assertThat(Reports.requireOnlySlowQueries(result))
+    assertThat(result.requireSuccess())
         .containsPattern("answers checked +[1-9]\\d{3}")
         .containsPattern("changes compared with MySQL's binary log +38\n")
         .containsPattern("faults: MYSQL_LOSSY_FAILOVER +1\n")
-        .containsPattern("row events checked +[1-9]\\d{2}");
+        .containsPattern("row events checked +[1-9]\\d{3}")
+        .containsPattern("violations +0\n");
     assertThat(result.errors()).containsPattern("lost: [-0-9a-f]{36}:\\d+");
   }
 }

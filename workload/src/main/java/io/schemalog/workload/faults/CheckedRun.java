@@ -62,8 +62,6 @@ public final class CheckedRun implements AutoCloseable {
   private static final int CHANGING_TABLE_COUNT = 2;
   private static final int CONNECTION_COUNT = 96;
   private static final Duration VIEW_POLL_INTERVAL = Duration.ofMillis(50);
-  private static final Duration MIN_WARM_UP = Duration.ofSeconds(5);
-  private static final Duration MAX_WARM_UP = Duration.ofSeconds(20);
   private static final Duration FULL_STREAM_TIMEOUT = Duration.ofMinutes(2);
 
   private final ClusterDirectory cluster;
@@ -146,26 +144,6 @@ public final class CheckedRun implements AutoCloseable {
     }
     generator.pollViews(VIEW_POLL_INTERVAL, history::addViewSample);
     generator.start(Instant.now(), Duration.ZERO, LoadGenerator.MAX_DURATION);
-    if (primaries != null) {
-      waitUntilWarm(requestsPerSecond);
-    }
-  }
-
-  /**
-   * Nodes do not warm up their path to MySQL, so the first requests wait for logins and class
-   * loading. Beside a schema change, that would count as being blocked by it.
-   */
-  private void waitUntilWarm(double requestsPerSecond) {
-    long startNanos = System.nanoTime();
-    Deadline deadline = Deadline.after(MAX_WARM_UP);
-    while (!deadline.hasPassed()) {
-      double seconds = (System.nanoTime() - startNanos) / 1e9;
-      if (seconds > MIN_WARM_UP.toSeconds()
-          && getCompletedCount() > (seconds - 0.5) * requestsPerSecond) {
-        return;
-      }
-      Futures.sleep(VIEW_POLL_INTERVAL);
-    }
   }
 
   /** Returns the busiest tables, which schema changes are meant for. */
