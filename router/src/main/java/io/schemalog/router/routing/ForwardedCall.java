@@ -33,6 +33,8 @@ final class ForwardedCall extends ShardCall {
   /** From then on, each such attempt goes to another executor. */
   private static final int MAX_MISMATCH_TICKS = 10;
 
+  private static final int MAX_ARBITRARY_SHARD_TICKS = 20;
+
   /** A deadlock, and a lock wait under {@code innodb_rollback_on_timeout}. */
   private static final Set<Integer> ROLLBACK_ERRORS = Set.of(1213, 1205);
 
@@ -50,6 +52,8 @@ final class ForwardedCall extends ShardCall {
   private boolean hasChunks;
   private boolean isWriteLost;
   private boolean interrupted;
+  private @Nullable Runnable alternative;
+  private boolean isWaitLimited;
 
   /** Why the call is held, which is its error at the deadline. */
   private @Nullable SqlException obstacle;
@@ -70,6 +74,33 @@ final class ForwardedCall extends ShardCall {
     this.receiver = receiver;
     this.payload = query.payload().encode();
     this.readsReplica = options.target().replica();
+  }
+
+  /**
+   * Lets the call end without an outcome and run {@code onAbandoned}, if its shard has no primary.
+   *
+   * @param limitsWait whether a statement that takes long counts as such a shard
+   */
+  void setAlternative(boolean limitsWait, Runnable onAbandoned) {
+    alternative = onAbandoned;
+    isWaitLimited = limitsWait;
+  }
+
+  @Override
+  void resume() {
+    if (!isWaitLimited || getTickCount() < MAX_ARBITRARY_SHARD_TICKS || !tryAlternative()) {
+      super.resume();
+    }
+  }
+
+  private boolean tryAlternative() {
+    if (alternative == null || isFinished() || hasChunks || interrupted || shard.getContext().loop().nanoTime() - getDeadlineNanos() >= 0) {
+      return false;
+    }
+    shard.avoid();
+    cancel();
+    alternative.run();
+    return true;
   }
 
   @Override
@@ -183,7 +214,7 @@ final class ForwardedCall extends ShardCall {
                   SqlError.NO_PRIMARY,
                   "The transaction was rolled back on shard %d: %s"
                       .formatted(shard.getNumber(), reason)));
-        } else {
+        } else if ((shard.isAvoided() && getTickCount() == 0) || !tryAlternative()) {
           triedMembers |= source.getMemberBit();
           source.avoid();
           retry(RoutingMetrics.Retry.NOT_PRIMARY);

@@ -98,7 +98,11 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     }
     if (!usesRows) {
       int shard = target.isOneShard() ? target.shard() : placement.findDescribingShard(sql);
-      runOnShard(shard < 0 ? router.chooseAnyShard() : shard, null);
+      if (shard < 0) {
+        runOnAnyShard(router.chooseAnyShard(), null);
+      } else {
+        runOnShard(shard, null);
+      }
       return;
     }
     List<List<TableDefinition>> definitions = new ArrayList<>(sql.getTables().size());
@@ -128,7 +132,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     }
     switch (route.destination()) {
       case Destination.OneShard(int shard) -> runOnShard(shard, route);
-      case Destination.AnyShard _ -> runOnShard(chooseAnyShard(), route);
+      case Destination.AnyShard _ -> runOnAnyShard(chooseAnyShard(), route);
       case Destination.ManyShards many when sql.isExplanation() ->
           runOnShard(many.shards().getFirst(), null);
       case Destination.ManyShards _ when sql.getKind().isWrite() && allowsSeveralShards() -> {
@@ -246,6 +250,22 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     return transaction == null || transaction.getShards().isEmpty()
         ? router.chooseAnyShard()
         : transaction.getShards().iterator().next();
+  }
+
+  /** A read that no shard's state is part of must not wait for one shard's failover. */
+  private void runOnAnyShard(int shard, PlacementRouter.@Nullable Route route) {
+    runOnShard(shard, route);
+    SessionLink session = options.session();
+    boolean isDescription = query.payload().kind() == StatementPayload.Kind.DESCRIBE;
+    if (call != null
+        && options.transaction() == null
+        && (isDescription || query.sql().getKind() == PlanKind.SELECT)
+        && (session == null || !session.needsReservation())) {
+      call.setAlternative(
+          // A client's statement may be slow on every shard.
+          /* limitsWait= */ isDescription || session == null,
+          () -> runGuarded(() -> runOnAnyShard(router.chooseAnyShard(), route)));
+    }
   }
 
   private void runOnShard(int shard, PlacementRouter.@Nullable Route route) {

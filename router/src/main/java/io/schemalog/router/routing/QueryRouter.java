@@ -309,13 +309,19 @@ public final class QueryRouter {
 
   /** Returns the shards in turn, skipping those without a working primary. */
   int chooseAnyShard() {
+    int fallback = -1;
     for (int tried = 0; tried < shards.size(); tried++) {
       lastAnyShard = (lastAnyShard + 1) % shards.size();
       ShardClient shard = shards.get(lastAnyShard);
-      if (shard.findPrimary() != null && shard.isPrimaryAnnounced()) {
-        break;
+      if (!shard.isAvoided()) {
+        if (shard.findPrimary() != null && shard.isPrimaryAnnounced()) {
+          return lastAnyShard;
+        }
+        // MySQL serves without a leader.
+        fallback = lastAnyShard;
       }
     }
+    lastAnyShard = fallback >= 0 ? fallback : (lastAnyShard + 1) % shards.size();
     return lastAnyShard;
   }
 

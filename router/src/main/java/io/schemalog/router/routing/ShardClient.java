@@ -28,6 +28,7 @@ final class ShardClient {
   /** The replicas check their primary once a call has waited for this many ticks. */
   private static final int CHECK_DELAY_TICKS = 4;
 
+  private static final long AVOIDANCE_NANOS = Duration.ofSeconds(5).toNanos();
   private static final long CHECK_INTERVAL_NANOS = Duration.ofMillis(400).toNanos();
 
   private final RoutingContext context;
@@ -54,6 +55,7 @@ final class ShardClient {
   private long unannouncedSinceNanos = AVAILABLE;
 
   private long nextCheckNanos;
+  private long avoidanceEndNanos;
   private long nextReportNanos;
   private long waitingBytes;
   private boolean hasLateCall;
@@ -87,6 +89,7 @@ final class ShardClient {
     this.hedges = hedges;
     this.sessionId = sessionId;
     this.nextCheckNanos = context.loop().nanoTime();
+    this.avoidanceEndNanos = nextCheckNanos;
     this.nextReportNanos = nextCheckNanos;
   }
 
@@ -132,6 +135,15 @@ final class ShardClient {
     return hasLateCall
         && shardCount > 1
         && context.resultBudget().exceedsShare(waitingBytes, shardCount);
+  }
+
+  /** Makes this shard the last choice for a while, among those that could run a statement. */
+  void avoid() {
+    avoidanceEndNanos = context.loop().nanoTime() + AVOIDANCE_NANOS;
+  }
+
+  boolean isAvoided() {
+    return context.loop().nanoTime() - avoidanceEndNanos < 0;
   }
 
   FoundVersions getFoundVersions() {

@@ -223,6 +223,29 @@ class ForwardingTest {
     assertThat(reply.isComplete).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prepareLeavesAShardThatIsUnavailableOrSilent(boolean isSilent) {
+    ScriptedQueryServer other = fixture.getServer(0, 0);
+    Reply first = describe();
+    boolean isOnOther = other.requests.stream().anyMatch(QueryRequest.Execute.class::isInstance);
+    ScriptedQueryServer failed = isOnOther ? other : executor;
+    ScriptedQueryServer healthy = isOnOther ? executor : other;
+    long id = failed.takeExecute().correlationId();
+    if (!isSilent) {
+      failed.respond(new QueryResponse.Unavailable(id, "no primary"));
+    }
+    fixture.loop.runFor(Duration.ofMillis(isSilent ? 600 : 0));
+    var _ = complete(healthy, false);
+    assertThat(first.isComplete).isTrue();
+
+    for (int count = 0; count < 2; count++) {
+      Reply later = describe();
+      var _ = complete(healthy, false);
+      assertThat(later.isComplete).isTrue();
+    }
+  }
+
   @Test
   void outdatedPendingVersionRefusesNoStatement() {
     TableDefinition reordered = define("(a INT, id INT PRIMARY KEY)");
@@ -340,14 +363,23 @@ class ForwardingTest {
     return forward(sql, Target.DEFAULT, null);
   }
 
+  private Reply describe() {
+    return forward(READ, Target.DEFAULT, null, StatementPayload.Kind.DESCRIBE);
+  }
+
   private Reply forward(String text, Target target, Transaction transaction) {
+    return forward(text, target, transaction, StatementPayload.Kind.READ);
+  }
+
+  private Reply forward(
+      String text, Target target, Transaction transaction, StatementPayload.Kind readKind) {
     byte[] bytes = text.getBytes(UTF_8);
     ForwardedSql sql =
         (ForwardedSql)
             new ForwardingParser("orders", SqlDialect.DEFAULT, CharacterSet.UTF8MB4, false)
                 .parseStatement(bytes);
     StatementPayload.Kind kind =
-        sql.getKind().isWrite() ? StatementPayload.Kind.PLACED_WRITE : StatementPayload.Kind.READ;
+        sql.getKind().isWrite() ? StatementPayload.Kind.PLACED_WRITE : readKind;
     Reply reply = new Reply();
     fixture.router.forward(
         placement,
