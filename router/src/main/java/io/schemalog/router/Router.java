@@ -1,5 +1,9 @@
 package io.schemalog.router;
 
+import io.schemalog.router.merge.ResultMerge;
+import io.schemalog.mysqlquery.MysqlExecutor;
+import io.schemalog.router.forwarding.ForwardingWarmUp;
+import java.util.stream.Stream;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
@@ -182,7 +186,13 @@ final class Router {
     } else {
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
-    PlannerWarmUp.run();
+    if (sources == null) {
+      PlannerWarmUp.run();
+    } else if (!sources.accounts().isEmpty()) {
+      ForwardingWarmUp.run();
+      Stream.of(MysqlServer.class, SessionContext.class, QueryRouter.class, MysqlExecutor.class, ResultMerge.class)
+          .forEach(ClassPreloader::loadPackage);
+    }
     // The JDK reads its time zone file once, and never again after a lack of file descriptors.
     var _ = ZoneId.getAvailableZoneIds();
     ViewHealth health = new ViewHealth(tracker.view());
