@@ -27,12 +27,22 @@ Direct DDL waits for those, since its OK would then promise nothing.
   The harness's replicas apply serially. `bench fleet` keeps MySQL's default.
 - **`sync_relay_log=1` on every second shard,** to cover both kinds of confirmation, made writes wait 2 to 3 s on a shared disk, which counts as a blocked query. It is now an option.
 - A former primary that restarts writable breaks the manual's step 4. The fleet persists `super_read_only` on every server, and clears it only in memory.
-- **A cold start counted as blocking.** In two long runs on a machine with a load average above 70, writes took 2.1 to 3.2 s within the first 5 s, beside the first rollout. On MySQL, changes and
-  faults now begin once the load has run for 5 s and has caught up. Its answers are checked from the first. The set-up's tables are recorded as saved beforehand, since a router's first view counted as a change too.
+- The set-up's tables are recorded as saved beforehand, since a router's first view counted as a change.
 - mysqld did not restart once, since another process had reused the id in its stale socket lock. The file is now deleted first.
 - The first planted fault gave the executor no tables at all. Merged reads then failed outright, which shows nothing about the checkers. It now accepts any definition, except when a router asks for the version.
-- Three demos at once on four cores all report blocked queries, as the stand-ins' demo does without CPU. The demo on MySQL has half the rate, and the two short tests
-  on MySQL tolerate that one timed violation. The commands themselves do not.
+
+## Blocked queries
+
+Three of four long runs reported waits of 2 to 3 s on unchanged tables. **The wrong guess** was that a busy machine alone explained them: the harness got a
+warm-up, and two tests tolerated the violation. Both are gone. A list of the slow requests by time and shard, from two demos and a fault run at once on six
+cores of a loaded machine, showed two causes:
+
+| Cause | Before | Fix | After |
+|---|---|---|---|
+| A client's prepare went to any shard, and waited there for a failover | Reads of the healthy shard waited for up to 4.3 s, and all ended with the other's promotion | Such a statement moves on after a refusal, or 500 ms of silence | None above 0.5 s |
+| A new router loaded 700 classes on its query loop | The first writes took 1.5 to 2.8 s | It parses and plans scratch statements, and loads the path's packages, before it listens | 0.8 to 1.8 s |
+
+The write of 10 s was none: a failed request, here error 9005, is recorded with that latency.
 
 ## Findings
 

@@ -1,9 +1,5 @@
 package io.schemalog.router;
 
-import io.schemalog.router.merge.ResultMerge;
-import io.schemalog.mysqlquery.MysqlExecutor;
-import io.schemalog.router.forwarding.ForwardingWarmUp;
-import java.util.stream.Stream;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
@@ -12,6 +8,7 @@ import io.schemalog.monitoring.ProcessMetrics;
 import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
 import io.schemalog.mysqlquery.DdlLog;
+import io.schemalog.mysqlquery.MysqlExecutor;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -31,6 +28,8 @@ import io.schemalog.protocol.transport.TrafficCounters;
 import io.schemalog.protocol.transport.TunnelSelector;
 import io.schemalog.rollout.RolloutService;
 import io.schemalog.router.executor.LocalExecutors;
+import io.schemalog.router.forwarding.ForwardingWarmUp;
+import io.schemalog.router.merge.ResultMerge;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingContext;
@@ -61,6 +60,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -190,7 +190,12 @@ final class Router {
       PlannerWarmUp.run();
     } else if (!sources.accounts().isEmpty()) {
       ForwardingWarmUp.run();
-      Stream.of(MysqlServer.class, SessionContext.class, QueryRouter.class, MysqlExecutor.class, ResultMerge.class)
+      Stream.of(
+              MysqlServer.class,
+              SessionContext.class,
+              QueryRouter.class,
+              MysqlExecutor.class,
+              ResultMerge.class)
           .forEach(ClassPreloader::loadPackage);
     }
     // The JDK reads its time zone file once, and never again after a lack of file descriptors.

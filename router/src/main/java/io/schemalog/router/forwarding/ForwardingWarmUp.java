@@ -1,6 +1,5 @@
 package io.schemalog.router.forwarding;
 
-import io.schemalog.mysql.server.CharacterSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.TableDefinition;
@@ -8,6 +7,7 @@ import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.catalog.placement.ShardFunction;
 import io.schemalog.mysql.query.GuardFingerprint;
+import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.text.TableText;

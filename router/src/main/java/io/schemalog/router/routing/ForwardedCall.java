@@ -94,7 +94,11 @@ final class ForwardedCall extends ShardCall {
   }
 
   private boolean tryAlternative() {
-    if (alternative == null || isFinished() || hasChunks || interrupted || shard.getContext().loop().nanoTime() - getDeadlineNanos() >= 0) {
+    if (alternative == null
+        || isFinished()
+        || hasChunks
+        || interrupted
+        || shard.getContext().loop().nanoTime() - getDeadlineNanos() >= 0) {
       return false;
     }
     shard.avoid();

@@ -15,7 +15,6 @@ import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.PositionPrunedException;
 import io.schemalog.stream.StreamRefusedException;
