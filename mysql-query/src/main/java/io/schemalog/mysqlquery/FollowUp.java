@@ -2,8 +2,10 @@ package io.schemalog.mysqlquery;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.mysql.query.ProgramState;
 import io.schemalog.mysql.query.SessionReport;
-import io.schemalog.mysqlquery.connection.MysqlChannel;
+import io.schemalog.mysql.query.VariableSql;
+import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import java.io.IOException;
@@ -13,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what a statement has left on its connection and its reply does not show: the text of its
- * warnings, and {@code LAST_INSERT_ID()}, which is not always the id in the reply. See
- * journal/session-state.md.
+ * warnings, the variables of its stored programs, and {@code LAST_INSERT_ID()}, which is not always
+ * the id in the reply. See journal/session-state.md.
  */
 final class FollowUp {
   /** Must be the next command after the statement, since any other clears the warnings. */
@@ -24,45 +26,75 @@ final class FollowUp {
   private static final String INSERT_ID_QUERY =
       "SELECT CAST(LAST_INSERT_ID() AS BINARY) AS id, LAST_INSERT_ID(0) LIMIT 1";
 
-  private FollowUp() {}
-
-  /** Returns whether {@link #run} has anything to read. */
-  static boolean isNeeded(Reply reply, boolean isWrite) {
-    return reply.getWarningCount() > 0
-        || reply.findFailure() != null
-        || reply.hasChangedState()
-        || mayHaveInsertId(reply, isWrite);
-  }
+  private final PooledConnection connection;
+  private final Reply reply;
+  private final List<String> variables;
+  private final boolean expectsAssignments;
+  private final Consumer<@Nullable IOException> onFinished;
+  private @Nullable Reply warnings;
+  private @Nullable Reply values;
+  private @Nullable Reply insertId;
+  private int pendingCount;
 
   /**
-   * Sets the report of {@code reply}. {@code onFinished} gets the connection's failure, or null.
+   * Creates a follow-up that sets the report of {@code reply}.
+   *
+   * @param programs null if the statement has run none
+   * @param onFinished gets the connection's failure, or null
    */
-  static void run(
+  FollowUp(
       PooledConnection connection,
       Reply reply,
-      boolean isWrite,
+      @Nullable ProgramRun programs,
       Consumer<@Nullable IOException> onFinished) {
-    MysqlChannel channel = connection.getChannel();
-    if (mayHaveInsertId(reply, isWrite)) {
-      Reply warnings =
-          reply.getWarningCount() > 0 || reply.findFailure() != null
-              ? channel.sendQuery(WARNINGS_QUERY, _ -> {})
-              : null;
-      channel.sendQuery(INSERT_ID_QUERY, id -> finish(connection, reply, warnings, id, onFinished));
-    } else {
-      channel.sendQuery(
-          WARNINGS_QUERY, warnings -> finish(connection, reply, warnings, null, onFinished));
-    }
-    channel.flush();
+    this.connection = connection;
+    this.reply = reply;
+    this.variables = programs == null ? List.of() : programs.variables();
+    this.expectsAssignments = programs != null && programs.namesVariables();
+    this.onFinished = onFinished;
   }
 
-  private static void finish(
-      PooledConnection connection,
-      Reply reply,
-      @Nullable Reply warnings,
-      @Nullable Reply id,
-      Consumer<@Nullable IOException> onFinished) {
-    IOException failure = requireNonNull(id == null ? warnings : id).findFailure();
+  /** Returns false, and calls nothing, if there is nothing to read. */
+  boolean tryStart(boolean isWrite) {
+    boolean hasFailed = reply.findFailure() != null;
+    if (hasFailed || reply.getWarningCount() > 0 || reply.hasChangedState()) {
+      warnings = sendQuery(WARNINGS_QUERY);
+    }
+    if (!variables.isEmpty()) {
+      values = sendQuery(VariableSql.formatQuery(variables));
+    }
+    // A failed insert keeps the id of its first row.
+    if (isWrite && (reply.getInsertId() != 0 || hasFailed)) {
+      insertId = sendQuery(INSERT_ID_QUERY);
+    }
+    if (pendingCount == 0) {
+      return false;
+    }
+    connection.getChannel().flush();
+    return true;
+  }
+
+  /** Sets the report of a read that has left nothing but {@code warnings}. */
+  static void setWarnings(Reply reply, Reply warnings) {
+    reply.setReport(
+        new SessionReport(takeContent(warnings), null, false, null, List.of(), false).encode());
+  }
+
+  private Reply sendQuery(String sql) {
+    pendingCount++;
+    return connection
+        .getChannel()
+        .sendQuery(
+            sql,
+            latest -> {
+              if (--pendingCount == 0) {
+                finish(latest);
+              }
+            });
+  }
+
+  private void finish(Reply last) {
+    IOException failure = last.findFailure();
     if (failure != null) {
       IOException cause = new IOException(failure.getMessage(), failure);
       connection.getChannel().close(cause);
@@ -70,16 +102,31 @@ final class FollowUp {
       return;
     }
     // An error reports no change, so the next success does.
-    boolean hasChangedState =
-        reply.hasChangedState() || (warnings != null && warnings.hasChangedState());
-    if (hasChangedState) {
+    Reply reporter = reply.findFailure() == null ? reply : requireNonNull(warnings);
+    ProgramState programState =
+        values == null && reporter.getSettings().isEmpty()
+            ? null
+            : new ProgramState(
+                variables,
+                values == null ? ResultPackets.NO_BYTES : values.takeContent(),
+                reporter.getSettings());
+    if (!reporter.getSettings().isEmpty()) {
+      connection.retire();
+    }
+    boolean hasUnknownState =
+        reporter.hasChangedState() && !expectsAssignments && programState == null;
+    if (hasUnknownState) {
       connection.setUnknownState(true);
     }
-    setReport(
-        reply,
-        warnings,
-        id == null ? null : readInsertId(id),
-        hasChangedState || SessionReport.decode(reply.getReport()).hasChangedState());
+    reply.setReport(
+        new SessionReport(
+                takeContent(warnings),
+                insertId == null ? null : readInsertId(insertId),
+                hasUnknownState,
+                programState,
+                List.of(),
+                false)
+            .encode());
     onFinished.accept(null);
   }
 
@@ -87,16 +134,7 @@ final class FollowUp {
     return Long.parseUnsignedLong(reply.decodeRows().getFirst().getOrDefault("id", "0"));
   }
 
-  static void setReport(
-      Reply reply, @Nullable Reply warnings, @Nullable Long lastInsertId, boolean hasChangedState) {
-    byte[] text =
-        warnings == null || warnings.findFailure() != null ? null : warnings.takeContent();
-    reply.setReport(
-        new SessionReport(text, lastInsertId, hasChangedState, List.of(), false).encode());
-  }
-
-  /** A failed insert keeps the id of its first row. */
-  private static boolean mayHaveInsertId(Reply reply, boolean isWrite) {
-    return isWrite && (reply.getInsertId() != 0 || reply.findFailure() != null);
+  private static byte @Nullable [] takeContent(@Nullable Reply warnings) {
+    return warnings == null || warnings.findFailure() != null ? null : warnings.takeContent();
   }
 }

@@ -6,6 +6,7 @@ import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysql.query.ProgramUse;
 import io.schemalog.mysql.query.SessionExchange;
 import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysql.query.StatementPayload;
@@ -53,6 +54,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
   private final boolean isAutocommit;
   private final boolean isDirect;
   private final boolean isWrite;
+  private final ProgramUse programs;
 
   private @Nullable ServerPool pool;
   private @Nullable Reservation reservation;
@@ -84,7 +86,9 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     this.tableNames = request.tables().stream().map(PlannedTable::name).toList();
     this.isAutocommit = request.transactionId() == QueryRequest.AUTOCOMMIT;
     this.isDirect = exchange.mode() != SessionExchange.Mode.WRAPPED;
-    this.isWrite = StatementPayload.decode(request.parameters()).kind().isWrite();
+    StatementPayload statement = StatementPayload.decode(request.parameters());
+    this.isWrite = statement.kind().isWrite();
+    this.programs = statement.programs();
   }
 
   @Override
@@ -159,7 +163,17 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
 
   @Override
   public void onConnection(PooledConnection borrowed) {
-    prepareConnection(borrowed);
+    if (exchange.createsReservation()
+        && programs.keepsConnection()
+        && !borrowed.getVariables().isEmpty()) {
+      // A procedure can tell a variable that is NULL from one that was never set.
+      borrowed.retire();
+      borrowed.finishStatement();
+      borrowed.release();
+      borrowConnection();
+    } else {
+      prepareConnection(borrowed);
+    }
   }
 
   @Override
@@ -241,6 +255,9 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       channel.sendRequiredQuery("BEGIN");
     }
     sendRequired(channel, exchange.prologue());
+    if (!programs.keepsConnection()) {
+      open.connection.addVariables(programs.copiedVariables());
+    }
     QueryRequest.Execute inner =
         new QueryRequest.Execute(
             getId(),
@@ -306,6 +323,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
                 report.warnings(),
                 report.lastInsertId(),
                 report.hasChangedState(),
+                report.programState(),
                 results.stream().map(Reply::takeContent).toList(),
                 reservation != null && reservation.isOpen())
             .encode());

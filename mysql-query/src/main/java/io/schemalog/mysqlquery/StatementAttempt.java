@@ -66,6 +66,8 @@ final class StatementAttempt implements TableGuard.Listener {
   private final MemoryBudget memory;
   private @Nullable Reservation heldBytes;
   private @Nullable PreparedSql prepared;
+  private @Nullable ProgramRun programs;
+  private boolean hasNamedStatement;
   private int stalePinCount;
 
   /** Whether the prepared statement itself fails unless its tables are the planned ones. */
@@ -194,6 +196,22 @@ final class StatementAttempt implements TableGuard.Listener {
       onFailure(new SqlException(SqlError.QUERY_INTERRUPTED, "Query execution was interrupted"));
     } else if (statement.kind() == Kind.DESCRIBE || (isPrepared && prepared == null)) {
       connection.prepareStatement(statement.sql(), guard.tables().size(), this::onPrepared);
+    } else if (!statement.argumentVariables().isEmpty() && !hasNamedStatement) {
+      NamedExecution.prepare(
+          channel,
+          statement,
+          reply -> {
+            hasNamedStatement = reply.findFailure() == null;
+            onPrepared(reply);
+          });
+    } else if (programs == null && ProgramRun.isNeeded(guard)) {
+      ProgramRun.begin(
+          guard,
+          begun -> {
+            programs = begun;
+            prepareIfNeeded();
+          },
+          this::onFailure);
     } else if (prepared != null
         && !isProven()
         && prepared.shouldBecomeSentinel(statement.sql(), guard.tables())) {
@@ -223,7 +241,9 @@ final class StatementAttempt implements TableGuard.Listener {
     Consumer<Reply> onReply = isProven() ? this::finishProvenStatement : _ -> {};
     Reply reply =
         prepared == null || arguments == null
-            ? channel.sendQuery(statement.sql(), onReply)
+            ? channel.sendQuery(
+                hasNamedStatement ? NamedExecution.formatExecution(statement) : statement.sql(),
+                onReply)
             : channel.sendExecute(prepared.statementId, arguments, onReply);
     if (isProven()) {
       reply.setProgressListener(() -> onProgress.accept(reply));
@@ -264,6 +284,12 @@ final class StatementAttempt implements TableGuard.Listener {
     if (heldBytes != null) {
       heldBytes.close();
     }
+    if (programs != null) {
+      programs.end();
+    }
+    if (hasNamedStatement) {
+      NamedExecution.sendDeallocation(channel);
+    }
     onFinished.accept(outcome);
   }
 
@@ -281,7 +307,7 @@ final class StatementAttempt implements TableGuard.Listener {
         prepareIfNeeded();
         return;
       }
-      FollowUp.setReport(reply, warnings, null, /* hasChangedState= */ false);
+      FollowUp.setWarnings(reply, warnings);
     }
     finishWith(reply);
   }
@@ -290,28 +316,21 @@ final class StatementAttempt implements TableGuard.Listener {
     if (tryRestart(reply)) {
       return;
     }
-    boolean isWrite = statement.kind().isWrite();
-    // A statement on a view has no guarded table.
-    if ((isWrite || guard.tables().isEmpty())
-        && connection.markProgramRun()
-        && statement.kind() == Kind.WRITE) {
-      FollowUp.setReport(reply, null, null, /* hasChangedState= */ true);
-    }
-    if (isDisconnection(reply) || !FollowUp.isNeeded(reply, isWrite)) {
+    if (isDisconnection(reply)
+        || !new FollowUp(
+                connection,
+                reply,
+                programs,
+                failure -> {
+                  if (failure == null) {
+                    finishWith(reply);
+                  } else {
+                    onFailure(failure);
+                  }
+                })
+            .tryStart(statement.kind().isWrite())) {
       finishWith(reply);
-      return;
     }
-    FollowUp.run(
-        connection,
-        reply,
-        isWrite,
-        failure -> {
-          if (failure == null) {
-            finishWith(reply);
-          } else {
-            onFailure(failure);
-          }
-        });
   }
 
   /** Returns whether the definitions are certain before the statement runs. */

@@ -416,7 +416,9 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   }
 
   private static boolean hasError(Outcome result) {
-    return result instanceof Failed
+    // The executor's own refusal precedes the statement.
+    return (result instanceof Failed(Exception cause)
+            && !(cause instanceof SqlException error && error.error() == SqlError.NOT_SUPPORTED))
         || (result instanceof Answered(Reply reply) && reply.findFailure() != null);
   }
 

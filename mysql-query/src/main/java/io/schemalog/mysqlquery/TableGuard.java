@@ -68,11 +68,7 @@ record TableGuard(
       }
       if (statement.kind().isWrite() && !requireNonNull(pin).isTransactional()) {
         listener.onFailure(
-            new SqlException(
-                SqlError.NOT_SUPPORTED,
-                "Writes through routers need InnoDB tables, and '"
-                    + table.name()
-                    + "' is not one"));
+            new SqlException(SqlError.NOT_SUPPORTED, Pin.describeEngineRefusal(table.name())));
         return;
       }
     }
@@ -118,7 +114,7 @@ record TableGuard(
             || tables.stream().allMatch(table -> getSideEffects(table).isReferenceTable());
   }
 
-  private SideEffects getSideEffects(PlannedTable table) {
+  SideEffects getSideEffects(PlannedTable table) {
     return requireNonNull(connection.findPin(getKey(table))).sideEffects();
   }
 

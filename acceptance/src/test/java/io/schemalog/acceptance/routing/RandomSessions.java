@@ -48,6 +48,9 @@ final class RandomSessions {
           "autocommit = 1",
           "autocommit = 1");
 
+  private static final String PREPARATION =
+      "PREPARE <name> FROM 'SELECT id FROM item WHERE seller_id = <seller> AND name > HEX(?) ORDER BY id'";
+
   /** Those that begin with {@code ?} are prepared. */
   private static final List<String> STATEMENTS =
       """
@@ -87,7 +90,7 @@ final class RandomSessions {
       ?SELECT RELEASE_LOCK('<lock>')
       SELECT IS_USED_LOCK('<lock>') = CONNECTION_ID()
       DO RELEASE_ALL_LOCKS()
-      PREPARE <name> FROM 'SELECT id FROM item WHERE seller_id = <seller> AND name > HEX(CAST(? AS CHAR)) ORDER BY id'
+      <preparation>
       EXECUTE <name> USING @<name>
       DEALLOCATE PREPARE <name>\
       """
@@ -135,6 +138,14 @@ final class RandomSessions {
       session.compare("SELECT LAST_INSERT_ID(), ROW_COUNT(); COMMIT");
       return outcome;
     }
+    if (template.startsWith("EXECUTE")) {
+      String sql = expand(template);
+      // The router refuses an argument that MySQL would convert to the type of an earlier one.
+      return session.compareAfterRefusal(
+          sql,
+          "PREPARE the statement again",
+          expand(PREPARATION.replace("<name>", sql.split(" ", -1)[1])));
+    }
     return template.startsWith("?")
         ? session.comparePrepared(expand(template.substring(1)))
         : session.compare(expand(template));
@@ -150,6 +161,7 @@ final class RandomSessions {
     return switch (placeholder) {
       case "name" -> choose(List.of("a", "b", "c"));
       case "digit" -> "" + random.nextInt(7);
+      case "preparation" -> PREPARATION;
       case "value" -> choose(VALUES);
       case "setting" -> choose(SETTINGS);
       case "lock" -> "seed " + seed + " <name>";

@@ -78,6 +78,16 @@ final class SessionPair implements AutoCloseable {
     return compare(sql, executeText(routed, sql), executeText(direct, sql));
   }
 
+  /** As {@link #compare}, but after a {@code refusal}, {@code remedy} must make both agree. */
+  String compareAfterRefusal(String sql, String refusal, String remedy) {
+    String actual = executeText(routed, sql);
+    if (!actual.startsWith("error 1235") || !actual.contains(refusal)) {
+      return compare(sql, actual, executeText(direct, sql));
+    }
+    compareScript(remedy);
+    return compare(sql);
+  }
+
   String comparePrepared(String sql, Object... arguments) {
     return compare(
         "prepared " + sql + " " + Arrays.toString(arguments),

@@ -43,6 +43,28 @@ class SessionStateTest {
         "CREATE TRIGGER mark BEFORE INSERT ON local_marked FOR EACH ROW SET @mark = 5, time_zone = '+03:00'",
         "CREATE TABLE local_seen (n INT, label TEXT, thread_id INT)",
         "CREATE TRIGGER see BEFORE INSERT ON local_seen FOR EACH ROW SET NEW.label = CONCAT_WS(' ', @mark, @@time_zone), NEW.thread_id = CONNECTION_ID()",
+        "CREATE TABLE local_relay (n INT)",
+        "CREATE TRIGGER relay AFTER INSERT ON local_relay FOR EACH ROW INSERT INTO local_marked (n) VALUES (1)",
+        "CREATE VIEW marked_view AS SELECT * FROM local_marked",
+        "CREATE DEFINER = shop PROCEDURE put_marked() INSERT INTO local_marked (n) VALUES (1)",
+        "CREATE TABLE zoned (seller_id INT)",
+        "CREATE TRIGGER zone BEFORE INSERT ON zoned FOR EACH ROW SET time_zone = '+02:00'",
+        "CREATE TABLE local_legacy (id INT) ENGINE = MyISAM",
+        "CREATE VIEW legacy_view AS SELECT * FROM local_legacy",
+        "CREATE PROCEDURE put_legacy() INSERT INTO legacy_view VALUES (1)",
+        "CREATE PROCEDURE count_legacy() SELECT COUNT(*) FROM local_legacy",
+        "CREATE TABLE local_logged (n INT)",
+        "CREATE TRIGGER log AFTER INSERT ON local_logged FOR EACH ROW INSERT INTO local_legacy VALUES (1)",
+        "CREATE TABLE local_locking (n INT)",
+        "CREATE TRIGGER locking BEFORE INSERT ON local_locking FOR EACH ROW DO GET_LOCK('row', 0)",
+        "CREATE TABLE local_counted (n INT)",
+        "CREATE TRIGGER counting BEFORE INSERT ON local_counted FOR EACH ROW SET @row_count = IFNULL(@row_count, 0) + 1",
+        "CREATE TABLE local_guarded (n INT)",
+        """
+        CREATE TRIGGER guarding BEFORE INSERT ON local_guarded FOR EACH ROW
+        IF (@is_nested IS NULL) THEN SET @is_nested = 1; SET NEW.n = IFNULL(@bonus, 7); SET @is_nested = NULL; END IF\
+        """,
+        "CREATE PROCEDURE count_calls() SET @calls = IFNULL(@calls, 0) + 1",
         "CREATE FUNCTION set_mark() RETURNS INT NO SQL BEGIN SET @mark = 5; RETURN 1; END",
         "CREATE VIEW marking AS SELECT set_mark() AS n",
         "CREATE VIEW codes AS SELECT LOWER(code) AS code FROM currency",
@@ -61,6 +83,8 @@ class SessionStateTest {
         END\
         """,
         "CREATE DEFINER = shop FUNCTION twice(n INT) RETURNS INT DETERMINISTIC RETURN n * 2",
+        "CREATE FUNCTION get_one() RETURNS INT NO SQL RETURN 1",
+        "CREATE VIEW constant AS SELECT get_one() AS n",
         """
         CREATE DEFINER = shop PROCEDURE put_pair(new_id INT)
         BEGIN
@@ -178,6 +202,11 @@ class SessionStateTest {
           SET @total = 1
           INSERT INTO local_sum VALUES (2), (3)
           SELECT @total
+          INSERT INTO local_guarded VALUES (0), (0)
+          SET @row_count = 0, @bonus = 2
+          INSERT INTO local_counted VALUES (1), (2)
+          INSERT INTO local_guarded VALUES (0)
+          SELECT n, @row_count / 3, @is_nested FROM local_guarded ORDER BY n
           """);
     }
   }
@@ -192,14 +221,100 @@ class SessionStateTest {
   void stateThatATriggerOrAViewSetsReachesNoOtherSession(String statement) throws Exception {
     try (SessionPair pair = new SessionPair(fleet, "orders:0");
         SessionPair other = new SessionPair(fleet, "orders:0")) {
-      pair.compareScript(statement);
-      assertThat(executeText(pair.routed, "SELECT @mark")).startsWith("error 1235");
+      pair.compareScript(statement + "\nSELECT @mark, @@time_zone, @unset");
       pair.compareScript("SET @mark = 0\n" + statement + "\nSELECT @mark");
       for (int round = 0; round < 4; round++) {
         pair.compareScript(statement);
         other.compareScript(
             "INSERT INTO local_seen (n) VALUES (1)\nSELECT DISTINCT label FROM local_seen");
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO local_marked (n) VALUES (1)",
+        "INSERT INTO local_relay VALUES (1)",
+        "INSERT INTO marked_view (n) VALUES (1)",
+        "CALL put_marked()",
+        "LOCK TABLES local_marked WRITE; INSERT INTO local_marked (n) VALUES (1); UNLOCK TABLES"
+      })
+  void laterTriggerSeesWhatATriggerHasSet(String statement) throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript("BEGIN\n" + statement + "\nCOMMIT");
+      executeText(pair.routed, "USE `orders:1`");
+      assertThat(pair.compare("SELECT @mark, @@time_zone, COUNT(*) FROM currency"))
+          .endsWith("[5, +03:00, 3]");
+      executeText(pair.routed, "USE `orders:0`");
+      pair.compareScript("BEGIN\nINSERT INTO local_seen (n) VALUES (7)");
+      assertThat(pair.compare("SELECT label FROM local_seen WHERE n = 7")).endsWith("[5 +03:00]");
+    }
+  }
+
+  @Test
+  void systemVariableOfAPlacedWritesTriggerLasts() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript("INSERT INTO zoned VALUES (1)");
+      assertThat(pair.compare("SELECT @@time_zone")).endsWith("[+02:00]");
+    }
+  }
+
+  @Test
+  void functionThatIsReplacedLeavesNothingForAnotherSession() throws Exception {
+    String creation =
+        "CREATE FUNCTION pass_on(n INT) RETURNS INT NO SQL BEGIN %s RETURN @relayed; END";
+    fleet.executeOnShard(
+        0, creation.formatted(""), "CREATE VIEW relaying AS SELECT pass_on(1) AS n");
+    for (String name : List.of("first", "second")) {
+      try (Connection writer = fleet.connect("orders:0");
+          Connection reader = fleet.connect("orders:0")) {
+        assertThat(executeText(writer, "SELECT * FROM relaying")).startsWith("[n]");
+        fleet.executeOnShard(
+            0,
+            "DROP FUNCTION pass_on",
+            creation.formatted("SELECT @%1$s INTO @relayed; SELECT 3 INTO @%1$s;".formatted(name)));
+        assertThat(executeText(writer, "SELECT * FROM relaying")).isEqualTo("[n][null]");
+        assertThat(executeText(reader, "SELECT * FROM relaying")).isEqualTo("[n][null]");
+        assertThat(executeText(writer, "SELECT * FROM relaying")).isEqualTo("[n][3]");
+        assertThat(queryRows(writer, "SELECT @" + name)).containsExactly("3");
+      }
+    }
+  }
+
+  @Test
+  void rowsAreCountedBesideAProgramsVariables() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      for (String view : List.of("marking", "constant")) {
+        pair.compareScript("SELECT SQL_CALC_FOUND_ROWS n FROM currency, " + view + " LIMIT 1");
+        assertThat(pair.compare("SELECT FOUND_ROWS()")).endsWith("[3]");
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          orders:0 | INSERT INTO legacy_view VALUES (1)                                | need InnoDB
+          orders:0 | LOCK TABLES local_legacy WRITE; INSERT INTO local_legacy VALUES (1) | need InnoDB
+          orders:0 | CALL put_legacy()                                                 | need InnoDB
+          orders:0 | INSERT INTO local_logged VALUES (1)                               | need InnoDB
+          orders   | INSERT INTO local_logged VALUES (1)                               | need InnoDB
+          orders:0 | CREATE TEMPORARY TABLE t SELECT 1; INSERT INTO local_legacy TABLE t | need InnoDB
+          orders:0 | INSERT INTO local_locking VALUES (1)                              | GET_LOCK
+          orders:0 | INSERT INTO local_sum VALUES (@total := IFNULL(@total, 0) + 1)    | @total
+          orders:0 | INSERT INTO local_counted VALUES (1)                              | @row_count
+          """)
+  void writeThatCouldEscapeItsTransactionOrSessionIsRefused(
+      String target, String sql, String expectedText) throws SQLException {
+    try (Connection connection = fleet.connect(target, "allowMultiQueries=true")) {
+      assertThat(executeText(connection, sql)).contains("error 1235", expectedText);
+    }
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      assertThat(pair.compare("SELECT * FROM legacy_view; CALL count_legacy()"))
+          .isEqualTo("[id]; [COUNT(*)][0]; count 0");
     }
   }
 
@@ -228,19 +343,26 @@ class SessionStateTest {
     }
   }
 
-  @Test
-  void variableThatIsReadBeforeItsFirstAssignmentIsRefused() throws Exception {
-    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
-      String updates =
-          """
-          SET @n = IFNULL(@n, 0) + 1
-          SELECT @n := IFNULL(@n, 0) + 1
-          SELECT IFNULL(@n, 0) + 1 INTO @n
-          """;
-      assertThat(updates.lines())
-          .allSatisfy(sql -> assertThat(executeText(pair.routed, sql)).startsWith("error 1235"));
-      pair.compareScript("SET @n = 0\n" + updates + "SELECT @n");
-      pair.compareScript("SELECT @r := @r + 1 FROM currency, (SELECT @r := 0) AS initial");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET @calls = IFNULL(@calls, 0) + 1",
+        "SET @calls = 1, @other = IFNULL(@calls, 0) + 1; SELECT @other / 3",
+        "SELECT @calls := IFNULL(@calls, 0) + 1",
+        "SELECT IFNULL(@calls, 0) + 1 INTO @calls",
+        "SELECT (SELECT 1), @calls := IFNULL(@calls, 0) + 1",
+        "SELECT n / 3 FROM (SELECT @calls := IFNULL(@calls, 0) + 1 AS n FROM currency) AS ranked",
+        "SELECT @calls := @calls + 1 FROM currency, (SELECT @calls := 0) AS initial",
+        "UPDATE local_stock, (SELECT @calls := 1) AS initial SET n = @calls := @calls + 1 WHERE id < 0",
+        "CALL count_calls()"
+      })
+  void variableThatIsReadBeforeItsFirstAssignmentHasMysqlsType(String statement) throws Exception {
+    // The second session finds connections that have had the variable.
+    for (int round = 0; round < 2; round++) {
+      try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+        String script = statement + "\nSELECT @calls, @calls / 3";
+        pair.compareScript(script + "\n" + script);
+      }
     }
   }
 
@@ -580,6 +702,49 @@ class SessionStateTest {
           """);
       other.compareScript("!EXECUTE find USING @a, @a, @a");
       pair.compareScript("DEALLOCATE PREPARE find\n!DROP PREPARE find");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"1", "2.50", "1e0", "'7'", "'é'", "X'00FF'", "NULL", "CAST(5 AS UNSIGNED)"})
+  void argumentOfExecuteGetsTheTypeOfItsParameter(String value) throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript(
+          """
+          REPLACE INTO item VALUES (150, 1, 'a')
+          REPLACE INTO item VALUES (151, 2, 'b')
+          SET @one = 1, @a =\
+          """
+              + value);
+      for (String rows :
+          List.of(
+              "",
+              "FROM item WHERE seller_id = 151",
+              "FROM item WHERE seller_id IN (150, 151) ORDER BY id")) {
+        pair.compareScript(
+            "PREPARE typed FROM 'SELECT (? + ?) / 3, HEX(?), COLLATION(?) %s LIMIT ?'"
+                .formatted(rows));
+        for (int round = 0; round < 2; round++) {
+          assertThat(pair.compare("EXECUTE typed USING @a, @a, @a, @a, @one")).startsWith("[");
+        }
+      }
+    }
+  }
+
+  @Test
+  void executeReturnsAnOutArgumentAndRefusesATypeThatMysqlWouldConvert() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      String preparation = "PREPARE find FROM 'SELECT COUNT(*) FROM currency WHERE code = ?'";
+      pair.compareScript(
+          preparation
+              + "\nSET @code = 'EUR', @zero = 0\nEXECUTE find USING @code\nEXECUTE find USING @zero");
+      assertThat(executeText(pair.routed, "EXECUTE find USING @code"))
+          .contains("error 1235", "PREPARE the statement again");
+      pair.compareScript(
+          preparation
+              + "\nEXECUTE find USING @code\nPREPARE listing FROM 'CALL list_codes(?, ?)'\nEXECUTE listing USING @zero, @count");
+      assertThat(pair.compare("SELECT @count")).endsWith("[3]");
     }
   }
 

@@ -353,7 +353,7 @@ class SharedConnectionTest {
     fleet.executeOnShard(1, "CREATE TABLE quiet (n INT, former INT)");
     try (Connection first = fleet.connect("orders:1");
         Connection second = fleet.connect("orders:1")) {
-      // The executor has then pinned the table, and read the stored programs recently.
+      // The executor has then pinned the table.
       waitUntil(() -> executeText(first, "UPDATE quiet SET n = 0").equals("count 0"));
       fleet.executeOnShard(
           1,
@@ -363,8 +363,11 @@ class SharedConnectionTest {
         executeText(first, "INSERT INTO quiet (n) VALUES (1)");
         executeText(second, "INSERT INTO quiet (n) VALUES (2)");
       }
+      // From its second row on, the second session sees its own value.
+      assertThat(queryRows(first, "SELECT former FROM quiet WHERE n = 2 AND former IS NOT NULL"))
+          .containsExactly("2", "2", "2");
       assertThat(queryRows(first, "SELECT COUNT(*), COUNT(former) FROM quiet"))
-          .containsExactly("8|0");
+          .containsExactly("8|3");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.schemalog.mysqlquery.connection;
 
 import io.netty.buffer.ByteBuf;
+import io.schemalog.mysql.query.ProgramState.Setting;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** MySQL's reply to one command: its packets as they arrived, and what the last one reports. */
@@ -19,6 +21,7 @@ public final class Reply {
   static final int HEADER_LENGTH = 4;
   static final int MAX_FRAME_PAYLOAD = 0xFFFFFF;
   private static final int SESSION_STATE_CHANGED = 1 << 14;
+  private static final int SESSION_TRACK_SYSTEM_VARIABLES = 0;
   private static final int SESSION_TRACK_STATE_CHANGE = 2;
   private static final int SESSION_TRACK_GTIDS = 3;
 
@@ -35,6 +38,7 @@ public final class Reply {
   private @Nullable IOException failure;
   private int statusFlags;
   private boolean hasChangedState;
+  private List<Setting> settings = List.of();
   private int warningCount;
   private long insertId;
   private byte[] report = ResultPackets.NO_BYTES;
@@ -68,6 +72,11 @@ public final class Reply {
   /** Returns whether a variable or a temporary table has changed since the previous success. */
   public boolean hasChangedState() {
     return hasChangedState;
+  }
+
+  /** Returns the tracked system variables that were assigned since the previous success. */
+  public List<Setting> getSettings() {
+    return settings;
   }
 
   public int getWarningCount() {
@@ -245,6 +254,13 @@ public final class Reply {
       if (type == SESSION_TRACK_GTIDS) {
         packet.skip(1);
         gtid = packet.readLengthEncodedString();
+      } else if (type == SESSION_TRACK_SYSTEM_VARIABLES) {
+        Setting setting =
+            new Setting(packet.readLengthEncodedString(), packet.readLengthEncodedString());
+        // MySQL reports this one after every statement.
+        if (!setting.name().equals("statement_id")) {
+          settings = Stream.concat(settings.stream(), Stream.of(setting)).toList();
+        }
       } else {
         hasChangedState |= type == SESSION_TRACK_STATE_CHANGE;
         packet.skip(length);

@@ -51,6 +51,10 @@ public record Pin(
     }
   }
 
+  public static String describeEngineRefusal(String table) {
+    return "Writes through routers need InnoDB tables, and '" + table + "' is not one";
+  }
+
   Pin withVersion(Fingerprint resolved) {
     return new Pin(statementId, fingerprint, isTransactional, unreadSet, resolved, sideEffects);
   }

@@ -89,7 +89,7 @@ record PinAttempt(
     if (table != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
       checkSideEffects(reachedTables, table.definition());
     } else if (table != null && key.purpose() == Pin.Purpose.WRITE) {
-      readTriggerVariables(table.definition());
+      readTriggers(table.definition());
     } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
       listener.onPinned(table == null ? null : table.definition());
     } else {
@@ -97,27 +97,25 @@ record PinAttempt(
     }
   }
 
-  /**
-   * A new trigger invalidates the sentinel, so its variables are known before it first runs. If
-   * MySQL refuses the connection, the write continues and the periodic refresh finds them.
-   */
-  private void readTriggerVariables(TableDefinition definition) {
-    ProgramVariables variables = connection.pool.programVariables;
-    Runnable onDone =
-        () -> {
-          if (connection.getChannel().isOpen()) {
-            listener.onPinned(definition);
-          } else {
-            listener.onFailure(new IOException("the connection was closed"));
-          }
-        };
-    connection.pool.sideEffects.runQuery(
-        variables.formatTriggerQuery(key.table()),
-        reply -> {
-          variables.addTriggers(reply);
-          onDone.run();
-        },
-        _ -> onDone.run());
+  /** A new trigger invalidates the sentinel, so the result holds for as long as the pin. */
+  private void readTriggers(TableDefinition definition) {
+    connection.pool.sideEffects.readTriggers(
+        key.table(), effects -> addEffects(effects, definition), this::discardPin);
+  }
+
+  private void addEffects(SideEffects effects, TableDefinition definition) {
+    Pin pin = connection.findPin(key);
+    if (pin == null || !connection.getChannel().isOpen()) {
+      discardPin(new IOException("the connection was closed"));
+    } else {
+      connection.statements.putPin(key, pin.withSideEffects(effects));
+      listener.onPinned(definition);
+    }
+  }
+
+  private void discardPin(Exception failure) {
+    connection.discardPin(key);
+    listener.onFailure(failure);
   }
 
   /**
@@ -128,21 +126,13 @@ record PinAttempt(
     connection.pool.sideEffects.checkSideEffects(
         key.table(),
         effects -> {
-          Pin pin = connection.findPin(key);
-          if (pin == null || !connection.getChannel().isOpen()) {
-            connection.discardPin(key);
-            listener.onFailure(new IOException("the connection was closed"));
-          } else if (pinnedTables.containsAll(effects.reachedTables())) {
-            connection.statements.putPin(key, pin.withSideEffects(effects));
-            listener.onPinned(definition);
+          if (pinnedTables.containsAll(effects.reachedTables())) {
+            addEffects(effects, definition);
           } else {
             connection.discardPin(key);
             sendPin(effects.reachedTables(), true);
           }
         },
-        failure -> {
-          connection.discardPin(key);
-          listener.onFailure(failure);
-        });
+        this::discardPin);
   }
 }

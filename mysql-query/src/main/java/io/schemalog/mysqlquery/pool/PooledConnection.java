@@ -3,12 +3,16 @@ package io.schemalog.mysqlquery.pool;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +39,7 @@ public final class PooledConnection {
   private @Nullable Runnable holder;
   private int warningCountdown;
   private boolean hasUnknownState;
-  private boolean mayHaveRunProgram;
+  private final Set<String> variables = new HashSet<>(0);
   private boolean isReusable = true;
 
   PooledConnection(
@@ -81,21 +85,31 @@ public final class PooledConnection {
     }
   }
 
-  /**
-   * Records a statement that may have run a trigger or a view's function, and returns whether one
-   * could have changed state without MySQL's report.
-   */
-  public boolean markProgramRun() {
-    mayHaveRunProgram = true;
-    pool.programVariables.refresh();
-    return pool.programVariables.hasUnreportedChanges();
+  /** See {@link ProgramInspector#findPrograms}. */
+  public void findPrograms(
+      List<String> objectNames,
+      boolean isWrite,
+      Consumer<StoredPrograms> onFound,
+      Consumer<Exception> onFailure) {
+    pool.programs.findPrograms(objectNames, isWrite, onFound, onFailure);
   }
 
-  void resetProgramState() {
-    if (mayHaveRunProgram) {
-      mayHaveRunProgram = false;
-      pool.programVariables.sendReset(channel);
+  /** Returns the user variables that statements have created, which no statement can remove. */
+  public Set<String> getVariables() {
+    return variables;
+  }
+
+  /** Records user variables that a statement creates, and retires a connection with too many. */
+  public void addVariables(Collection<String> names) {
+    variables.addAll(names);
+    if (variables.size() > VariableSql.MAX_COUNT) {
+      retire();
     }
+  }
+
+  /** Makes the pool close the connection when it is released. */
+  public void retire() {
+    isReusable = false;
   }
 
   public boolean hasUnknownState() {

@@ -84,7 +84,7 @@ public final class ServerPool {
   }
 
   final SideEffectInspector sideEffects;
-  final ProgramVariables programVariables;
+  final ProgramInspector programs;
   final StatementBudget statements = new StatementBudget(this::listIdleCaches);
   private final Address address;
   private final String database;
@@ -129,8 +129,7 @@ public final class ServerPool {
     this.address = address;
     this.database = sources.database();
     this.sideEffects = new SideEffectInspector(address, sources, loop, dialer, history);
-    this.programVariables =
-        new ProgramVariables(address, database, loop, dialer, this::resetProgramState);
+    this.programs = new ProgramInspector(sideEffects, database, sources.user());
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -212,19 +211,8 @@ public final class ServerPool {
     disconnect(new IOException(address + " is no longer used"));
   }
 
-  private void resetProgramState() {
-    for (PooledConnection connection : connections) {
-      connection.markProgramRun();
-      if (idleConnections.contains(connection)) {
-        connection.resetProgramState();
-        connection.getChannel().flush();
-      }
-    }
-  }
-
   void release(PooledConnection connection) {
     if (connection.isReusable()) {
-      connection.resetProgramState();
       connection.statements.trimTexts();
       connection.getChannel().flush();
       idleConnections.add(connection);
@@ -490,7 +478,6 @@ public final class ServerPool {
           channel.quit();
           failOpening(settings, failure);
         };
-    programVariables.sendCreation(channel);
     Reply selfTest = SessionSetup.sendInitialSettings(channel);
     SessionSetup.applySettings(
         channel,

@@ -1,6 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toCollection;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -18,11 +19,15 @@ import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +35,8 @@ import org.jspecify.annotations.Nullable;
  * account, since MySQL hides triggers from an application's. Owned by the event loop.
  */
 final class SideEffectInspector {
-  private static final Pattern GRANT =
-      Pattern.compile("GRANT .*\\b(TRIGGER|ALL PRIVILEGES)\\b.* ON \\*\\.\\* TO .*");
-  private static final Pattern REVOKE = Pattern.compile("REVOKE .*\\bTRIGGER\\b.* ON .*");
+  private static final Pattern GRANT = Pattern.compile("GRANT (.*) ON \\*\\.\\* TO .*");
+  private static final Pattern REVOKE = Pattern.compile("REVOKE (.*?) ON .*");
 
   /** Most tables have neither, and a walk would take MySQL over a millisecond to find that out. */
   private static final String PRESENCE_QUERY =
@@ -87,6 +91,14 @@ final class SideEffectInspector {
     start(new Check(table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onChecked, onFailure));
   }
 
+  /** As {@link #checkSideEffects}, for a write whose shard the session has named. */
+  void readTriggers(String table, Consumer<SideEffects> onRead, Consumer<Exception> onFailure) {
+    readObjects(
+        SideEffectWalk.formatTriggerQuery(sources.database(), table),
+        triggers -> onRead.accept(SideEffectWalk.summarizeTriggers(triggers)),
+        onFailure);
+  }
+
   boolean isCurrent(SideEffects effects) {
     return effects.isCurrent(history);
   }
@@ -108,12 +120,35 @@ final class SideEffectInspector {
             .formatted(table, reason, sources.database()));
   }
 
-  /** Runs {@code sql} with the cluster's own account. */
-  void runQuery(String sql, Consumer<Reply> onReply, Consumer<Exception> onFailure) {
+  /**
+   * Runs {@code query} on stored objects with the cluster's own account. Fails with error 1235 if
+   * MySQL hides them from that.
+   */
+  void readObjects(
+      String query, Consumer<List<Map<String, String>>> onRows, Consumer<Exception> onFailure) {
     submitRequest(
         new Request(
             open -> {
-              open.sendQuery(sql, onReply);
+              Reply grants = open.sendQuery("SHOW GRANTS", _ -> {});
+              open.sendQuery(
+                  query,
+                  reply -> {
+                    IOException failure =
+                        (grants.findFailure() != null ? grants : reply).findFailure();
+                    if (failure != null) {
+                      onFailure.accept(failure);
+                    } else if (hasGrants(grants, "TRIGGER", "SHOW VIEW", "SHOW_ROUTINE")) {
+                      onRows.accept(reply.decodeRows());
+                    } else {
+                      // An open session does not get a new global privilege.
+                      open.quit();
+                      onFailure.accept(
+                          new SqlException(
+                              SqlError.NOT_SUPPORTED,
+                              "The triggers, views and routines that the statement may run are not visible; GRANT SHOW VIEW, TRIGGER, SHOW_ROUTINE ON *.* to "
+                                  + sources.user()));
+                    }
+                  });
               open.flush();
             },
             onFailure));
@@ -174,7 +209,7 @@ final class SideEffectInspector {
           if (presence.findFailure() == null
               && !presence.hasRows()
               && grants.findFailure() == null
-              && hasTriggerGrant(grants)) {
+              && hasGrants(grants, "TRIGGER")) {
             check.onChecked.accept(SideEffects.NONE);
           } else {
             startWalk(open, check, grants);
@@ -190,7 +225,7 @@ final class SideEffectInspector {
             effects -> {
               if (grants.findFailure() != null) {
                 check.onFailure.accept(grants.findFailure());
-              } else if (hasTriggerGrant(grants)) {
+              } else if (hasGrants(grants, "TRIGGER")) {
                 check.onChecked.accept(effects);
               } else {
                 // An open session does not get a new global privilege.
@@ -212,10 +247,23 @@ final class SideEffectInspector {
             });
   }
 
-  private static boolean hasTriggerGrant(Reply grants) {
+  /** Returns whether the account has each of {@code privileges} in every database. */
+  private static boolean hasGrants(Reply grants, String... privileges) {
     List<String> lines =
         grants.decodeRows().stream().flatMap(row -> row.values().stream()).toList();
-    return lines.stream().anyMatch(GRANT.asMatchPredicate())
-        && lines.stream().noneMatch(REVOKE.asMatchPredicate());
+    Set<String> granted = listPrivileges(lines, GRANT);
+    if (granted.contains("SELECT")) {
+      granted.add("SHOW_ROUTINE");
+    }
+    granted.removeAll(listPrivileges(lines, REVOKE));
+    return granted.containsAll(List.of(privileges));
+  }
+
+  private static Set<String> listPrivileges(List<String> lines, Pattern statement) {
+    return lines.stream()
+        .map(statement::matcher)
+        .filter(Matcher::matches)
+        .flatMap(line -> Stream.of(line.group(1).split(", ?", -1)))
+        .collect(toCollection(HashSet::new));
   }
 }

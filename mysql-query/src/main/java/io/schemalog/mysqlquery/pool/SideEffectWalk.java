@@ -31,7 +31,8 @@ final class SideEffectWalk {
 
   private static final String COLUMN_QUERY =
       """
-      SELECT column_name AS name FROM information_schema.columns
+      SELECT column_name AS name, (SELECT engine FROM information_schema.tables
+        WHERE table_schema = %1$s AND table_name = %2$s) AS engine FROM information_schema.columns
       WHERE table_schema = %1$s AND table_name = %2$s ORDER BY ordinal_position LIMIT 10000\
       """;
 
@@ -95,6 +96,13 @@ final class SideEffectWalk {
         cascades -> {
           String escape = null;
           try {
+            if (readRows(columns).stream()
+                .anyMatch(row -> !row.getOrDefault("engine", "InnoDB").equals("InnoDB"))) {
+              // Not an escape, since MySQL refuses a sentinel that locks tables of both kinds.
+              onFailure.accept(
+                  new SqlException(SqlError.NOT_SUPPORTED, Pin.describeEngineRefusal(table)));
+              return;
+            }
             addFacts(table, readRows(columns), readRows(triggers), readRows(cascades));
             if (factsByTable.size() < tables.size()) {
               readNextTable(onChecked, onFailure);
@@ -226,6 +234,33 @@ final class SideEffectWalk {
             sources,
             tables.getFirst(),
             subject + " is not confined to one shard: " + cause.getMessage());
+  }
+
+  /** Returns a query of the triggers of {@code table}, for {@link #summarizeTriggers}. */
+  static String formatTriggerQuery(String database, String table) {
+    return TRIGGER_QUERY.formatted(formatName(database), formatName(table));
+  }
+
+  /** Returns the effects of a write for which the placement does not matter. */
+  static SideEffects summarizeTriggers(List<Map<String, String>> triggers) {
+    List<Map<String, String>> ownTriggers =
+        triggers.stream()
+            .filter(trigger -> !trigger.getOrDefault("name", "").startsWith(ONLINE_COPY_PREFIX))
+            .toList();
+    if (ownTriggers.isEmpty()) {
+      return SideEffects.NONE;
+    }
+    return ownTriggers.stream().allMatch(SideEffectWalk::usesOnlyItsRow)
+        ? SideEffects.ROW_TRIGGERS
+        : SideEffects.UNCHECKED_TRIGGERS;
+  }
+
+  private static boolean usesOnlyItsRow(Map<String, String> trigger) {
+    try {
+      return parseTrigger(trigger).statements().isEmpty();
+    } catch (SqlException _) {
+      return false;
+    }
   }
 
   private static TriggerBody parseTrigger(Map<String, String> trigger) {

@@ -23,6 +23,14 @@ public record SideEffects(
     boolean isReferenceTable) {
   static final SideEffects NONE = new SideEffects(List.of(), Map.of(), null, false, false, false);
 
+  /** Those of triggers that use only their own row. */
+  static final SideEffects ROW_TRIGGERS =
+      new SideEffects(List.of(), Map.of(), null, true, false, false);
+
+  /** Those of triggers that may reach anything, for a write that needs no proof. */
+  static final SideEffects UNCHECKED_TRIGGERS =
+      new SideEffects(List.of(), Map.of(), "Its triggers were not checked", true, false, false);
+
   /** A change that leaves MySQL's definition equal can still give a name to another column. */
   boolean isCurrent(Function<String, @Nullable TableDefinition> history) {
     return savedDefinitions.isEmpty()

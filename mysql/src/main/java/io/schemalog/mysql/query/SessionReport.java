@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param warnings MySQL's reply to {@code SHOW WARNINGS}, or null if it was not asked
  * @param lastInsertId null if the statement has certainly generated none. Between statements a
  *     connection has the value 0, so that one also means no change, unless a prologue has set it.
- * @param hasChangedState whether MySQL has reported a change of a variable or a temporary table
+ * @param hasChangedState whether MySQL has reported a change of state that {@code programState}
+ *     does not explain
+ * @param programState null if no stored program has left any
  * @param results MySQL's replies to {@link SessionExchange#queries}
  * @param isReserved whether the connection stays reserved
  */
@@ -19,15 +21,18 @@ public record SessionReport(
     byte @Nullable [] warnings,
     @Nullable Long lastInsertId,
     boolean hasChangedState,
+    @Nullable ProgramState programState,
     List<byte[]> results,
     boolean isReserved) {
-  public static final SessionReport EMPTY = new SessionReport(null, null, false, List.of(), false);
+  public static final SessionReport EMPTY =
+      new SessionReport(null, null, false, null, List.of(), false);
 
   public byte[] encode() {
     ByteWriter writer = new ByteWriter();
     writer.writeNullable(warnings, (bytes, target) -> target.writeBytes(bytes));
     writer.writeNullable(lastInsertId, (id, target) -> target.writeLong(id));
     writer.writeBoolean(hasChangedState);
+    writer.writeNullable(programState, ProgramState::writeTo);
     writer.writeList(results, (result, target) -> target.writeBytes(result));
     writer.writeBoolean(isReserved);
     return writer.toByteArray();
@@ -43,6 +48,7 @@ public record SessionReport(
         reader.readNullable(ByteReader::readBytes),
         reader.readNullable(ByteReader::readLong),
         reader.readBoolean(),
+        reader.readNullable(ProgramState::readFrom),
         reader.readList(ByteReader::readBytes),
         reader.readBoolean());
   }

@@ -1,5 +1,7 @@
 package io.schemalog.mysql.query;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
@@ -12,10 +14,17 @@ import org.jspecify.annotations.Nullable;
  * @param sql as the client has sent it
  * @param arguments null for a text statement. For a prepared one, what follows the iteration count
  *     in {@code COM_STMT_EXECUTE}, always with the types, and empty without placeholders.
+ * @param argumentVariables the user variables that are the arguments of a text statement with
+ *     placeholders, as in {@code EXECUTE ... USING}
  * @param lacksGapLocks whether it changes one copy of a reference table below REPEATABLE READ
  */
 public record StatementPayload(
-    Kind kind, byte[] sql, byte @Nullable [] arguments, boolean lacksGapLocks) {
+    Kind kind,
+    byte[] sql,
+    byte @Nullable [] arguments,
+    List<String> argumentVariables,
+    ProgramUse programs,
+    boolean lacksGapLocks) {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** What the executor does with the statement. */
@@ -38,11 +47,12 @@ public record StatementPayload(
   }
 
   public StatementPayload(Kind kind, byte[] sql, byte @Nullable [] arguments) {
-    this(kind, sql, arguments, /* lacksGapLocks= */ false);
+    this(kind, sql, arguments, List.of(), ProgramUse.NONE, /* lacksGapLocks= */ false);
   }
 
   public StatementPayload withoutGapLocks() {
-    return new StatementPayload(kind, sql, arguments, /* lacksGapLocks= */ true);
+    return new StatementPayload(
+        kind, sql, arguments, argumentVariables, programs, /* lacksGapLocks= */ true);
   }
 
   public byte[] encode() {
@@ -51,6 +61,8 @@ public record StatementPayload(
     writer.writeByte(kind.ordinal());
     writer.writeBytes(sql);
     writer.writeNullable(arguments, (bytes, target) -> target.writeBytes(bytes));
+    ProgramUse.writeNames(argumentVariables, writer);
+    writer.writeNullable(programs.equals(ProgramUse.NONE) ? null : programs, ProgramUse::writeTo);
     writer.writeBoolean(lacksGapLocks);
     return writer.toByteArray();
   }
@@ -65,6 +77,8 @@ public record StatementPayload(
         KINDS.get(kindIndex),
         reader.readBytes(),
         reader.readNullable(ByteReader::readBytes),
+        ProgramUse.readNames(reader),
+        requireNonNullElse(reader.readNullable(ProgramUse::readFrom), ProgramUse.NONE),
         reader.readBoolean());
   }
 }

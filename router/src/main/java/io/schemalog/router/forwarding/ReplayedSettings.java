@@ -230,6 +230,18 @@ public final class ReplayedSettings {
     return applied;
   }
 
+  /** Adopts a value that MySQL has reported, or throws what the session's own SET would. */
+  public ReplayedSettings withReportedValue(String name, String value) {
+    checkVariable(name);
+    String literal =
+        formatValue(name.equals(RESULT_CHARACTER_SET) && value.isEmpty() ? null : value);
+    ReplayedSettings applied = apply(List.of(new SetStatement.Assignment(name, literal, false)));
+    // MySQL restores that one after a stored program, with its collation.
+    return name.equals(CONNECTION_CHARACTER_SET)
+        ? this
+        : applied.withConfirmedValues(List.of(), List.of());
+  }
+
   /** Returns these settings with {@code transaction_read_only}, for MySQL to enforce it. */
   public ReplayedSettings withReadOnly() {
     SortedMap<String, String> literals = new TreeMap<>(literalsByName);

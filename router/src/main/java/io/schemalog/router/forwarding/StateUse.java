@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * What the text of a statement uses of its session's state. Immutable.
  *
  * @param variables the user variables that it names, in lower case
- * @param updatedVariables those that it reads before it has assigned them, and then assigns, unless
- *     in or after a subquery, which MySQL may resolve first
  * @param lockNames the first argument of each {@code GET_LOCK}
  * @param template null if no expression needs replacing
  * @param queryTemplate that of the query which stands for the statement in choosing its shard
@@ -31,12 +29,11 @@ public record StateUse(
     Set<String> variables,
     Set<String> readVariables,
     Set<String> assignedVariables,
-    Set<String> updatedVariables,
     List<LockName> lockNames,
     @Nullable TextTemplate template,
     @Nullable TextTemplate queryTemplate) {
   public static final StateUse NONE =
-      new StateUse(Set.of(), Set.of(), Set.of(), Set.of(), Set.of(), List.of(), null, null);
+      new StateUse(Set.of(), Set.of(), Set.of(), Set.of(), List.of(), null, null);
 
   private static final Pattern UNQUOTED_VARIABLE = Pattern.compile("[\\w.$\\x80-\\xFF]+");
   private static final Pattern VALID_VARIABLE = Pattern.compile("[ -~]{0,63}[!-~]");
@@ -58,14 +55,7 @@ public record StateUse(
 
   StateUse withQueryTemplate(@Nullable TextTemplate added) {
     return new StateUse(
-        traits,
-        variables,
-        readVariables,
-        assignedVariables,
-        updatedVariables,
-        lockNames,
-        template,
-        added);
+        traits, variables, readVariables, assignedVariables, lockNames, template, added);
   }
 
   public boolean has(Trait trait) {
@@ -125,11 +115,6 @@ public record StateUse(
     private final Set<String> readVariables = new HashSet<>();
     private final Set<String> assignedVariables = new HashSet<>();
 
-    private final Set<String> updatedVariables = new HashSet<>();
-
-    /** The parenthesis depth of each first assignment whose expression has not ended. */
-    private final Map<String, Integer> openAssignments = new HashMap<>();
-
     private int depth;
     private int parameterCount;
 
@@ -143,14 +128,11 @@ public record StateUse(
       boolean isCall = cursor.isAt("CALL");
       boolean isSet = cursor.isAt("SET");
       boolean isInIntoList = false;
-      boolean hasSubquery = false;
-      Set<String> subqueryVariables = new HashSet<>();
       for (Token previous = cursor.readToken();
           !cursor.isAtEnd();
           previous = cursor.peekToken(-1)) {
         Token token = cursor.peekToken(0);
-        hasSubquery |= previous.matches("(") && token.matches("SELECT");
-        trackDepth(token);
+        depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
         String systemVariable = readSessionVariable(cursor);
         if (systemVariable != null) {
           addValue(token, SessionValue.BY_VARIABLE.get(systemVariable));
@@ -159,26 +141,32 @@ public record StateUse(
           variables.add(name);
           boolean isTarget = isInIntoList || previous.matches("INTO");
           isInIntoList = isTarget && cursor.isAt(",");
-          if (isTarget
-              || isCall
-              || (isSet && cursor.isAt("=") && (previous.matches("SET") || previous.matches(",")))
-              || cursor.isAt(":", "=")) {
-            if (assignedVariables.add(name) && !isTarget && !isCall) {
-              openAssignments.put(name, depth);
-            }
-            if (hasSubquery && !isTarget) {
-              subqueryVariables.add(name);
-            }
-          } else {
-            readVariables.add(name);
-            if (!assignedVariables.contains(name) || openAssignments.containsKey(name)) {
-              updatedVariables.add(name);
-            }
+          boolean isArgument =
+              isCall
+                  && depth == 1
+                  && (previous.matches("(") || previous.matches(","))
+                  && cursor.isAtAny(",", ")");
+          boolean isAssigned =
+              isTarget
+                  || isArgument
+                  || (isSet
+                      && cursor.isAt("=")
+                      && (previous.matches("SET") || previous.matches(",")))
+                  || cursor.isAt(":", "=");
+          (isAssigned ? assignedVariables : readVariables).add(name);
+          if (isCall) {
+            assignedVariables.add(name);
           }
           boolean allowsLiteral = isRowInsert || previous.matches("=");
           variableEdits
               .computeIfAbsent(name, _ -> new ArrayList<>())
-              .add(createEdit(token, source -> source.formatVariable(name, allowsLiteral)));
+              .add(
+                  createEdit(
+                      token,
+                      source ->
+                          assignedVariables.contains(name)
+                              ? source.findAlias(name)
+                              : source.formatVariable(name, allowsLiteral)));
         } else if (cursor.readToken().matches("?")) {
           parameterCount++;
         } else if (token.matches("SQL_CALC_FOUND_ROWS")) {
@@ -190,9 +178,7 @@ public record StateUse(
       if (!assignedVariables.isEmpty()) {
         traits.add(Trait.CHANGES_VALUES);
       }
-      updatedVariables.retainAll(assignedVariables);
-      updatedVariables.removeAll(subqueryVariables);
-      variableEdits.keySet().removeAll(assignedVariables);
+      variableEdits.keySet().retainAll(readVariables);
       variableEdits.values().forEach(edits::addAll);
       return traits.isEmpty() && variables.isEmpty() && edits.isEmpty()
           ? NONE
@@ -201,17 +187,9 @@ public record StateUse(
               variables,
               readVariables,
               assignedVariables,
-              updatedVariables,
               lockNames,
               edits.isEmpty() ? null : new TextTemplate(text, cursor.getDialect(), edits),
               null);
-    }
-
-    private void trackDepth(Token token) {
-      if (token.matches(",") || token.matches(")") || token.matches("FROM")) {
-        openAssignments.values().removeIf(assignmentDepth -> assignmentDepth >= depth);
-      }
-      depth += token.matches("(") ? 1 : token.matches(")") ? -1 : 0;
     }
 
     private void scanCall(Token token, String name) {

@@ -59,7 +59,8 @@ public final class TextTemplate {
     /** {@code allowsLiteral} is false where a number would be the position of a column. */
     @Nullable String formatVariable(String name, boolean allowsLiteral);
 
-    @Nullable String formatArgument(int index);
+    /** Returns the other name of a variable that the statement both reads and assigns. */
+    @Nullable String findAlias(String name);
   }
 
   /** Replaces the characters from {@code start} to before {@code end}. */
@@ -82,20 +83,6 @@ public final class TextTemplate {
       }
       edits.sort(Comparator.comparingInt(Edit::start));
     }
-  }
-
-  /** Returns the template whose {@link Source#formatArgument} replaces each placeholder. */
-  public static TextTemplate ofPlaceholders(byte[] sql, SqlDialect dialect) {
-    String text = new String(sql, ISO_8859_1);
-    List<Edit> edits = new ArrayList<>();
-    for (TokenCursor cursor = new TokenCursor(text, dialect); !cursor.isAtEnd(); ) {
-      Token token = cursor.readToken();
-      int index = edits.size();
-      if (token.matches("?")) {
-        edits.add(new Edit(token.start(), token.end(), source -> source.formatArgument(index)));
-      }
-    }
-    return new TextTemplate(text, dialect, edits);
   }
 
   /** Replaces each string or quoted name in {@code sql} that equals {@code former}. */

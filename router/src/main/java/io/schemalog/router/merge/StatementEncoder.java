@@ -24,12 +24,14 @@ public final class StatementEncoder {
 
   final Protocol protocol;
   private final Kind kind;
+  private final StatementPayload original;
   private final List<Argument> arguments = new ArrayList<>();
 
   /** {@code original} is the client's statement. */
   public StatementEncoder(StatementPayload original, int parameterCount) {
     byte[] encoded = original.arguments();
     this.kind = original.kind();
+    this.original = original;
     this.protocol = encoded == null ? Protocol.TEXT : Protocol.BINARY;
     if (encoded == null || parameterCount == 0) {
       return;
@@ -87,7 +89,13 @@ public final class StatementEncoder {
   private StatementPayload encode(Kind statementKind, Sql sql, @Nullable Argument last) {
     byte[] text = sql.text().getBytes(ISO_8859_1);
     if (protocol == Protocol.TEXT) {
-      return new StatementPayload(statementKind, text, null);
+      return new StatementPayload(
+          statementKind,
+          text,
+          null,
+          sql.parameters().stream().map(original.argumentVariables()::get).toList(),
+          original.programs(),
+          /* lacksGapLocks= */ false);
     }
     List<Argument> selected = new ArrayList<>();
     sql.parameters().forEach(index -> selected.add(arguments.get(index)));

@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.query.ProgramUse;
 import io.schemalog.mysql.query.SessionExchange;
+import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.server.ForwardedReply;
@@ -51,6 +53,8 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
   private @Nullable CollectedReply collector;
   private boolean isDescription;
   private SessionLink.Use use = SessionLink.Use.NONE;
+  private ProgramUse programs = ProgramUse.NONE;
+  private List<String> argumentVariables = List.of();
   private @Nullable StateListener stateListener;
   private Runnable interruption = () -> {};
   private @Nullable ForwardedSql started;
@@ -106,12 +110,22 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     return encodedArguments != null;
   }
 
+  /** Makes the statement an {@code EXECUTE ... USING} of the user variables {@code names}. */
+  void setArgumentVariables(List<String> names) {
+    argumentVariables = names;
+  }
+
+  List<String> getArgumentVariables() {
+    return argumentVariables;
+  }
+
   void expectSeveralResults() {
     procedureReply = new ProcedureReply(reply);
   }
 
-  void setUse(SessionLink.Use required, StateListener listener) {
+  void setUse(SessionLink.Use required, ProgramUse programUse, StateListener listener) {
     use = required;
+    programs = programUse;
     stateListener = listener;
   }
 
@@ -186,7 +200,13 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
             sql,
             arguments,
             settings.getEncoding(),
-            new StatementPayload(getPayloadKind(sql, selected), text, encodedArguments));
+            new StatementPayload(
+                getPayloadKind(sql, selected),
+                text,
+                encodedArguments,
+                argumentVariables,
+                programs,
+                /* lacksGapLocks= */ false));
     QueryOptions options =
         new QueryOptions(
             selected,
@@ -281,7 +301,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
       if (applyOutcome(hasChunks ? 0 : ResultPackets.readErrorNumber(content), 0)) {
         collector.onLastChunk(content);
       } else {
-        session.closeForLoss("MySQL has not returned its variables");
+        session.closeForLoss("its variables could not be copied");
       }
       return;
     }
@@ -314,6 +334,11 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     boolean isComplete = stateListener == null || stateListener.onFinished(errorNumber == 0);
     if (!link.getReports().isEmpty()) {
       state.values.applyReports(link.getReports(), warningCount);
+      for (SessionReport report : link.getReports()) {
+        isComplete &=
+            report.programState() == null
+                || state.tryApply(report.programState(), report.isReserved());
+      }
       if (!use.isAssignment()
           && link.getReports().stream()
               .anyMatch(report -> report.hasChangedState() && !report.isReserved())) {

@@ -265,9 +265,6 @@ final class ForwardingSession implements SessionHandler {
       ClientStatement parsed, byte[] sql, Consumer<@Nullable PreparedDescription> continuation) {
     StatefulSql statement =
         switch (parsed) {
-          case ForwardedSql forwarded -> StatefulSql.of(StatefulSql.Kind.PLAIN, forwarded, sql);
-          case StatefulSql stateful -> stateful;
-          case SetStatement set -> set.evaluation();
           case ClientStatement.Control(String control) -> {
             var _ = parseControl(control);
             yield null;
@@ -276,7 +273,7 @@ final class ForwardingSession implements SessionHandler {
               throw new SqlException(
                   SqlError.UNSUPPORTED_PREPARED_STATEMENT,
                   "This command is not supported in the prepared statement protocol yet");
-          default -> null;
+          default -> findStatefulForm(parsed, sql);
         };
     if (statement == null) {
       continuation.accept(null);
@@ -409,27 +406,13 @@ final class ForwardingSession implements SessionHandler {
         state.values.setFoundRows(1);
         result.sendTo(connection);
       }
-      case SetStatement set -> {
-        List<SessionStatement.Assignment> names =
-            set.assignments().stream()
-                .map(assignment -> new SessionStatement.Assignment(assignment.name(), null))
-                .toList();
-        if (!rollbackGuard.tryRefuseStatement(new SessionStatement.SetVariables(names))) {
-          new ForwardedSet(this, state, connection)
-              .execute(set, createExecution(selected, arguments));
-        }
-      }
+      case SetStatement set -> executeSet(set, createExecution(selected, arguments));
       case ClientStatement.Prepare prepare ->
           readRoutineVariables(
               prepare.variable() == null ? List.of() : List.of(prepare.variable()),
               () -> executePrepare(prepare));
       case ClientStatement.Execute execute ->
-          readRoutineVariables(
-              execute.variables(),
-              () ->
-                  executeText(
-                      state.namedStatements.bindArguments(
-                          execute, state.getSettings().getParser())));
+          readRoutineVariables(execute.variables(), () -> executeNamed(execute));
       case ClientStatement.Deallocate(String name) -> {
         state.namedStatements.remove(name);
         connection.sendOk(0, 0);
@@ -450,8 +433,7 @@ final class ForwardingSession implements SessionHandler {
       return;
     }
     StateUse use =
-        new StateUse(
-            Set.of(), Set.copyOf(names), Set.of(), Set.of(), Set.of(), List.of(), null, null);
+        new StateUse(Set.of(), Set.copyOf(names), Set.of(), Set.of(), List.of(), null, null);
     runStateful(
         ForwardedExecution.createStep(this, target, _ -> continuation.run()),
         new StatefulSql(
@@ -478,6 +460,48 @@ final class ForwardingSession implements SessionHandler {
                       prepare.name(), parser, sql, parsed.getParameterCount());
                   connection.sendOk(0, 0);
                 }));
+  }
+
+  private void executeNamed(ClientStatement.Execute execute) {
+    NamedStatements.Bound bound =
+        state.namedStatements.bindArguments(execute, state.getSettings().getParser());
+    if (execute.variables().isEmpty()) {
+      executeText(bound.sql());
+      return;
+    }
+    parseStatement(
+        bound.sql(),
+        parsed -> {
+          ForwardedExecution started =
+              new ForwardedExecution(this, target, bound.arguments(), null);
+          started.setArgumentVariables(execute.variables());
+          state.values.diagnostics.beginStatement();
+          if (parsed instanceof SetStatement set) {
+            executeSet(set, started);
+          } else {
+            executeStateful(requireNonNull(findStatefulForm(parsed, bound.sql())), started);
+          }
+        });
+  }
+
+  /** Returns what MySQL runs for {@code parsed}, or null if the router itself executes it. */
+  private static @Nullable StatefulSql findStatefulForm(ClientStatement parsed, byte[] sql) {
+    return switch (parsed) {
+      case ForwardedSql forwarded -> StatefulSql.of(StatefulSql.Kind.PLAIN, forwarded, sql);
+      case StatefulSql stateful -> stateful;
+      case SetStatement set -> set.evaluation();
+      default -> null;
+    };
+  }
+
+  private void executeSet(SetStatement set, ForwardedExecution evaluation) {
+    List<SessionStatement.Assignment> names =
+        set.assignments().stream()
+            .map(assignment -> new SessionStatement.Assignment(assignment.name(), null))
+            .toList();
+    if (!rollbackGuard.tryRefuseStatement(new SessionStatement.SetVariables(names))) {
+      new ForwardedSet(this, state, connection).execute(set, evaluation);
+    }
   }
 
   private void executeSavepoint(ClientStatement.Savepoint statement) {

@@ -2,8 +2,11 @@ package io.schemalog.router.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.query.ProgramState;
 import io.schemalog.mysql.query.SessionExchange;
 import io.schemalog.mysql.server.ClientConnection;
+import io.schemalog.mysql.server.TextResult;
 import io.schemalog.mysql.wire.StatusFlag;
 import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.ServerDefaults;
@@ -13,6 +16,7 @@ import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.SessionLink;
 import io.schemalog.router.routing.Transaction;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** What the session of a MySQL account remembers between statements. Owned by its event loop. */
@@ -69,6 +73,34 @@ final class ForwardingState {
     transactionSettings = null;
     connection.setStatementCharacterSet(updated.getParser().characterSet());
     connection.setResultCharacterSet(updated.getResultCharacterSet());
+  }
+
+  /**
+   * Adopts what a statement's stored programs have assigned, and returns false if some of it is
+   * lost. With {@code isReserved}, their connection keeps a system variable that none can replay.
+   */
+  boolean tryApply(ProgramState programs, boolean isReserved) {
+    if (!programs.variables().isEmpty()) {
+      TextResult result = TextResult.decode(programs.values());
+      if (result == null) {
+        return false;
+      }
+      Map<String, UserValue> changes = UserValue.readAll(result, programs.variables());
+      changes.values().removeIf(value -> value.bytes() == null);
+      values.variables.putAll(changes);
+    }
+    boolean isComplete = true;
+    for (ProgramState.Setting setting : programs.settings()) {
+      try {
+        setSettings(getSettings().withReportedValue(setting.name(), setting.value()));
+      } catch (SqlException _) {
+        isComplete = isReserved;
+      }
+      if (setting.name().equals(ReplayedSettings.AUTOCOMMIT)) {
+        isAutocommit = setting.value().equals("ON");
+      }
+    }
+    return isComplete;
   }
 
   /** Returns the settings of a statement on tables, with the transaction's characteristics. */

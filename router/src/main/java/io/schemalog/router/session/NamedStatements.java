@@ -6,39 +6,25 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.router.forwarding.ClientStatement;
 import io.schemalog.router.forwarding.ForwardingParser;
-import io.schemalog.router.forwarding.SessionValue;
-import io.schemalog.router.forwarding.TextTemplate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statements of a session's SQL-level PREPARE. Each execution is a text statement with its
- * arguments as literals, so it is routed and guarded like any other.
+ * The statements of a session's SQL-level PREPARE. Each execution is routed and guarded like that
+ * of any prepared statement, and MySQL prepares the text anew for it.
  */
 final class NamedStatements {
   private static final int MAX_TOTAL_BYTES = 1 << 20;
   private static final int OVERHEAD_BYTES = 256;
 
-  private record Entry(ForwardingParser parser, byte[] sql, int parameterCount) {}
+  /** {@code numberTypes} has the type of each parameter that has had a number, or null. */
+  private record Entry(
+      ForwardingParser parser, byte[] sql, UserValue.@Nullable Type[] numberTypes) {}
 
-  private record Arguments(List<String> literals) implements TextTemplate.Source {
-    @Override
-    public @Nullable String formatValue(SessionValue value) {
-      return null;
-    }
-
-    @Override
-    public @Nullable String formatVariable(String name, boolean allowsLiteral) {
-      return null;
-    }
-
-    @Override
-    public String formatArgument(int index) {
-      return literals.get(index);
-    }
-  }
+  /** The text of a statement with the arguments of one execution. */
+  record Bound(byte[] sql, @Nullable Object[] arguments) {}
 
   private final Map<String, Entry> entries = new HashMap<>(0);
   private final UserVariables variables;
@@ -71,21 +57,33 @@ final class NamedStatements {
           SqlError.TOO_MANY_PREPARED_STATEMENTS,
           "A session can hold " + MAX_TOTAL_BYTES + " bytes of statements of PREPARE");
     }
-    entries.put(name, new Entry(parser, sql, parameterCount));
+    entries.put(name, new Entry(parser, sql, new UserValue.Type[parameterCount]));
   }
 
-  /** Returns the text that {@code execute} stands for. */
-  byte[] bindArguments(ClientStatement.Execute execute, ForwardingParser parser) {
+  Bound bindArguments(ClientStatement.Execute execute, ForwardingParser parser) {
     Entry entry = getEntry(execute.name(), "EXECUTE");
     ForwardingSession.checkSameSyntax(entry.parser(), parser);
-    if (execute.variables().size() != entry.parameterCount()) {
+    if (execute.variables().size() != entry.numberTypes().length) {
       throw new SqlException(SqlError.WRONG_ARGUMENTS, "Incorrect arguments to EXECUTE");
     }
-    List<String> literals =
-        execute.variables().stream()
-            .map(name -> variables.getValue(name).formatLiteral(parser))
-            .toList();
-    return TextTemplate.ofPlaceholders(entry.sql(), parser.dialect()).fill(new Arguments(literals));
+    List<UserValue> values = execute.variables().stream().map(variables::getValue).toList();
+    @Nullable Object[] arguments = new Object[values.size()];
+    UserValue.@Nullable Type[] types = entry.numberTypes().clone();
+    for (int index = 0; index < arguments.length; index++) {
+      UserValue value = values.get(index);
+      arguments[index] = value.toArgument(parser);
+      if (value.bytes() != null && types[index] != null && types[index] != value.type()) {
+        throw new SqlException(
+            SqlError.NOT_SUPPORTED,
+            "Argument %d of %s has had the type %s, to which MySQL may convert this %s, and a router cannot; PREPARE the statement again"
+                .formatted(index + 1, execute.name(), types[index], value.type()));
+      }
+      if (value.bytes() != null && value.type() != UserValue.Type.STRING) {
+        types[index] = value.type();
+      }
+    }
+    entries.put(execute.name(), new Entry(parser, entry.sql(), types));
+    return new Bound(entry.sql(), arguments);
   }
 
   void remove(String name) {

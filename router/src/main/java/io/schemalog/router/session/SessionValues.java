@@ -3,6 +3,7 @@ package io.schemalog.router.session;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.mysql.query.SessionReport;
+import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.SessionValue;
@@ -10,6 +11,7 @@ import io.schemalog.router.forwarding.TextTemplate;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,7 +68,8 @@ final class SessionValues {
   }
 
   /** With {@code keepsVariables}, as for a routine that may assign them, it replaces none. */
-  TextTemplate.Source createSource(boolean keepsVariables, boolean isWrite) {
+  TextTemplate.Source createSource(
+      boolean keepsVariables, boolean isWrite, Map<String, String> aliases) {
     return new TextTemplate.Source() {
       @Override
       public String formatValue(SessionValue value) {
@@ -88,8 +91,9 @@ final class SessionValues {
       }
 
       @Override
-      public @Nullable String formatArgument(int index) {
-        return null;
+      public @Nullable String findAlias(String name) {
+        String alias = aliases.get(name);
+        return alias == null ? null : VariableSql.quote(alias);
       }
     };
   }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.mysql.query.ProgramUse;
 import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.PlanKind;
@@ -95,10 +96,16 @@ final class StatefulRun {
         && (temporaryTables.isEmpty() || target.replica())) {
       execution.requireWritable();
     }
+    List<String> objectNames = new ArrayList<>();
     if (execution.findOnlyShard() >= 0
         && (isDirect || view != null || !temporaryTables.isEmpty())) {
       // The shard was chosen without any definition, so there is no plan to guard.
       execution.checkStoredRows(statement.sql());
+      if (!isDescription && (view != null || sql.getKind().isWrite() || callsRoutine())) {
+        objectNames.addAll(sql.getTables());
+        objectNames.removeAll(temporaryTables.keySet());
+        objectNames.addAll(callsRoutine() ? statement.routines() : List.of());
+      }
       sql = ForwardedSql.ofOpaque(sql.getKind(), sql.getParameterCount());
     } else if (!temporaryTables.isEmpty()) {
       sql = sql.withTemporaryTables(temporaryTables);
@@ -117,6 +124,11 @@ final class StatefulRun {
             transfer == null ? ResultPackets.NO_BYTES : transfer.formatPrologue(),
             queries,
             transfer == null ? ResultPackets.NO_BYTES : transfer.formatCleanup()),
+        new ProgramUse(
+            objectNames,
+            transfer == null ? List.of() : transfer.listCopiedNames(),
+            transfer == null ? List.of() : List.copyOf(transfer.getAliases().keySet()),
+            leavesState() || (need != Need.NONE && reserved.hasRunRoutineOn(shard))),
         this::onFinished);
     if (statement.kind() == Kind.CALL && !isDescription) {
       execution.expectSeveralResults();
@@ -225,12 +237,11 @@ final class StatefulRun {
                 .filter(name -> !variables.getNames().contains(name))
                 .toList();
     variables.checkKnown(use.readVariables());
-    if (unknownNames.isEmpty()) {
-      variables.checkInitialized(use.updatedVariables());
-    } else {
+    if (!unknownNames.isEmpty()) {
       require(Need.EXISTING, reserved.getRoutineShard(), "a variable that a routine may have set");
     }
     if (!use.variables().isEmpty()
+        || !execution.getArgumentVariables().isEmpty()
         || !use.traits().isEmpty()
         || routines != null
         || (usesAll && !variables.isEmpty())
@@ -238,7 +249,12 @@ final class StatefulRun {
       variables.checkCapacity(use.variables());
       transfer = new ValueTransfer(values);
       transfer.addUnknownVariables(unknownNames);
+      use.readVariables().stream()
+          .filter(use.assignedVariables()::contains)
+          .filter(name -> !variables.getNames().contains(name) && !unknownNames.contains(name))
+          .forEach(transfer::addAlias);
       transfer.addVariables(use.variables());
+      transfer.addVariables(execution.getArgumentVariables());
       transfer.addVariables(usesAll ? List.copyOf(variables.getNames()) : List.of());
       if (routines != null && !callsRoutine() && execution.findOnlyShard() < 0) {
         transfer.addCheck(routines.check());
@@ -260,7 +276,10 @@ final class StatefulRun {
     refreshedTables.forEach(
         table -> queries.add(ReservedState.formatTableQuery(table, parser.characterSet())));
     return fillText(
-        values.createSource(leavesState() || !unknownNames.isEmpty(), sql.getKind().isWrite()));
+        values.createSource(
+            leavesState() || !unknownNames.isEmpty(),
+            sql.getKind().isWrite(),
+            transfer == null ? Map.of() : transfer.getAliases()));
   }
 
   private byte[] fillText(TextTemplate.Source source) {

@@ -4,11 +4,17 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.Values;
+import io.schemalog.mysql.query.VariableSql;
+import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.mysql.server.TextResult;
 import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.router.forwarding.ForwardingParser;
+import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +25,6 @@ import org.jspecify.annotations.Nullable;
 record UserValue(Type type, byte @Nullable [] bytes, String collation) {
   static final UserValue UNSET = new UserValue(Type.STRING, null, "binary");
 
-  /** The number of columns of {@link #formatColumns}. */
-  static final int COLUMN_COUNT = 3;
-
   /** The types that a user variable can have. */
   enum Type {
     SIGNED,
@@ -31,15 +34,18 @@ record UserValue(Type type, byte @Nullable [] bytes, String collation) {
     STRING
   }
 
-  /**
-   * Returns the select items for {@link #read}, with at most {@code maxLength} bytes of a value.
-   */
-  static String formatColumns(String variable, int maxLength) {
-    return "NULLIF(%1$s, %1$s), LEFT(CAST(%1$s AS BINARY), %2$d), CAST(COLLATION(%1$s) AS BINARY)"
-        .formatted(variable, maxLength);
+  /** Returns the values of {@code names} from the reply to {@link VariableSql#formatQuery}. */
+  static Map<String, UserValue> readAll(TextResult result, List<String> names) {
+    Map<String, UserValue> values = new HashMap<>();
+    for (int index = 0; index < names.size(); index++) {
+      values.put(
+          names.get(index),
+          read(result, VariableSql.FIXED_COLUMN_COUNT + index * VariableSql.COLUMNS_PER_VARIABLE));
+    }
+    return values;
   }
 
-  static UserValue read(TextResult result, int firstColumn) {
+  private static UserValue read(TextResult result, int firstColumn) {
     TextResult.Column column = result.columns().get(firstColumn);
     Type type =
         switch (column.type()) {
@@ -82,18 +88,27 @@ record UserValue(Type type, byte @Nullable [] bytes, String collation) {
     };
   }
 
-  /** Returns a literal as a client of {@code parser} would write it, with a character a byte. */
-  String formatLiteral(ForwardingParser parser) {
+  /** Returns the value as the argument of a prepared statement, by which that is routed. */
+  @Nullable Object toArgument(ForwardingParser parser) {
     String text = findText();
     if (bytes == null || text == null) {
-      return "NULL";
-    } else if (type != Type.STRING) {
-      return type == Type.DOUBLE && !text.contains("e") ? text + "e0" : text;
-    } else if (!isReadableBy(parser)) {
-      return formatString(bytes);
+      return null;
     }
-    String escaped = parser.dialect().noBackslashEscapes() ? text : text.replace("\\", "\\\\");
-    return "'" + escaped.replace("'", "''") + "'";
+    return switch (type) {
+      case SIGNED -> Long.valueOf(text);
+      case UNSIGNED -> Values.fromUnsignedBits(Long.parseUnsignedLong(text));
+      case DECIMAL -> new BigDecimal(text);
+      case DOUBLE -> Double.valueOf(text);
+      case STRING -> {
+        if (collation.equals("binary")) {
+          yield bytes;
+        }
+        if (!isReadableBy(parser) && parser.characterSet() != CharacterSet.UTF8MB4) {
+          throw ForwardingParser.createRefusal("EXECUTE with a variable in another character set");
+        }
+        yield CharacterSet.forName(getCharacterSet()).decodeLeniently(bytes, 0, bytes.length);
+      }
+    };
   }
 
   /** Returns whether the bytes are the same text in the character set of {@code parser}. */

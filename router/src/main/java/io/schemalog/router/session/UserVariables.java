@@ -1,5 +1,8 @@
 package io.schemalog.router.session;
 
+import static io.schemalog.mysql.query.VariableSql.MAX_COUNT;
+import static io.schemalog.mysql.query.VariableSql.MAX_TOTAL_BYTES;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import java.util.Collection;
@@ -10,9 +13,6 @@ import java.util.Set;
 
 /** The user variables of one session, by lower-case name. Owned by its event loop. */
 final class UserVariables {
-  static final int MAX_TOTAL_BYTES = 1 << 20;
-  private static final int MAX_COUNT = 1000;
-
   private final Map<String, UserValue> values = new HashMap<>(0);
 
   /** The variables whose values MySQL has assigned, but did not fit. */
@@ -20,11 +20,6 @@ final class UserVariables {
 
   private int totalBytes;
   private boolean hasHiddenAssignment;
-
-  /** Returns {@code @name} for a statement. */
-  static String quote(String name) {
-    return "@`" + name.replace("`", "``") + "`";
-  }
 
   boolean isEmpty() {
     return values.isEmpty();
@@ -46,7 +41,7 @@ final class UserVariables {
     return values.getOrDefault(name, UserValue.UNSET);
   }
 
-  /** Records that a trigger or a view may have set variables that the session does not have. */
+  /** Records that MySQL has reported a change of state that no known program explains. */
   void onHiddenAssignment() {
     hasHiddenAssignment = true;
   }
@@ -57,22 +52,7 @@ final class UserVariables {
       if (hasHiddenAssignment && !values.containsKey(name)) {
         throw new SqlException(
             SqlError.NOT_SUPPORTED,
-            "A trigger or a view may have assigned @%s, which a router notices only for a variable that the session has set; set it before that statement"
-                .formatted(name));
-      }
-    }
-  }
-
-  /**
-   * Throws error 1235 unless the session has set all of {@code names}. MySQL takes the type of an
-   * unset variable from its context, and a shared connection cannot unset one.
-   */
-  void checkInitialized(Collection<String> names) {
-    for (String name : names) {
-      if (!values.containsKey(name)) {
-        throw new SqlException(
-            SqlError.NOT_SUPPORTED,
-            "The statement reads @%s before it assigns it for the first time, so a router cannot reproduce its type; SET it in an earlier statement"
+            "A stored program may have assigned @%s while it was being created or changed; set the variable again"
                 .formatted(name));
       }
     }

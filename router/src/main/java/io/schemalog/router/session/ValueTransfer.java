@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.schemalog.mysql.query.ProgramState;
 import io.schemalog.mysql.query.SessionReport;
+import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.mysql.server.TextResult;
 import io.schemalog.router.forwarding.SessionValue;
 import java.util.ArrayList;
@@ -12,17 +14,16 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL that copies a session's values to a connection for one statement, and back. */
 final class ValueTransfer {
-  /** The columns of {@link #formatQuery} before those of the variables. */
-  private static final int FIXED_COLUMN_COUNT = 2;
-
   private final SessionValues values;
   private final List<String> assignments = new ArrayList<>();
   private final List<String> resets = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
+  private final Map<String, String> aliases = new HashMap<>(0);
 
   ValueTransfer(SessionValues values) {
     this.values = values;
@@ -34,11 +35,31 @@ final class ValueTransfer {
     for (String name : added) {
       if (!names.contains(name)) {
         names.add(name);
-        String variable = UserVariables.quote(name);
+        String variable = VariableSql.quote(name);
         assignments.add(values.variables.getValue(name).formatAssignments(variable));
-        resets.add(UserValue.UNSET.formatAssignments(variable));
+        resets.add(VariableSql.formatReset(name));
       }
     }
+  }
+
+  /**
+   * Gives the unset variable {@code name} a name that no connection has had. MySQL takes the type
+   * of an unset variable from its context, and no statement can unset one.
+   */
+  void addAlias(String name) {
+    String alias = "schemalog_" + UUID.randomUUID();
+    names.add(name);
+    aliases.put(name, alias);
+    resets.add(VariableSql.formatReset(alias));
+  }
+
+  Map<String, String> getAliases() {
+    return aliases;
+  }
+
+  /** Returns the names that the variables have on the connection. */
+  List<String> listCopiedNames() {
+    return names.stream().map(name -> aliases.getOrDefault(name, name)).toList();
   }
 
   /** Reads the user variables {@code added}, which a reserved connection may have by itself. */
@@ -87,13 +108,7 @@ final class ValueTransfer {
   }
 
   byte[] formatQuery() {
-    return names.stream()
-        .map(name ->
-            ", "
-                + UserValue.formatColumns(
-                    UserVariables.quote(name), UserVariables.MAX_TOTAL_BYTES + 1))
-        .collect(joining("", "SELECT FOUND_ROWS(), LAST_INSERT_ID()", " LIMIT 1"))
-        .getBytes(ISO_8859_1);
+    return VariableSql.formatQuery(listCopiedNames()).getBytes(ISO_8859_1);
   }
 
   /**
@@ -108,20 +123,21 @@ final class ValueTransfer {
       return null;
     }
     if (countsRows) {
-      values.setFoundRows(Long.parseLong(requireNonNull(result.getText(0))));
+      // The executor's own query of a program's variables has found one row since.
+      ProgramState earlier = report.programState();
+      TextResult first =
+          earlier == null || earlier.variables().isEmpty()
+              ? null
+              : TextResult.decode(earlier.values());
+      values.setFoundRows(
+          Long.parseLong(requireNonNull((first == null ? result : first).getText(0))));
     }
     // The executor has reset the value if it has read it.
     values.setLastInsertId(
         report.lastInsertId() != null
             ? report.lastInsertId()
             : Long.parseUnsignedLong(requireNonNull(result.getText(1))));
-    Map<String, UserValue> changes = new HashMap<>();
-    for (int index = 0; index < names.size(); index++) {
-      changes.put(
-          names.get(index),
-          UserValue.read(result, FIXED_COLUMN_COUNT + index * UserValue.COLUMN_COUNT));
-    }
-    return changes;
+    return UserValue.readAll(result, names);
   }
 
   private void addSetting(String variable, String value, String formerValue) {
