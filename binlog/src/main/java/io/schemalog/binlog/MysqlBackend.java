@@ -105,9 +105,11 @@ final class MysqlBackend implements ShardBackend {
     }
     if (term != null) {
       takeover.recordLeadership();
+      // A term numbers the servers by itself.
+      MysqlShard servers = new MysqlShard(shard.directory(), shard.shard());
       Tailer created =
           new Tailer(
-              shard,
+              servers,
               context.loop(),
               term,
               () -> applied,
@@ -123,7 +125,7 @@ final class MysqlBackend implements ShardBackend {
                   Math.min(applied.getSavedThroughMillis(), context.state().getLatestTimeMillis()),
                   interval -> context.loop().execute(() -> term.logClockInterval(interval))));
       ChangeExecutor createdExecutor =
-          new ChangeExecutor(shard, created.getMonitor(), context, term, () -> applied);
+          new ChangeExecutor(servers, created.getMonitor(), context, term, () -> applied);
       // As on a stand-in server, since a checkpoint holds the history in one block.
       Runnable checkHistorySize =
           () ->

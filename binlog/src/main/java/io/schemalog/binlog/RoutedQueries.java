@@ -30,8 +30,8 @@ final class RoutedQueries {
       ShardBackend.Environment environment,
       MysqlShard shard,
       Supplier<SavedSchema> saved) {
-    this.versions = new PendingVersions(context.loop(), shard, saved);
     this.ddlLog = new DdlTail(shard);
+    this.versions = new PendingVersions(context.loop(), shard, saved, () -> context.state().getSystemRecords());
     this.executor =
         new MysqlExecutor(
             ExecutorHost.create(

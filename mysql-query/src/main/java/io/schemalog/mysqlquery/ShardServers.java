@@ -57,21 +57,19 @@ final class ShardServers {
 
   /** Follows the cluster file, polls the servers and enforces timeouts. Called periodically. */
   void refresh() {
-    MysqlSources current = host.getSources();
-    List<Address> addresses = current.shards().get(shard).servers();
+    monitor.refresh(host.getSources(), shard);
     for (Address address : List.copyOf(pools.keySet())) {
-      if (addresses.contains(address)) {
+      if (monitor.hasServer(address)) {
         getPool(address).refresh();
       } else {
         getPool(address).close();
         pools.remove(address);
       }
     }
-    monitor.refresh(addresses, current.confirmationCount());
     ShardMonitor.Server primary = monitor.findPrimary();
     if (primary != null) {
       // A commit on the former primary may wait for a semi-synchronous replica for ever.
-      if (latestPrimary != null && !latestPrimary.equals(primary)) {
+      if (latestPrimary != null && !latestPrimary.equals(primary) && monitor.hasServer(latestPrimary.address())) {
         disconnect(
             latestPrimary.address(), new IOException(primary.address() + " became the primary"));
       }

@@ -155,7 +155,7 @@ abstract class FollowedShardFixture {
     }
   }
 
-  private ServerRecords readRecords() {
+  final ServerRecords readRecords() {
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
       ServerRecords records = new ServerRecords();

@@ -26,10 +26,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class MysqlTopologyTest extends FollowedShardFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void switchoverToAnUnlistedServerIsReportedUntilItIsListed(boolean staysWritable)
+  void switchoverToAnIgnoredServerIsReportedUntilItIsListed(boolean staysWritable)
       throws Exception {
-    shard.startCluster();
-    LocalMysql unlisted = shard.mysql.startUnlistedReplica();
+    LocalMysql unlisted = startClusterWithIgnoredReplica();
     // A replica may receive the primary's transactions through an unlisted server.
     shard.execute("INSERT item (id) VALUES (1)");
     replica.replicateFrom(unlisted);
@@ -66,8 +65,7 @@ final class MysqlTopologyTest extends FollowedShardFixture {
 
   @Test
   void writablePrimaryWithoutAConnectedReplicaMayHaveAnUnlistedSuccessor() throws Exception {
-    shard.startCluster();
-    LocalMysql unlisted = shard.mysql.startUnlistedReplica();
+    LocalMysql unlisted = startClusterWithIgnoredReplica();
     shard.execute("INSERT item (id) VALUES (1)");
     shard.waitUntilSaved();
     ReplicaSet.waitUntilExecuted(unlisted, ReplicaSet.queryExecutedSet(primary));
@@ -80,7 +78,7 @@ final class MysqlTopologyTest extends FollowedShardFixture {
 
     assertThat(shard.readIncompleteRows("0 listed replica(s) are connected")).hasSize(1);
     SourceStatus status = shard.getStatus();
-    assertThat(status.problem()).contains("list any promoted server");
+    assertThat(status.problem()).contains("point them at the primary");
     assertThat(status.state()).isEqualTo(SourceStatus.State.WAITING);
     assertThat(
             shard
@@ -139,7 +137,7 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     shard.startCluster();
     LocalMysql third = shard.mysql.startUnlistedReplica();
     listServers("confirmations: 2", primary, replica, otherReplica, third).requireSuccess();
-    shard.waitForStatus(status -> status.servers().size() == 4);
+    shard.waitForStatus(status -> countListedServers(status) == 4);
     shard.executeOnReplicas("STOP REPLICA");
     assertPending(shard.execute("INSERT item (id) VALUES (1)"), third);
     replica.execute("START REPLICA");
@@ -148,7 +146,7 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     assertThat(listServers("", primary, otherReplica).errors())
         .contains("two servers", "confirmations");
     listServers("confirmations: 0", primary, otherReplica).requireSuccess();
-    shard.waitForStatus(status -> status.servers().size() == 2);
+    shard.waitForStatus(status -> countListedServers(status) == 2);
     assertPending(shard.execute("INSERT item (id) VALUES (2)"), replica);
     otherReplica.execute("START REPLICA");
     shard.waitUntilSaved();
@@ -156,6 +154,51 @@ final class MysqlTopologyTest extends FollowedShardFixture {
     switchPrimary(otherReplica);
     assertThat(writeAndAwaitOutcome().state()).isNotEqualTo(SourceStatus.State.STOPPED);
     assertThat(shard.readRows()).hasSize(3);
+  }
+
+  @Test
+  void discoveredReplicaThatTakesWritesIsReportedAlsoAfterARestart() throws Exception {
+    shard.startCluster();
+    LocalMysql unlisted = shard.mysql.startUnlistedReplica();
+    shard.execute("INSERT item (id) VALUES (1)");
+    shard.mysql.waitForReplicas();
+    ReplicaSet.waitUntilExecuted(unlisted, ReplicaSet.queryExecutedSet(primary));
+    FollowedShard.waitUntil(() -> !readRecords().getDiscoveredServers().isEmpty());
+    shard.run("cluster", "down").requireSuccess();
+    unlisted.execute(
+        "STOP REPLICA",
+        "RESET REPLICA ALL",
+        "SET GLOBAL read_only = OFF",
+        "INSERT shop.item (id) VALUES (2)");
+    shard.run("cluster", "up").requireSuccess();
+
+    String cause = "the former replica 127.0.0.1:" + unlisted.getPort() + " has committed";
+    assertThat(shard.readIncompleteRows(cause)).hasSize(1);
+    assertThat(shard.getStatus().state()).isEqualTo(SourceStatus.State.WAITING);
+    assertThat(shard.getStatus().problem()).contains(cause);
+
+    // It was split off, so the shard goes on.
+    shard.execute("INSERT item (id) VALUES (3)");
+    ignoreServer(unlisted);
+    shard.waitUntilSaved();
+    assertThat(shard.readRows()).hasSize(2);
+  }
+
+  private LocalMysql startClusterWithIgnoredReplica() throws Exception {
+    shard.startCluster();
+    LocalMysql unlisted = shard.mysql.startUnlistedReplica();
+    ignoreServer(unlisted);
+    return unlisted;
+  }
+
+  private void ignoreServer(LocalMysql server) throws IOException {
+    listServers("ignored_servers: [127.0.0.1:" + server.getPort() + "]", primary, replica, otherReplica)
+        .requireSuccess();
+    shard.waitForStatus(status -> status.servers().size() == 3);
+  }
+
+  private static long countListedServers(SourceStatus status) {
+    return status.servers().stream().filter(SourceStatus.Server::isListed).count();
   }
 
   private CommandResult listServers(String options, LocalMysql... servers) throws IOException {

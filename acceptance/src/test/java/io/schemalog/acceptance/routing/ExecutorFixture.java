@@ -132,7 +132,8 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
             List.of(new MysqlSources.Shard(mysql.getAddresses(), "orders")),
             new Placement(List.of(), 1),
             List.of("shop"),
-            1);
+            1,
+            List.of());
     ClusterDirectory cluster =
         ClusterInitializer.create(
             directory.resolve("cluster"),

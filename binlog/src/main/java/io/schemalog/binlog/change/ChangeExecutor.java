@@ -91,9 +91,8 @@ public final class ChangeExecutor implements AutoCloseable {
   public void start() {
     hasStarted = true;
     guardThreads.add(Thread.startVirtualThread(texts::dropAbandonedDatabases));
-    for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
-      guardThreads.add(Thread.startVirtualThread(new FormerPrimaryGuard(shard, monitor, server)));
-    }
+    monitor.runForEachServer(
+        Thread.ofVirtual(), server -> new FormerPrimaryGuard(shard, monitor, server).run());
     log.applied().get().attempts().open().stream()
         .map(StatementAttempt::rolloutId)
         .distinct()

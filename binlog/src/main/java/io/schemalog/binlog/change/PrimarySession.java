@@ -59,8 +59,12 @@ final class PrimarySession implements AutoCloseable {
     session = new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT));
     try {
       ServerState state = ServerState.query(session);
-      if (!state.actsAsPrimary()) {
-        throw new SQLTransientException(getAddress() + " is read-only or a replica");
+      String refusal =
+          state.isWritable()
+              ? monitor.getTopology().findWritableSource(state)
+              : "it is read-only";
+      if (refusal != null) {
+        throw new SQLTransientException(getAddress() + " takes no DDL: " + refusal);
       }
       uuid = state.uuid();
       session.execute(SETTINGS);

@@ -59,7 +59,7 @@ final class TextService {
       while (true) {
         cleanupRequests.acquire();
         cleanupRequests.drainPermits();
-        for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
+        for (int server : monitor.listServers()) {
           try (MysqlSession session = openSession(server)) {
             new ScratchDatabase(session, shard.getDatabase()).dropAbandoned();
           } catch (SQLException _) {

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.mysqlquery.topology.ReplicationGraph;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -39,15 +41,14 @@ public final class LeaderTakeover {
     BETTER
   }
 
+  private record Reached(ServerState state, boolean isListed) {}
+
   private final AgentContext context;
   private final MysqlShard shard;
   private final NodeName name;
   private final RpcClient<ControlRequest, ControlResponse> peers;
   private int betterCheckCount;
-  private int handoverCount;
 
-  /** The length of the list of MySQL servers when this member last became the leader. */
-  private int followedServerCount;
 
   /** Whether this member has led, and has not since reached all servers that the leader does. */
   private boolean mayBeCutOff;
@@ -65,7 +66,6 @@ public final class LeaderTakeover {
 
   public void recordLeadership() {
     mayBeCutOff = true;
-    followedServerCount = shard.countServers();
   }
 
   public boolean mayLead() {
@@ -74,11 +74,6 @@ public final class LeaderTakeover {
 
   private void checkLeader() {
     ReplicatedLog log = context.log();
-    if (log.role() == Role.PRIMARY && followedServerCount != shard.countServers()) {
-      // A term has threads for a fixed number of servers.
-      int successor = (name.member() + 1 + handoverCount++ % 2) % NodeName.MEMBER_COUNT;
-      var _ = peers.call(name, new ControlRequest.TransferLeadership(successor), CALL_TIMEOUT);
-    }
     if (log.role() != Role.REPLICA || log.leader() == ReplicatedLog.NO_MEMBER) {
       betterCheckCount = 0;
       context.loop().schedule(CHECK_INTERVAL, this::checkLeader);
@@ -112,12 +107,12 @@ public final class LeaderTakeover {
   }
 
   private Access compareAccess(SourceStatus leader, boolean checksOwnAccess) {
-    List<ServerState> additional = queryStates(selectServers(leader, /* isDown= */ true));
+    List<Reached> additional = queryStates(selectServers(leader, /* isDown= */ true));
     if (additional.isEmpty() && !checksOwnAccess) {
       return Access.EQUAL;
     }
-    List<Integer> reachedByLeader = selectServers(leader, /* isDown= */ false);
-    List<ServerState> common = queryStates(reachedByLeader);
+    List<SourceStatus.Server> reachedByLeader = selectServers(leader, /* isDown= */ false);
+    List<Reached> common = queryStates(reachedByLeader);
     if (common.size() < reachedByLeader.size()) {
       return Access.WORSE;
     }
@@ -126,36 +121,41 @@ public final class LeaderTakeover {
         : Access.EQUAL;
   }
 
-  private static List<Integer> selectServers(SourceStatus status, boolean isDown) {
-    return IntStream.range(0, status.servers().size())
-        .filter(server -> status.servers().get(server).role().equals("down") == isDown)
-        .boxed()
+  private static List<SourceStatus.Server> selectServers(SourceStatus status, boolean isDown) {
+    return status.servers().stream()
+        .filter(server -> server.role().equals("down") == isDown)
         .toList();
   }
 
-  private boolean canSave(List<ServerState> states) {
-    return states.stream()
-        .filter(ServerState::isWritable)
-        .anyMatch(primary ->
-            states.stream()
+  private boolean canSave(List<Reached> servers) {
+    ReplicationGraph graph =
+        new ReplicationGraph(
+            servers.stream().map(server -> server.state.toNode(server.isListed)).toList());
+    return graph.nodes().stream()
+        .filter(ReplicationGraph.Node::isWritable)
+        .map(primary -> graph.findReplicas(primary.uuid()))
+        .anyMatch(uuids ->
+            servers.stream()
+                    .map(Reached::state)
                     .filter(replica ->
-                        primary.uuid().equals(replica.sourceUuid())
+                        uuids.contains(replica.uuid())
                             && replica.isApplying()
                             && replica.isUsableReplica())
                     .count()
                 >= shard.getConfirmationCount());
   }
 
-  /** Returns the states of those of {@code servers} that answer. */
-  private List<ServerState> queryStates(List<Integer> servers) {
-    List<ServerState> states = new ArrayList<>();
-    for (int server : servers) {
-      try (MysqlSession session = new MysqlSession(shard.getConnector(server, CALL_TIMEOUT))) {
-        states.add(ServerState.query(session));
+  /** Returns those of {@code servers} that answer. */
+  private List<Reached> queryStates(List<SourceStatus.Server> servers) {
+    List<Reached> reached = new ArrayList<>();
+    for (SourceStatus.Server server : servers) {
+      try (MysqlSession session =
+          new MysqlSession(shard.getConnector(Address.parse(server.address()), CALL_TIMEOUT))) {
+        reached.add(new Reached(ServerState.query(session), server.isListed()));
       } catch (SQLException _) {
         // The server's absence from the result reports this.
       }
     }
-    return states;
+    return reached;
   }
 }

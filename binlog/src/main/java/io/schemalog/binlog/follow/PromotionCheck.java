@@ -119,16 +119,21 @@ final class PromotionCheck {
 
   /**
    * A leader's last results end with it. But a saved transaction is on the former primary and on
-   * the replicas that confirmed it, so enough servers that agree include one of those.
+   * the replicas that confirmed it, so enough of those members that agree include one.
    */
   private void compareWithUnverified(String uuid, GtidSet required, List<Integer> references)
       throws IOException, SQLException, UnfollowableException {
     ServerRecord record = records.getRecord(uuid);
     GtidSet unproven = required.subtract(record.compared()).subtract(record.missing());
+    int otherCount =
+        (int)
+            IntStream.range(0, topology.servers().size())
+                .filter(other -> other != server && topology.isMember(other))
+                .count();
     QuorumSet agreed =
-        new QuorumSet(Math.max(2, topology.servers().size() - topology.confirmationCount()));
+        new QuorumSet(Math.max(2, otherCount + 1 - topology.confirmationCount()));
     agreed.addSet(unproven);
-    for (int reference : references) {
+    for (int reference : references.stream().filter(topology::isMember).toList()) {
       AtomicReference<GtidSet> equal = new AtomicReference<>(GtidSet.EMPTY);
       compareTransactions(
           reference,

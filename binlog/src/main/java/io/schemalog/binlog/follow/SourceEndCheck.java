@@ -25,8 +25,8 @@ final class SourceEndCheck implements EndCheck {
 
   private TailerProgress.@Nullable VerifiedSource endSource;
 
-  /** Null unless too few replicas were connected at {@link #end}. */
-  private @Nullable String replicaShortage;
+  /** Null unless an unlisted server may have been the primary at {@link #end}. */
+  private @Nullable String possibleSuccessor;
 
   SourceEndCheck(TailerContext context) {
     this.context = context;
@@ -47,12 +47,16 @@ final class SourceEndCheck implements EndCheck {
         context.monitor().requestStates();
         return new Outcome.Unknown("a MySQL server is slow to answer");
       }
-      String otherPrimary = topology.findOtherPrimary(context.monitor().getSource());
+      String otherPrimary = context.monitor().findOtherPrimary(topology, context.monitor().getSource());
       if (otherPrimary != null) {
+        if (!switchoverEnd.hasPassed()) {
+          // The server may yet be discovered.
+          return new Outcome.Saving();
+        }
         return topology.hasAllStates()
             ? new Outcome.Refused(otherPrimary)
             : new Outcome.Unknown(otherPrimary);
-      } else if (source == null || !topology.isConfirmedPrimary(source.server())) {
+      } else if (source == null || (!topology.isConfirmedPrimary(source.server()) && topology.findDetachedWriter(source.server()) == null)) {
         return new Outcome.Unknown(
             Objects.requireNonNullElse(
                 context.progress().getWaitReason(),
@@ -60,15 +64,15 @@ final class SourceEndCheck implements EndCheck {
       }
       end = requireNonNull(topology.findState(source.server())).executed();
       endSource = source;
-      replicaShortage = topology.findReplicaShortage(source.server());
+      possibleSuccessor = topology.findPossibleSuccessor(source.server());
     }
     if (context.applied().get().getSavedSet().containsAll(end)) {
-      if (replicaShortage == null) {
+      if (possibleSuccessor == null) {
         return new Outcome.Complete();
       }
       end = null;
       return switchoverEnd.hasPassed()
-          ? new Outcome.Incomplete(replicaShortage)
+          ? new Outcome.Incomplete(possibleSuccessor)
           : new Outcome.Saving();
     }
     TailerProgress.Pending pending = context.progress().getPending();
@@ -76,6 +80,10 @@ final class SourceEndCheck implements EndCheck {
         pending != null
             && !topology.getReplicatedSet(source.server()).containsAll(pending.gtids())
             && context.appender().isApplied();
-    return isBlocked ? new Outcome.Complete() : new Outcome.Saving();
+    if (!isBlocked) {
+      return new Outcome.Saving();
+    }
+    String writer = topology.findDetachedWriter(source.server());
+    return writer == null ? new Outcome.Complete() : new Outcome.Incomplete(writer);
   }
 }

@@ -315,7 +315,7 @@ final class TailSession {
   private boolean mayRelay(String uuid) throws SQLException {
     try (MysqlSession session = context.openSession(source)) {
       ServerState state = ServerState.query(session);
-      return !state.isWritable() || uuid.equals(state.sourceUuid());
+      return !state.isWritable() || state.receivesFrom(uuid);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.follow;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -56,7 +58,7 @@ public final class Tailer implements AutoCloseable {
 
   private final TailerContext context;
   private final List<Thread> threads = new ArrayList<>();
-  private final List<ServerAuditor> auditors = new ArrayList<>();
+  private final Map<Integer, ServerAuditor> auditors = new ConcurrentHashMap<>();
 
   /** {@code applied} and {@code history} must reflect an entry before its proposal completes. */
   public Tailer(
@@ -69,7 +71,7 @@ public final class Tailer implements AutoCloseable {
       LogReader log,
       Path spoolDirectory,
       RowLimit rowLimit) {
-    TopologyMonitor monitor = new TopologyMonitor(shard);
+    TopologyMonitor monitor = new TopologyMonitor(shard, () -> applied.get().getSavedSet());
     LogAppender appender = new LogAppender(loop, term);
     context =
         new TailerContext(
@@ -85,13 +87,10 @@ public final class Tailer implements AutoCloseable {
             rowLimit);
     addThread("tailer-" + shard.shard(), this::followUntilClosed);
     addThread("mysql-records-" + shard.shard(), context.recordWriter()::saveUntilInterrupted);
-    for (int server = 0; server < monitor.getTopology().servers().size(); server++) {
-      ServerAuditor auditor = new ServerAuditor(context, server);
-      auditors.add(auditor);
-      String suffix = shard.shard() + "-" + server;
-      addThread("mysql-auditor-" + suffix, auditor::auditNewTransactions);
-      addThread("mysql-deferred-auditor-" + suffix, auditor::auditDeferredTransactions);
-    }
+  }
+
+  private ServerAuditor getAuditor(int server) {
+    return auditors.computeIfAbsent(server, _ -> new ServerAuditor(context, server));
   }
 
   private void addThread(String name, Runnable task) {
@@ -102,6 +101,17 @@ public final class Tailer implements AutoCloseable {
   public void start() {
     context.recordWriter().loadRecords(context.applied().get());
     context.monitor().start();
+    String suffix = "auditor-" + context.shard().shard() + "-";
+    context
+        .monitor()
+        .runForEachServer(
+            Thread.ofPlatform().name("mysql-" + suffix, 0).daemon(),
+            server -> getAuditor(server).auditNewTransactions());
+    context
+        .monitor()
+        .runForEachServer(
+            Thread.ofPlatform().name("mysql-deferred-" + suffix, 0).daemon(),
+            server -> getAuditor(server).auditDeferredTransactions());
     threads.forEach(Thread::start);
   }
 
@@ -124,10 +134,10 @@ public final class Tailer implements AutoCloseable {
     context.progress().setHistoryFull(isFull);
   }
 
-  /** Returns the followed server once its history is verified, or {@link Topology#NO_SERVER}. */
-  public int findVerifiedServer() {
+  /** Returns the followed server once its history is verified, or else null. */
+  public @Nullable Address findVerifiedServer() {
     TailerProgress.VerifiedSource source = context.progress().getVerifiedSource();
-    return source == null ? Topology.NO_SERVER : source.server();
+    return source == null ? null : context.shard().getAddress(source.server());
   }
 
   /** See {@link Topology#findCoveredMillis}. */
@@ -170,12 +180,13 @@ public final class Tailer implements AutoCloseable {
         primary == null ? "" : primary.executed().subtract(applied.getSavedSet()).toString(),
         TimeUnit.NANOSECONDS.toMillis(pendingNanos),
         pending == null ? null : pending.ddl(),
-        topology.describeServers(source, server -> auditors.get(server).findProblem()));
+        topology.describeServers(source, server -> getAuditor(server).findProblem()));
   }
 
   /** The tailer keeps reading a demoted primary, whose transactions its successor has too. */
   private @Nullable String findWaitReason(Topology topology, int source) {
-    String reason = topology.findOtherPrimary(source);
+    String reason = context.monitor().findOtherPrimary(topology, source);
+    reason = reason != null ? reason : topology.findDetachedWriter(source);
     reason = reason != null ? reason : context.progress().getWaitReason();
     GtidSet saved = context.applied().get().getSavedSet();
     if (reason != null) {
@@ -186,7 +197,7 @@ public final class Tailer implements AutoCloseable {
     // Otherwise the pending transactions report the missing replicas.
     ServerState primary = topology.findState(source);
     return (primary != null && saved.containsAll(primary.executed()))
-        ? topology.findReplicaShortage(source)
+        ? topology.findPossibleSuccessor(source)
         : null;
   }
 

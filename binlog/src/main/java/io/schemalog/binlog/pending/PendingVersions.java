@@ -1,5 +1,9 @@
 package io.schemalog.binlog.pending;
 
+import io.schemalog.binlog.topology.ServerRecords;
+import io.schemalog.protocol.control.SystemRecord;
+import io.schemalog.agent.state.SystemRecords;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.schema.PendingSchema;
@@ -32,11 +36,13 @@ public final class PendingVersions implements VersionResolver {
   private final EventLoop loop;
   private final MysqlShard shard;
   private final Supplier<SavedSchema> saved;
+  private final Supplier<SystemRecords> records;
   private final Map<Address, ServerWatcher> watchers = new HashMap<>();
   private boolean isClosed;
 
   /** {@code saved} is called on any thread. */
-  public PendingVersions(EventLoop loop, MysqlShard shard, Supplier<SavedSchema> saved) {
+  public PendingVersions(EventLoop loop, MysqlShard shard, Supplier<SavedSchema> saved, Supplier<SystemRecords> records) {
+    this.records = records;
     this.loop = loop;
     this.shard = shard;
     this.saved = saved;
@@ -96,7 +102,16 @@ public final class PendingVersions implements VersionResolver {
       return;
     }
     loop.schedule(REFRESH_INTERVAL, this::refreshWatchers);
-    List<Address> servers = shard.getSources().shards().get(shard.shard()).servers();
+    List<Address> servers = new ArrayList<>(shard.getListedServers());
+    SystemRecord logged = records.get().find(ServerRecords.KEY);
+    if (logged != null) {
+      ServerRecords decoded = new ServerRecords();
+      decoded.decodeRecords(logged.value());
+      Address primary = decoded.getDiscoveredServers().get(decoded.getSourceUuid());
+      if (primary != null) {
+        servers.add(primary);
+      }
+    }
     for (Address address : List.copyOf(watchers.keySet())) {
       if (!servers.contains(address)) {
         requireNonNull(watchers.remove(address)).close();

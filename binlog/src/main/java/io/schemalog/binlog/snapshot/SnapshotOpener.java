@@ -1,5 +1,8 @@
 package io.schemalog.binlog.snapshot;
 
+import io.schemalog.protocol.cluster.Address;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -38,11 +41,10 @@ public final class SnapshotOpener {
   /**
    * Returns at once, and later calls one of the callbacks on {@code loop}.
    *
-   * @param primary gives the number of the server whose history the leader has verified and
-   *     follows, or {@link Topology#NO_SERVER}
+   * @param primary gives the server whose history the leader has verified and follows, or null
    */
   public void openSnapshot(
-      IntSupplier primary,
+      Supplier<@Nullable Address> primary,
       TableFilter filter,
       Executor loop,
       Consumer<StreamSource.RowSnapshot> onOpened,
@@ -64,10 +66,10 @@ public final class SnapshotOpener {
     openSnapshots.forEach(rows -> StreamSnapshot.THREADS.execute(rows::close));
   }
 
-  private StreamSnapshot openOnPrimary(IntSupplier primary, TableFilter filter)
+  private StreamSnapshot openOnPrimary(Supplier<@Nullable Address> primary, TableFilter filter)
       throws SQLException {
-    int server = primary.getAsInt();
-    if (server == Topology.NO_SERVER) {
+    Address server = primary.get();
+    if (server == null) {
       throw new SQLException("the shard does not follow a MySQL primary now");
     }
     MysqlSnapshot rows =
@@ -80,7 +82,7 @@ public final class SnapshotOpener {
         throw new SQLException("the server is stopping");
       }
       LogPosition position = rows.open(filter);
-      if (primary.getAsInt() != server) {
+      if (!server.equals(primary.get())) {
         throw new SQLException("MySQL's primary has changed");
       }
       return new StreamSnapshot(position, rows);

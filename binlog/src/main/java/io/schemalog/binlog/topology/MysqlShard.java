@@ -1,5 +1,7 @@
 package io.schemalog.binlog.topology;
 
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
@@ -15,17 +17,55 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The MySQL servers of one shard, as the cluster directory lists them now. They are numbered from 0
- * in that order. Thread-safe.
+ * The MySQL servers of one shard, by number. At first they are the listed ones, in that order. A
+ * server keeps its number for as long as it is one of {@link #assignServers}. Thread-safe.
  */
-public record MysqlShard(ClusterDirectory directory, int shard) {
+public final class MysqlShard {
+  private final ClusterDirectory directory;
+  private final int shard;
+  private final List<Address> addresses;
+
+  public MysqlShard(ClusterDirectory directory, int shard) {
+    this.directory = directory;
+    this.shard = shard;
+    this.addresses = new CopyOnWriteArrayList<>(getListedServers());
+  }
+
+  public ClusterDirectory directory() {
+    return directory;
+  }
+
+  public int shard() {
+    return shard;
+  }
+
   /** Returns the name of the shard's database on its servers. */
   public String getDatabase() {
     return getSources().shards().get(shard).database();
   }
 
+  /** Returns the servers that the cluster file lists now. */
+  public List<Address> getListedServers() {
+    return getSources().shards().get(shard).servers();
+  }
+
+  /** Returns how many numbers have been assigned. */
   public int countServers() {
-    return getSources().shards().get(shard).servers().size();
+    return addresses.size();
+  }
+
+  /** Gives each new one of {@code servers} the number of one that is absent, or a further one. */
+  synchronized void assignServers(Collection<Address> servers) {
+    for (Address server : servers) {
+      if (!addresses.contains(server)) {
+        addresses.stream()
+            .filter(former -> !servers.contains(former))
+            .findFirst()
+            .ifPresentOrElse(
+                former -> addresses.set(addresses.indexOf(former), server),
+                () -> addresses.add(server));
+      }
+    }
   }
 
   /** Returns how many replicas must have a transaction before it is saved. */
@@ -33,17 +73,19 @@ public record MysqlShard(ClusterDirectory directory, int shard) {
     return Math.max(1, getSources().confirmationCount());
   }
 
-  /** Returns the last server for a number that a shorter list no longer has. */
   public Address getAddress(int server) {
-    List<Address> servers = getSources().shards().get(shard).servers();
-    return servers.get(Math.min(server, servers.size() - 1));
+    return addresses.get(server);
   }
 
   /** Returns a connector whose connections fail if the server is silent for {@code timeout}. */
   public MysqlConnector getConnector(int server, Duration timeout) {
+    return getConnector(getAddress(server), timeout);
+  }
+
+  public MysqlConnector getConnector(Address address, Duration timeout) {
     return () -> {
       directory.reloadConfig();
-      return readLogin().createConnector(getAddress(server), timeout).connect();
+      return readLogin().createConnector(address, timeout).connect();
     };
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.topology;
 
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.codec.ByteReader;
@@ -24,6 +25,9 @@ public final class ServerRecords {
 
   private final Map<String, ServerRecord> records = new TreeMap<>();
   private final Map<String, GtidSet> errantSets = new TreeMap<>();
+
+  /** The servers that replication has shown, and that the cluster file does not list. */
+  private final Map<String, Address> discoveredServers = new TreeMap<>();
 
   /** The log entry with the first definitions to which {@link #baseline} belongs. */
   private long attachedIndex;
@@ -68,6 +72,9 @@ public final class ServerRecords {
       records.put(reader.readString(), ServerRecord.decode(reader));
     }
     readErrantSets(reader);
+    for (int count = reader.readLength(); count > 0; count--) {
+      discoveredServers.put(reader.readString(), Address.parse(reader.readString()));
+    }
   }
 
   private void loadLegacyRecords(@Nullable SystemRecord logged) {
@@ -108,7 +115,33 @@ public final class ServerRecords {
           writer.writeString(entry.getKey());
           writer.writeString(entry.getValue().toString());
         });
+    writer.writeList(
+        discoveredServers.entrySet(),
+        (entry, _) -> {
+          writer.writeString(entry.getKey());
+          writer.writeString(entry.getValue().toString());
+        });
     return writer.finish();
+  }
+
+  /** Returns the addresses of the unlisted servers by {@code server_uuid}. */
+  public synchronized Map<String, Address> getDiscoveredServers() {
+    return new TreeMap<>(discoveredServers);
+  }
+
+  /** Replaces any other server with that address. */
+  synchronized void addDiscoveredServer(String uuid, Address address) {
+    discoveredServers.values().remove(address);
+    discoveredServers.put(uuid, address);
+  }
+
+  synchronized void removeDiscoveredServer(String uuid) {
+    discoveredServers.remove(uuid);
+  }
+
+  /** Returns the server from which the last transactions were saved, or the empty string. */
+  public synchronized String getSourceUuid() {
+    return sourceUuid;
   }
 
   public synchronized GtidSet getBaseline() {

@@ -82,11 +82,15 @@ public final class ServerRequirements {
     Map<String, String> values = new HashMap<>();
     session
         .queryRows(
-            "SHOW GLOBAL VARIABLES WHERE Variable_name IN ('"
+            "SHOW GLOBAL VARIABLES WHERE Variable_name IN ('group_replication_group_name', '"
                 + String.join("', '", settings.keySet())
                 + "')")
         .forEach(row -> values.put(row.get(0), row.get(1)));
     List<String> problems = new ArrayList<>();
+    if (!values.getOrDefault("group_replication_group_name", "").isEmpty()) {
+      problems.add(
+          "Group Replication is not supported; use asynchronous or semi-synchronous replication, without group_replication_group_name");
+    }
     addWrongSettings(settings, values, problems);
     List<String> missingGrants = findMissingGrants(session, database, DATABASE_PRIVILEGES);
     problems.addAll(missingGrants.isEmpty() ? findFilters(session) : missingGrants);

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.topology;
 
+import io.schemalog.mysqlquery.topology.ReplicationGraph;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import java.sql.ResultSet;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param clockMillis its wall clock
  * @param isReceiving whether its replication receiver runs, connected or not
  * @param isApplying whether its replication applier runs
- * @param sourceUuid the server to which the receiver is connected, or null if it is not
+ * @param sources the servers to which its receivers are connected
  * @param replicationError the last error of its receiver or applier, or null if it has none
  * @param isRefusedBySource whether its source has refused its GTID set, so that the two may use one
  *     GTID for different transactions
@@ -33,11 +34,14 @@ public record ServerState(
     boolean isWritable,
     boolean isReceiving,
     boolean isApplying,
-    @Nullable String sourceUuid,
+    List<Peer> sources,
     @Nullable String replicationError,
     boolean isRefusedBySource,
     long lagSeconds,
     List<String> replicaProblems) {
+  /** A source or a replica, as a server spells it. {@code host} can be empty or invalid. */
+  public record Peer(String uuid, String host, int port) {}
+
   /** {@code ER_SERVER_SOURCE_FATAL_ERROR_READING_BINLOG}. */
   private static final int SOURCE_FATAL_ERROR = 13114;
 
@@ -63,7 +67,7 @@ public record ServerState(
     boolean isApplying = false;
     boolean isReceiving = false;
     boolean isRefused = false;
-    String sourceUuid = null;
+    List<Peer> sources = new ArrayList<>();
     String error = null;
     long lagSeconds = -1;
     try (Statement statement = session.getConnection().createStatement()) {
@@ -74,7 +78,13 @@ public record ServerState(
         isApplying |= "Yes".equals(channel.getString("Replica_SQL_Running"));
         ServerRequirements.addChannelFilters(channel, problems);
         isRefused |= channel.getInt("Last_IO_Errno") == SOURCE_FATAL_ERROR;
-        sourceUuid = "Yes".equals(receiver) ? channel.getString("Source_UUID") : sourceUuid;
+        if ("Yes".equals(receiver)) {
+          sources.add(
+              new Peer(
+                  channel.getString("Source_UUID"),
+                  channel.getString("Source_Host"),
+                  channel.getInt("Source_Port")));
+        }
         if (channel.getString("Seconds_Behind_Source") != null) {
           lagSeconds =
               Math.max(channel.getLong("Seconds_Behind_Source"), channel.getLong("SQL_Delay"));
@@ -92,11 +102,23 @@ public record ServerState(
         row.get(3).equals("0"),
         isReceiving,
         isApplying,
-        sourceUuid,
+        List.copyOf(sources),
         error,
         isRefused,
         lagSeconds,
         problems);
+  }
+
+  public List<String> listSourceUuids() {
+    return sources.stream().map(Peer::uuid).toList();
+  }
+
+  public boolean receivesFrom(String sourceUuid) {
+    return sources.stream().anyMatch(source -> source.uuid.equals(sourceUuid));
+  }
+
+  public ReplicationGraph.Node toNode(boolean isListed) {
+    return new ReplicationGraph.Node(uuid, isListed, isWritable, listSourceUuids());
   }
 
   /** Returns whether this server, as a replica, applies whole transactions and syncs them. */

@@ -25,15 +25,6 @@ public final class SourceClock {
     this.listener = listener;
   }
 
-  void readClock(int server, MysqlSession session) throws SQLException {
-    long beforeMillis = ClockReading.readMonotonicMillis();
-    long wallMillis =
-        Long.parseLong(session.queryValue("SELECT UNIX_TIMESTAMP(NOW(3)) * 1000 DIV 1"));
-    if (ClockReading.readMonotonicMillis() - beforeMillis <= ClockReading.MAX_DURATION_MILLIS) {
-      addReading(server, new ClockReading(wallMillis, beforeMillis));
-    }
-  }
-
   /** The clocks of two servers may differ, as long as the later one repeats no time. */
   synchronized void addReading(int server, ClockReading reading) {
     if (lastReading != null && server == lastServer) {

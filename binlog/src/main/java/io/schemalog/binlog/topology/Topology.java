@@ -1,5 +1,7 @@
 package io.schemalog.binlog.topology;
 
+import io.schemalog.mysqlquery.topology.ReplicationGraph;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -22,8 +24,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param servers by server number
  * @param confirmationCount how many replicas must have a transaction before it is saved
+ * @param followedUuid the server from which the last transactions were saved
  */
-public record Topology(List<Observation> servers, int confirmationCount) {
+public record Topology(List<Observation> servers, int confirmationCount, String followedUuid) {
   public static final int NO_SERVER = -1;
 
   private static final String SECOND_PRIMARY_PREFIX = "two primaries: ";
@@ -31,6 +34,8 @@ public record Topology(List<Observation> servers, int confirmationCount) {
   /**
    * One server.
    *
+   * @param isListed whether it counts for quorums
+   * @param discoveredUuid null if it is listed, or if its number is no longer in use
    * @param state null if the server does not answer
    * @param polledMillis the wall-clock time before {@code state} was requested
    * @param connectionNumber changes whenever the server may have been replaced or restarted
@@ -38,17 +43,51 @@ public record Topology(List<Observation> servers, int confirmationCount) {
    *     followed, for longer than a switchover takes
    * @param errantSet the transactions of its own that it had while it last replicated
    * @param record as it was after {@code state} was read
+   * @param replicas those that it has named as connected to it
    * @param problem why it does not answer, or what must be changed on it
    */
   public record Observation(
       Address address,
+      boolean isListed,
+      @Nullable String discoveredUuid,
       @Nullable ServerState state,
       long polledMillis,
       long connectionNumber,
       boolean tookWrites,
       GtidSet errantSet,
       ServerRecord record,
-      @Nullable String problem) {}
+      List<ServerState.Peer> replicas,
+      @Nullable String problem) {
+    static Observation ofSilent(
+        Address address,
+        boolean isListed,
+        @Nullable String discoveredUuid,
+        long connectionNumber,
+        @Nullable String problem) {
+      return new Observation(
+          address, isListed, discoveredUuid, null, 0, connectionNumber, false, GtidSet.EMPTY, ServerRecord.EMPTY, List.of(), problem);
+    }
+
+    boolean isInUse() {
+      return isListed || discoveredUuid != null;
+    }
+  }
+
+  ReplicationGraph createGraph() {
+    List<ReplicationGraph.Node> nodes = new ArrayList<>();
+    for (Observation server : servers) {
+      if (server.state() != null) {
+        nodes.add(server.state().toNode(server.isListed()));
+      }
+    }
+    return new ReplicationGraph(nodes);
+  }
+
+  /** Returns whether {@code server} is listed or was followed last, and so has saved transactions. */
+  public boolean isMember(int server) {
+    return servers.get(server).isListed()
+        || followedUuid.equals(servers.get(server).discoveredUuid());
+  }
 
   /**
    * Returns the server whose binary log to follow, or {@link #NO_SERVER}. The replicas decide,
@@ -60,7 +99,10 @@ public record Topology(List<Observation> servers, int confirmationCount) {
    */
   public int findPrimary(GtidSet saved, int current) {
     return IntStream.range(0, servers.size())
-        .filter(server -> hasReplicas(server) || actsAsPrimary(server))
+        .filter(server ->
+            hasReplicas(server)
+                ? !createGraph().isUpstream(requireState(server).uuid())
+                : actsAsPrimary(server) && isMember(server))
         .boxed()
         .max(
             Comparator.<Integer, Boolean>comparing(this::hasReplicas)
@@ -110,6 +152,7 @@ public record Topology(List<Observation> servers, int confirmationCount) {
       ServerState state = server.state();
       if (primary != null
           && state != null
+          && server.isListed()
           && !state.uuid().equals(primary.uuid())
           && state.isUsableReplica()
           && uuids.add(state.uuid())) {
@@ -129,9 +172,10 @@ public record Topology(List<Observation> servers, int confirmationCount) {
       GtidSet diverged = findDivergedSet(server, primary);
       // An errant transaction alone does not make a writable replica a primary.
       if (!diverged.isEmpty()
+          && (isMember(server) || hasReplicas(server))
           && (isSecondPrimaryStop(stopReason)
               || servers.get(server).tookWrites()
-              || (actsAsPrimary(server) && !servers.get(server).errantSet().containsAll(diverged))
+              || hasWrittenDetached(server, primary)
               || hasReplicas(server))) {
         return SECOND_PRIMARY_PREFIX
             + "%s has committed %s, which %s lacks; make one of them read-only"
@@ -147,11 +191,11 @@ public record Topology(List<Observation> servers, int confirmationCount) {
    */
   public @Nullable Long findCoveredMillis(GtidSet saved, int source) {
     List<Observation> witnesses = findWitnesses(source);
-    if (witnesses == null || findReplicaShortage(source) != null) {
+    if (witnesses == null || findPossibleSuccessor(source) != null) {
       return null;
     }
     // Without a quorum's evidence, another server may have been promoted and have taken writes.
-    List<Observation> writers = hasQuorum(source) ? List.of(servers.get(source)) : servers;
+    List<Observation> writers = hasQuorum(source) ? List.of(servers.get(source)) : witnesses.stream().filter(server -> server.isListed() || server.equals(servers.get(source))).toList();
     return writers.stream()
             .allMatch(server -> saved.containsAll(requireNonNull(server.state()).executed()))
         ? witnesses.stream().mapToLong(Observation::polledMillis).min().orElseThrow()
@@ -159,19 +203,45 @@ public record Topology(List<Observation> servers, int confirmationCount) {
   }
 
   /**
+   * Describes a discovered replica that has stopped to replicate and has taken writes, while no
+   * listed server follows it, or returns null. It was either promoted or split off.
+   */
+  public @Nullable String findDetachedWriter(int source) {
+    for (int server = 0; server < servers.size(); server++) {
+      if (!isMember(server) && hasWrittenDetached(server, source)) {
+        return "the former replica %s has committed %s, which %s lacks; if it was promoted, point the listed servers at it, and otherwise make it read-only or add it to ignored_servers"
+            .formatted(
+                servers.get(server).address(),
+                findDivergedSet(server, source),
+                servers.get(source).address());
+      }
+    }
+    return null;
+  }
+
+  private boolean hasWrittenDetached(int server, int source) {
+    return actsAsPrimary(server)
+        && !servers.get(server).errantSet().containsAll(findDivergedSet(server, source));
+  }
+
+  /**
    * Returns why an unlisted server may have replaced {@code source} without a sign on any listed
    * one, or null. A connected receiver would show that server, or the transactions that it relays.
    */
-  public @Nullable String findReplicaShortage(int source) {
+  public @Nullable String findPossibleSuccessor(int source) {
+    String writer = findDetachedWriter(source);
+    if (writer != null) {
+      return writer;
+    }
     long connectedCount =
         IntStream.range(0, servers.size())
-            .filter(server -> server != source)
+            .filter(server -> server != source && servers.get(server).isListed())
             .mapToObj(this::findState)
-            .filter(state -> state != null && state.sourceUuid() != null)
+            .filter(state -> state != null && !state.sources().isEmpty())
             .count();
     return connectedCount >= confirmationCount
         ? null
-        : "%d listed replica(s) are connected to a source, and %d must be to show that %s is still the primary; start their receivers, and list any promoted server in the file of --mysql"
+        : "%d listed replica(s) are connected to a source, and %d must be to show that %s is still the primary; point them at the primary, or list its new replicas in the file of --mysql"
             .formatted(connectedCount, confirmationCount, servers.get(source).address());
   }
 
@@ -186,8 +256,14 @@ public record Topology(List<Observation> servers, int confirmationCount) {
    */
   private @Nullable List<Observation> findWitnesses(int source) {
     if (hasQuorum(source)) {
+      // A relay, or a discovered server, may have been promoted.
       return Stream.concat(
-              Stream.of(servers.get(source)),
+              IntStream.range(0, servers.size())
+                  .filter(server ->
+                      server == source
+                          || hasReplicas(server)
+                          || (findState(server) != null && !servers.get(server).isListed()))
+                  .mapToObj(servers::get),
               listReplicas(source).stream()
                   .sorted(Comparator.comparingLong(Observation::polledMillis).reversed())
                   .limit(confirmationCount))
@@ -195,15 +271,15 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     }
     return (hasAllStates()
             && (hasReplicas(source) || actsAsPrimary(source))
-            && findOtherPrimary(source) == null
+            && findOtherPrimary(source, _ -> null) == null
             && IntStream.range(0, servers.size()).noneMatch(server -> maySucceed(server, source)))
-        ? servers
+        ? servers.stream().filter(server -> server.state() != null).toList()
         : null;
   }
 
   private boolean maySucceed(int server, int source) {
     return server != source
-        && (!findDivergedSet(server, source).isEmpty()
+        && ((isMember(server) && !findDivergedSet(server, source).isEmpty())
             || (hasReplicas(server) && !requireState(server).isReceiving()));
   }
 
@@ -214,8 +290,9 @@ public record Topology(List<Observation> servers, int confirmationCount) {
         && listReplicas(source).size() >= confirmationCount;
   }
 
+  /** Returns whether all listed servers answer. */
   public boolean hasAllStates() {
-    return servers.stream().allMatch(server -> server.state() != null);
+    return servers.stream().allMatch(server -> server.state() != null || !server.isListed());
   }
 
   /**
@@ -223,8 +300,9 @@ public record Topology(List<Observation> servers, int confirmationCount) {
    * replica may also receive the transactions of {@code source} through an unlisted server.
    *
    * @param source can be {@link #NO_SERVER}
+   * @param refusals gives by {@code server_uuid} why a server is not discovered
    */
-  public @Nullable String findOtherPrimary(int source) {
+  @Nullable String findOtherPrimary(int source, Function<String, @Nullable String> refusals) {
     ServerState primary = findState(source);
     if (hasQuorum(source) || (primary == null && !hasAllStates())) {
       return null;
@@ -232,11 +310,14 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     boolean isDemoted = primary == null || (!primary.isWritable() && !hasReplicas(source));
     for (int server = 0; server < servers.size(); server++) {
       if (hasUnknownSource(server) && (isDemoted || !findForeignSet(server, source).isEmpty())) {
-        return "%s replicates from the server %s, which %s; list it in the file of --mysql, and run 'cluster up --mysql'"
+        String uuid = requireState(server).listSourceUuids().getLast();
+        String refusal = refusals.apply(uuid);
+        return "%s replicates from the server %s, which %s%s"
             .formatted(
                 servers.get(server).address(),
-                requireState(server).sourceUuid(),
-                hasAllStates() ? "is not listed" : "is not listed or does not answer");
+                uuid,
+                hasAllStates() ? "is not listed" : "is not listed or does not answer",
+                refusal == null ? "" : ", and cannot be followed as " + refusal);
       }
     }
     return null;
@@ -245,8 +326,8 @@ public record Topology(List<Observation> servers, int confirmationCount) {
   private boolean hasUnknownSource(int server) {
     ServerState state = findState(server);
     return state != null
-        && state.sourceUuid() != null
-        && findServer(state.sourceUuid()) == NO_SERVER;
+        && (servers.get(server).isListed() || hasReplicas(server))
+        && createGraph().hasUnknownSource(state.toNode(servers.get(server).isListed()));
   }
 
   /** Returns what {@code server} has received from an unknown source, and {@code source} lacks. */
@@ -256,8 +337,8 @@ public record Topology(List<Observation> servers, int confirmationCount) {
       return GtidSet.EMPTY;
     }
     ServerState state = requireState(server);
-    String origin = requireNonNull(state.sourceUuid());
-    return origin.equals(primary.sourceUuid())
+    String origin = state.listSourceUuids().getLast();
+    return primary.receivesFrom(origin)
         ? GtidSet.EMPTY
         : state.executed().selectOrigin(origin).subtract(primary.executed());
   }
@@ -275,17 +356,22 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     for (int server = 0; server < servers.size(); server++) {
       Observation observation = servers.get(server);
       ServerState state = observation.state();
+      if (!observation.isInUse()) {
+        continue;
+      }
       String role = "down";
-      String problem = observation.problem();
+      String problem = state != null || isMember(server) ? observation.problem() : null;
       long missingCount = 0;
       if (state != null) {
         role = server == primary ? "primary" : state.isReceiving() ? "replica" : "detached";
         GtidSet diverged = findDivergedSet(server, primary);
-        if (!diverged.isEmpty()) {
+        if (!diverged.isEmpty() && (isMember(server) || hasWrittenDetached(server, primary))) {
           problem = "it is writable, and has " + diverged + ", which the primary lacks";
         } else if (!findForeignSet(server, primary).isEmpty()) {
           problem =
               "it has received " + findForeignSet(server, primary) + ", which the primary lacks";
+        } else if (problem == null && server == primary && state.isWritable()) {
+          problem = findWritableSource(state);
         } else if (problem == null && server != primary) {
           problem =
               state.replicationError() != null
@@ -304,9 +390,25 @@ public record Topology(List<Observation> servers, int confirmationCount) {
               state == null ? "" : state.executed().toString(),
               missingCount,
               state == null ? -1 : state.lagSeconds(),
-              problem));
+              problem,
+              observation.discoveredUuid()));
     }
     return descriptions;
+  }
+
+  /** Describes a listed, writable server from which {@code primary} receives, or returns null. */
+  public @Nullable String findWritableSource(ServerState primary) {
+    for (Observation server : servers) {
+      ServerState state = server.state();
+      if (server.isListed()
+          && state != null
+          && state.isWritable()
+          && primary.receivesFrom(state.uuid())) {
+        return "it replicates from %s, and both are writable; make one of them read-only"
+            .formatted(server.address());
+      }
+    }
+    return null;
   }
 
   /** Returns null if {@code server} does not answer or is {@link #NO_SERVER}. */
@@ -314,11 +416,12 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     return server == NO_SERVER ? null : servers.get(server).state();
   }
 
-  /** Returns the server that answers with {@code uuid}, or {@link #NO_SERVER}. */
+  /** Returns a server that answers with {@code uuid}, preferably a listed one, or {@link #NO_SERVER}. */
   public int findServer(String uuid) {
     return IntStream.range(0, servers.size())
         .filter(server -> findState(server) != null && requireState(server).uuid().equals(uuid))
-        .findFirst()
+        .boxed()
+        .max(Comparator.comparing(server -> servers.get(server).isListed()))
         .orElse(NO_SERVER);
   }
 
@@ -329,7 +432,7 @@ public record Topology(List<Observation> servers, int confirmationCount) {
             || primaryState == null
             || state == null
             || !state.isWritable()
-            || state.uuid().equals(primaryState.sourceUuid())
+            || primaryState.receivesFrom(state.uuid())
         ? GtidSet.EMPTY
         : state.getOwnTransactions().subtract(primaryState.executed());
   }
@@ -343,18 +446,17 @@ public record Topology(List<Observation> servers, int confirmationCount) {
     return state != null && state.actsAsPrimary();
   }
 
-  /** Returns whether the receiver of another server is connected to {@code server}. */
+  /** Returns whether a listed server receives from {@code server}, directly or through relays. */
   public boolean hasReplicas(int server) {
     return !listReplicas(server).isEmpty();
   }
 
   private List<Observation> listReplicas(int server) {
     ServerState state = findState(server);
+    Set<String> uuids = state == null ? Set.of() : createGraph().findReplicas(state.uuid());
     return servers.stream()
         .filter(other ->
-            state != null
-                && other.state() != null
-                && state.uuid().equals(other.state().sourceUuid()))
+            other.isListed() && other.state() != null && uuids.contains(other.state().uuid()))
         .toList();
   }
 }

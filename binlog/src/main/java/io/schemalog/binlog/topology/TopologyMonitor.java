@@ -1,5 +1,14 @@
 package io.schemalog.binlog.topology;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import java.util.function.IntFunction;
+import java.util.function.IntConsumer;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.LinkedHashMap;
+import java.util.HashSet;
+import java.util.Map;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SessionLease;
@@ -16,23 +25,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Polls a shard's servers, each on a thread of its own, so that a silent one delays no other.
- * Thread-safe.
- */
+/** Observes a shard's listed and discovered servers during one term. Thread-safe. */
 public final class TopologyMonitor implements AutoCloseable {
-  private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(3);
-  private static final Duration ROLE_INTERVAL = Duration.ofMillis(500);
-  private static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
-
-  private static final Duration LEASE_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration UPDATE_INTERVAL = Duration.ofMillis(250);
   private static final Duration REQUIREMENTS_INTERVAL = Duration.ofSeconds(30);
-
-  /**
-   * The least time between two polls of a replica's executed set. The transactions that one poll
-   * confirms share a sync of the shard's log.
-   */
-  private static final Duration EXECUTED_INTERVAL = Duration.ofMillis(20);
 
   /** How long a new primary may take writes while the replicas still follow the former one. */
   public static final Duration SWITCHOVER_DURATION = Duration.ofSeconds(3);
@@ -51,34 +47,56 @@ public final class TopologyMonitor implements AutoCloseable {
   public record EndedConnection(long number, long endSecond) {}
 
   private final MysqlShard shard;
-  private final List<Poller> pollers = new ArrayList<>();
   private final ServerRecords records = new ServerRecords();
+  private final ServerDiscovery discovery;
+
+  /** By server number. A number that is not in use has none. */
+  private final Map<Integer, Observer> observers = new ConcurrentHashMap<>();
+
+  private final List<IntFunction<Thread>> serverTasks = new ArrayList<>();
+  private final List<Thread> threads = new ArrayList<>();
   private volatile Topology topology;
   private volatile int source = Topology.NO_SERVER;
   private volatile @Nullable SourceClock sourceClock;
   private volatile boolean closed;
 
-  public TopologyMonitor(MysqlShard shard) {
+  /** {@code saved} gives the transactions in the shard's log, on any thread. */
+  public TopologyMonitor(MysqlShard shard, Supplier<GtidSet> saved) {
     this.shard = shard;
-    List<Observation> unknown = new ArrayList<>();
-    for (int server = 0; server < shard.countServers(); server++) {
-      unknown.add(
-          new Observation(
-              shard.getAddress(server),
-              null,
-              0,
-              0,
-              false,
-              GtidSet.EMPTY,
-              ServerRecord.EMPTY,
-              null));
-      pollers.add(new Poller(server));
-    }
-    topology = new Topology(unknown, shard.getConfirmationCount());
+    this.discovery = new ServerDiscovery(shard, records, saved);
+    this.topology =
+        createTopology(
+            IntStream.range(0, shard.countServers())
+                .mapToObj(server -> Observation.ofSilent(shard.getAddress(server), true, null, 0, null))
+                .toList());
   }
 
-  public void start() {
-    pollers.forEach(poller -> poller.thread.start());
+  /** Called once the records are loaded. */
+  public synchronized void start() {
+    updateObservers();
+    threads.add(Thread.ofVirtual().name("mysql-topology").start(this::updateUntilClosed));
+  }
+
+  /**
+   * Starts a thread for each server number, also for later ones, and interrupts it in {@link
+   * #close}.
+   */
+  public synchronized void runForEachServer(Thread.Builder builder, IntConsumer task) {
+    if (!closed) {
+      IntFunction<Thread> starter = server -> builder.start(() -> task.accept(server));
+      serverTasks.add(starter);
+      IntStream.range(0, topology.servers().size()).mapToObj(starter).forEach(threads::add);
+    }
+  }
+
+  /** Returns the numbers of the listed and discovered servers. */
+  public Set<Integer> listServers() {
+    return Set.copyOf(observers.keySet());
+  }
+
+  /** See {@link Topology#findOtherPrimary}. */
+  public @Nullable String findOtherPrimary(Topology observed, int server) {
+    return observed.findOtherPrimary(server, discovery::findRefusal);
   }
 
   public ServerRecords getRecords() {
@@ -92,7 +110,7 @@ public final class TopologyMonitor implements AutoCloseable {
 
   /** Returns whether every server has answered or failed once. */
   public boolean hasPolledAll() {
-    return topology.servers().stream().allMatch(server -> server.connectionNumber() > 0);
+    return topology.servers().stream().allMatch(server -> server.connectionNumber() > 0 || !server.isInUse());
   }
 
   /** Makes each poll of the source read its clock. */
@@ -102,7 +120,8 @@ public final class TopologyMonitor implements AutoCloseable {
 
   /** Returns the last connection on which {@code server} answered and that has ended, or null. */
   public @Nullable EndedConnection findPreviousConnection(int server) {
-    return pollers.get(server).previousConnection;
+    Observer observer = observers.get(server);
+    return observer == null ? null : observer.previousConnection;
   }
 
   public int getSource() {
@@ -115,16 +134,16 @@ public final class TopologyMonitor implements AutoCloseable {
 
   /** Makes the servers other than the source report their executed sets soon. */
   public void requestExecutedSets() {
-    for (Poller poller : pollers) {
-      if (poller.server != source) {
-        poller.requests.release();
+    for (Observer observer : observers.values()) {
+      if (observer.server != source && observer.discoveredUuid == null) {
+        observer.poller.requestPoll();
       }
     }
   }
 
   /** Makes every server report soon. */
   public void requestStates() {
-    pollers.forEach(poller -> poller.requests.release());
+    observers.values().forEach(observer -> observer.poller.requestPoll());
   }
 
   /** Waits until there is an observation after {@code known}, or the monitor is closed. */
@@ -138,156 +157,183 @@ public final class TopologyMonitor implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    pollers.forEach(poller -> poller.thread.interrupt());
+    threads.forEach(Thread::interrupt);
+    observers.values().forEach(Observer::close);
     notifyAll();
+  }
+
+  private void updateUntilClosed() {
+    try {
+      while (true) {
+        Thread.sleep(UPDATE_INTERVAL);
+        shard.directory().reloadConfig();
+        if (hasPolledAll()) {
+          discovery.updateServers(topology, source);
+        }
+        updateObservers();
+      }
+    } catch (InterruptedException _) {
+      // The monitor is closed.
+    }
+  }
+
+  /** Follows the cluster file and the discovered servers. */
+  private synchronized void updateObservers() {
+    if (closed) {
+      return;
+    }
+    List<Address> listed = shard.getListedServers();
+    Map<Address, String> discovered = new LinkedHashMap<>();
+    records.getDiscoveredServers().forEach((uuid, address) -> discovered.put(address, uuid));
+    discovered.keySet().removeIf(address -> !shard.getSources().mayDiscover(address));
+    List<Address> addresses = Stream.concat(listed.stream(), discovered.keySet().stream()).toList();
+    shard.assignServers(addresses);
+    for (int server = 0; server < shard.countServers(); server++) {
+      Address address = shard.getAddress(server);
+      boolean isInUse = addresses.contains(address);
+      Observer former = observers.get(server);
+      if (former != null && isInUse && former.address.equals(address)) {
+        former.discoveredUuid = discovered.get(address);
+      } else if (former != null || isInUse) {
+        boolean isNew = server == topology.servers().size();
+        publish(
+            server,
+            Observation.ofSilent(address, listed.contains(address), discovered.get(address), 0, null));
+        if (former != null) {
+          former.close();
+          observers.remove(server);
+        }
+        if (isInUse) {
+          observers.put(server, new Observer(server, address, discovered.get(address)));
+        }
+        for (int index = 0; isNew && index < serverTasks.size(); index++) {
+          threads.add(serverTasks.get(index).apply(server));
+        }
+      }
+    }
   }
 
   private synchronized void publish(int server, Observation observation) {
     List<Observation> servers = new ArrayList<>(topology.servers());
-    servers.set(server, observation);
-    topology = new Topology(servers, shard.getConfirmationCount());
+    var _ = server == servers.size() ? servers.add(observation) : servers.set(server, observation);
+    topology = createTopology(servers);
     notifyAll();
   }
 
+  private Topology createTopology(List<Observation> servers) {
+    return new Topology(servers, shard.getConfirmationCount(), records.getSourceUuid());
+  }
+
   private void removeReplacedServers() {
-    List<String> uuids =
-        topology.servers().stream()
-            .map(Observation::state)
-            .filter(Objects::nonNull)
-            .map(ServerState::uuid)
-            .toList();
-    if (uuids.size() == pollers.size()) {
+    Topology current = topology;
+    if (current.hasAllStates()) {
+      Set<String> uuids = new HashSet<>(records.getDiscoveredServers().keySet());
+      current.createGraph().nodes().forEach(node -> uuids.add(node.uuid()));
       records.retainServers(uuids);
     }
   }
 
-  private final class Poller {
+  /** Turns the samples of one server into the shard's observations. */
+  private final class Observer implements ServerPoller.Listener {
     private final int server;
-    private final Thread thread;
-    private final Semaphore requests = new Semaphore(0);
-    private long connectionNumber;
+    private final Address address;
+    private final ServerPoller poller;
+    private volatile @Nullable String discoveredUuid;
     private volatile @Nullable EndedConnection previousConnection;
+    private boolean isClosed;
 
+    // Confined to the poller's thread.
+    private ServerPoller.@Nullable Sample lastSample;
+    private List<String> problems = List.of();
+    private Deadline requirementsDue = Deadline.after(Duration.ZERO);
+    private Deadline earliestRequirementsCheck = requirementsDue;
     private Deadline writesEnd = Deadline.after(Duration.ZERO);
     private @Nullable Deadline switchoverEnd;
     private boolean tookWrites;
 
-    Poller(int server) {
+    Observer(int server, Address address, @Nullable String discoveredUuid) {
       this.server = server;
-      this.thread =
-          Thread.ofPlatform()
-              .name("mysql-monitor-" + shard.shard() + "-" + server)
-              .daemon()
-              .unstarted(this::pollUntilClosed);
+      this.address = address;
+      this.discoveredUuid = discoveredUuid;
+      this.poller = ServerPoller.addListener(shard, address, this);
     }
 
-    private void pollUntilClosed() {
-      try {
-        while (!closed) {
-          Address address = shard.getAddress(server);
-          connectionNumber++;
-          try (MysqlSession session =
-              new MysqlSession(shard.getConnector(server, SERVER_TIMEOUT))) {
-            try {
-              pollSession(session, address);
-            } finally {
-              recordConnectionEnd();
-            }
-          } catch (SQLException e) {
-
-            publish(
-                server,
-                new Observation(
-                    address,
-                    null,
-                    0,
-                    connectionNumber,
-                    false,
-                    GtidSet.EMPTY,
-                    ServerRecord.EMPTY,
-                    describeFailure(e)));
-            Thread.sleep(ROLE_INTERVAL);
-          }
-        }
-      } catch (InterruptedException _) {
-        // The monitor is closed.
+    @Override
+    public void onSample(ServerPoller.Sample sample, MysqlSession session) throws SQLException {
+      ServerState state = sample.state();
+      String expectedUuid = discoveredUuid;
+      if (expectedUuid != null && !expectedUuid.equals(state.uuid())) {
+        records.removeDiscoveredServer(expectedUuid);
+        onConnectionEnd(sample.connectionNumber(), "another server has its address");
+        return;
       }
-    }
-
-    private void pollSession(MysqlSession session, Address address)
-        throws SQLException, InterruptedException {
-      Deadline requirementsDue = Deadline.after(Duration.ZERO);
-      Deadline leasesDue = Deadline.after(LEASE_INTERVAL);
-      List<String> problems = List.of();
-      Deadline pollDue = Deadline.after(MAX_POLL_INTERVAL);
-      ServerState state = null;
-      while (!closed && address.equals(shard.getAddress(server))) {
-        if (requirementsDue.hasPassed()
-            || !problems.isEmpty()
-            || (state != null && !state.replicaProblems().isEmpty())) {
-          problems = ServerRequirements.findProblems(session, shard.getDatabase());
-          requirementsDue = Deadline.after(REQUIREMENTS_INTERVAL);
+      ServerPoller.Sample previous = lastSample;
+      if (previous == null
+          || requirementsDue.hasPassed()
+          || (!(problems.isEmpty() && state.replicaProblems().isEmpty())
+              && earliestRequirementsCheck.hasPassed())) {
+        problems = ServerRequirements.findProblems(session, shard.getDatabase());
+        requirementsDue = Deadline.after(REQUIREMENTS_INTERVAL);
+        earliestRequirementsCheck = Deadline.after(ServerPoller.ROLE_INTERVAL.dividedBy(2));
+      }
+      lastSample = sample;
+      synchronized (TopologyMonitor.this) {
+        if (isClosed) {
+          return;
         }
-        String problem = problems.isEmpty() ? null : String.join("; ", problems);
-        long roleDueNanos = System.nanoTime() + ROLE_INTERVAL.toNanos();
-        shard.directory().reloadConfig();
-        if (leasesDue.hasPassed()) {
-          SessionLease.killExpiredSessions(session);
-          leasesDue = Deadline.after(LEASE_INTERVAL);
+        SourceClock clock = sourceClock;
+        if (clock != null && server == source && sample.clock() != null) {
+          clock.addReading(server, sample.clock());
         }
-        while (true) {
-          SourceClock clock = sourceClock;
-          if (clock != null && server == source) {
-            clock.readClock(server, session);
-          }
-          ServerState previous = state;
-          long polledMillis = System.currentTimeMillis();
-          state = ServerState.query(session);
-          // After a restore, or a pause that may hide one, the server gets a new connection number.
-          if (previous != null
-              && (pollDue.hasPassed() || !state.executed().containsAll(previous.executed()))) {
-
-            return;
-          }
-          pollDue = Deadline.after(MAX_POLL_INTERVAL);
-          recordWrites(previous == null ? state : previous, state);
-
-          publish(
-              server,
-              new Observation(
-                  address,
-                  state,
-                  polledMillis,
-                  connectionNumber,
-                  tookWrites,
-                  records.getErrantSet(state.uuid()),
-                  records.getRecord(state.uuid()),
-                  problem));
-          if (previous == null) {
-            removeReplacedServers();
-          }
-          Thread.sleep(EXECUTED_INTERVAL);
-          long waitNanos = roleDueNanos - System.nanoTime();
-          if (waitNanos <= 0 || !requests.tryAcquire(waitNanos, TimeUnit.NANOSECONDS)) {
-            break;
-          }
-          requests.drainPermits();
+        recordWrites(previous == null ? state : previous.state(), state);
+        publish(
+            server,
+            new Observation(
+                address,
+                discoveredUuid == null,
+                discoveredUuid,
+                state,
+                sample.polledMillis(),
+                sample.connectionNumber(),
+                tookWrites,
+                records.getErrantSet(state.uuid()),
+                records.getRecord(state.uuid()),
+                sample.replicas(),
+                problems.isEmpty() ? null : String.join("; ", problems)));
+        if (previous == null) {
+          removeReplacedServers();
         }
       }
     }
 
-    private void recordConnectionEnd() {
-      Observation last = topology.servers().get(server);
-      ServerState state = last.state();
-      if (state != null && last.connectionNumber() == connectionNumber) {
+    @Override
+    public void onConnectionEnd(long connectionNumber, @Nullable String problem) {
+      if (lastSample != null) {
         long elapsedMillis =
             Math.clamp(
-                System.currentTimeMillis() - last.polledMillis(), 0, MAX_POLL_INTERVAL.toMillis());
+                System.currentTimeMillis() - lastSample.polledMillis(),
+                0,
+                ServerPoller.MAX_POLL_INTERVAL.toMillis());
         previousConnection =
             new EndedConnection(
                 connectionNumber,
-                TimeUnit.MILLISECONDS.toSeconds(state.clockMillis() + elapsedMillis));
+                TimeUnit.MILLISECONDS.toSeconds(lastSample.state().clockMillis() + elapsedMillis));
+        lastSample = null;
       }
+      synchronized (TopologyMonitor.this) {
+        if (problem != null && !isClosed) {
+          publish(
+              server,
+              Observation.ofSilent(
+                  address, discoveredUuid == null, discoveredUuid, connectionNumber, problem));
+        }
+      }
+    }
+
+    /** The caller holds the monitor's lock. */
+    void close() {
+      isClosed = true;
+      poller.removeListener(this);
     }
 
     private void recordWrites(ServerState previous, ServerState state) {
@@ -304,7 +350,7 @@ public final class TopologyMonitor implements AutoCloseable {
         }
         tookWrites = switchoverEnd.hasPassed();
       }
-      if (server != source && state.sourceUuid() != null && !tookWrites) {
+      if (server != source && !state.sources().isEmpty() && !tookWrites) {
         records.setErrantSet(state.uuid(), state.getOwnTransactions());
       }
     }

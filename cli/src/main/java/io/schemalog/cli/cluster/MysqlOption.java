@@ -38,12 +38,12 @@ final class MysqlOption {
    * One server's result.
    *
    * @param uuid null if it did not accept the connection
-   * @param sourceUuid null unless it is connected to a replication source
+   * @param sourceUuids the servers to which its receivers are connected
    */
   private record Check(
       Address address,
       @Nullable String uuid,
-      @Nullable String sourceUuid,
+      List<String> sourceUuids,
       boolean hasAnswered,
       List<String> problems) {}
 
@@ -106,7 +106,8 @@ final class MysqlOption {
       }
     }
     for (Check check : checks) {
-      Address source = check.sourceUuid() == null ? null : addressesByUuid.get(check.sourceUuid());
+      for (String sourceUuid : check.sourceUuids()) {
+      Address source = addressesByUuid.get(sourceUuid);
       if (source != null
           && !mysql.sources().listShardsOn(source).getFirst().servers().contains(check.address())) {
         errors.add(
@@ -114,6 +115,7 @@ final class MysqlOption {
                 + ": it replicates from "
                 + source
                 + ", which is listed under another shard");
+      }
       }
     }
     if (!errors.isEmpty()) {
@@ -136,15 +138,15 @@ final class MysqlOption {
               .isEmpty()) {
         System.err.println("warning: " + address + " has no database '" + database + "' yet");
       }
-      String sourceUuid = problems.isEmpty() ? ServerState.query(session).sourceUuid() : null;
+      List<String> sourceUuids = problems.isEmpty() ? ServerState.query(session).listSourceUuids() : List.of();
       return new Check(
-          address, session.queryValue("SELECT @@server_uuid"), sourceUuid, true, problems);
+          address, session.queryValue("SELECT @@server_uuid"), sourceUuids, true, problems);
     } catch (SQLException e) {
       // Only an error from a server has a positive number.
       return new Check(
           address,
           null,
-          null,
+          List.of(),
           e.getErrorCode() > 0 || e instanceof MysqlLogin.UnverifiedServerException,
           List.of(TopologyMonitor.describeFailure(e)));
     }

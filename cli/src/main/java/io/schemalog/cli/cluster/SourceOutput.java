@@ -113,6 +113,7 @@ final class SourceOutput {
             .addObject()
             .put("address", server.address())
             .put("role", server.role())
+            .put("listed", server.isListed())
             .put("missing_transactions", server.missingCount())
             .put("problem", server.problem());
       }
@@ -135,7 +136,7 @@ final class SourceOutput {
         table.addRow(
             Integer.toString(shard),
             server.address(),
-            server.role(),
+            server.role() + (server.isListed() ? "" : ", unlisted"),
             server.missingCount() == 0 ? "" : server.missingCount() + " transaction(s)",
             Objects.requireNonNullElse(server.problem(), ""));
       }

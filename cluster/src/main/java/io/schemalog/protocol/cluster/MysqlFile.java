@@ -97,10 +97,7 @@ public final class MysqlFile {
     text.append("  database: " + quote(sources.database()) + "\n");
     text.append("  user: " + quote(sources.user()) + "\n  shards:\n");
     for (MysqlSources.Shard shard : sources.shards()) {
-      String servers =
-          shard.servers().stream()
-              .map(server -> quote(server.toString()))
-              .collect(Collectors.joining(", ", "[", "]"));
+      String servers = formatServers(shard.servers());
       text.append(
           shard.database().equals(sources.database())
               ? "    - " + servers + "\n"
@@ -116,7 +113,16 @@ public final class MysqlFile {
       text.append("  accounts:\n");
       sources.accounts().forEach(name -> text.append("    - {name: " + quote(name) + "}\n"));
     }
+    if (!sources.ignoredServers().isEmpty()) {
+      text.append("  ignored_servers: " + formatServers(sources.ignoredServers()) + "\n");
+    }
     return text + "  confirmations: " + sources.confirmationCount() + "\n";
+  }
+
+  private static String formatServers(List<Address> servers) {
+    return servers.stream()
+        .map(server -> quote(server.toString()))
+        .collect(Collectors.joining(", ", "[", "]"));
   }
 
   MysqlSources parseSection(Node section) {
@@ -173,7 +179,7 @@ public final class MysqlFile {
   /** {@code file} is null for the section of a cluster file, which names no other file. */
   private MysqlSources parseSources(Node node, List<String> textKeys, @Nullable Path file) {
     List<String> keys = new ArrayList<>(textKeys);
-    keys.addAll(List.of("shards", "placement", "accounts", "confirmations"));
+    keys.addAll(List.of("shards", "placement", "accounts", "confirmations", "ignored_servers"));
     document.forEachEntry(
         node,
         (key, value) -> {
@@ -197,6 +203,13 @@ public final class MysqlFile {
     }
     Node placement = sections.get("placement");
     Node confirmations = sections.get("confirmations");
+    Node ignored = sections.get("ignored_servers");
+    List<Address> ignoredServers = ignored == null ? List.of() : parseServers(ignored);
+    for (Address server : ignoredServers) {
+      if (shardsByServer.containsKey(server)) {
+        throw new IllegalArgumentException(server + " is in both shards and ignored_servers");
+      }
+    }
     int minReplicaCount =
         shards.stream().mapToInt(shard -> shard.servers().size()).min().orElseThrow() - 1;
     if (minReplicaCount == 1 && confirmations == null) {
@@ -213,7 +226,8 @@ public final class MysqlFile {
         List.copyOf(accountPasswords.keySet()),
         confirmations == null
             ? MysqlSources.DEFAULT_CONFIRMATION_COUNT
-            : YamlDocument.getInteger(confirmations, "confirmations", 0, minReplicaCount));
+            : YamlDocument.getInteger(confirmations, "confirmations", 0, minReplicaCount),
+        ignoredServers);
   }
 
   private void parseAccount(Node account, @Nullable Path file) {
@@ -282,15 +296,15 @@ public final class MysqlFile {
             throw new IllegalArgumentException(getText(server) + " appears twice");
           }
         });
-    if (servers.size() < 2) {
-      throw new IllegalArgumentException(
-          "shard %d lists %d server(s); expected its primary and at least one replica"
-              .formatted(shards.size(), servers.size()));
-    }
     return List.copyOf(servers);
   }
 
   private void addShard(MysqlSources.Shard shard) {
+    if (shard.servers().size() < 2) {
+      throw new IllegalArgumentException(
+          "shard %d lists %d server(s); expected its primary and at least one replica"
+              .formatted(shards.size(), shard.servers().size()));
+    }
     for (Address server : shard.servers()) {
       List<Integer> sharers = shardsByServer.computeIfAbsent(server, _ -> new ArrayList<>());
       for (int other : sharers) {

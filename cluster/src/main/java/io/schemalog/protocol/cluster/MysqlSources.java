@@ -10,6 +10,7 @@ import java.util.List;
  * @param accounts the MySQL accounts that routers accept
  * @param confirmationCount how many replicas confirm a saved change, which needs at least one, and
  *     a write or a primary read through a router
+ * @param ignoredServers those that are never discovered
  */
 public record MysqlSources(
     String database,
@@ -17,7 +18,8 @@ public record MysqlSources(
     List<Shard> shards,
     Placement placement,
     List<String> accounts,
-    int confirmationCount) {
+    int confirmationCount,
+    List<Address> ignoredServers) {
 
   public static final int DEFAULT_CONFIRMATION_COUNT = 1;
 
@@ -37,7 +39,8 @@ public record MysqlSources(
         shards,
         new Placement(List.of(), shards.size()),
         List.of(),
-        DEFAULT_CONFIRMATION_COUNT);
+        DEFAULT_CONFIRMATION_COUNT,
+        List.of());
   }
 
   /** Returns the listed servers of all shards, each once. */
@@ -48,6 +51,11 @@ public record MysqlSources(
   /** Returns the shards that list {@code server}. */
   public List<Shard> listShardsOn(Address server) {
     return shards.stream().filter(shard -> shard.servers().contains(server)).toList();
+  }
+
+  /** Returns whether {@code server} is neither listed under any shard nor ignored. */
+  public boolean mayDiscover(Address server) {
+    return !ignoredServers.contains(server) && listShardsOn(server).isEmpty();
   }
 
   /** Returns the message that refuses an {@code option} which needs a router's queries. */

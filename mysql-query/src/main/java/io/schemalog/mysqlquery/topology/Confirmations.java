@@ -22,7 +22,8 @@ final class Confirmations {
   private static final Duration MAX_POLL_DELAY = Duration.ofMillis(20);
 
   /** Only a poll with a higher {@code number} counts. */
-  private record PrimaryCheck(String uuid, long number, long startNanos, Listener listener) {}
+  private record PrimaryCheck(
+      String uuid, long number, boolean pollsAllServers, long startNanos, Listener listener) {}
 
   private record SaveCheck(String uuid, long sequence, long startNanos, Listener listener) {}
 
@@ -62,8 +63,13 @@ final class Confirmations {
     requiredCount = count;
   }
 
-  void confirmPrimary(String uuid, Listener listener) {
-    primaryChecks.add(new PrimaryCheck(uuid, createNumber(), loop.nanoTime(), listener));
+  /**
+   * {@code pollsAllServers} is for a quorum behind relays, and for a primary that replicates too,
+   * whose role can end without a stopped receiver.
+   */
+  void confirmPrimary(String uuid, boolean pollsAllServers, Listener listener) {
+    primaryChecks.add(
+        new PrimaryCheck(uuid, createNumber(), pollsAllServers, loop.nanoTime(), listener));
     schedulePolls();
   }
 
@@ -84,8 +90,10 @@ final class Confirmations {
     while (!primaryChecks.isEmpty()) {
       PrimaryCheck check = primaryChecks.element();
       boolean isConfirmed =
-          hasQuorum(
-              probe -> probe.getReportNumber() > check.number && probe.receivesFrom(check.uuid));
+          check.pollsAllServers
+              ? isConfirmedByAllServers(check)
+              : hasQuorum(probe ->
+                  probe.getReportNumber() > check.number && probe.receivesFrom(check.uuid));
       if (!isConfirmed && awaitsReport(check) && !isOverdue(check.startNanos)) {
         break;
       }
@@ -116,12 +124,22 @@ final class Confirmations {
     }
   }
 
+  private boolean isConfirmedByAllServers(PrimaryCheck check) {
+    ReplicationGraph graph =
+        ServerProbe.createGraph(
+            probes, probe -> probe.getVariablesNumber() > check.number ? probe.findReport() : null);
+    return graph.findReplicas(check.uuid).size() >= requiredCount
+        && graph.nodes().stream()
+            .anyMatch(node -> node.uuid().equals(check.uuid) && node.isWritable());
+  }
+
   /** Two addresses of one server count once. */
   private boolean hasQuorum(Predicate<ServerProbe> condition) {
     List<String> uuids = new ArrayList<>(requiredCount);
     for (int index = 0; index < probes.size() && uuids.size() < requiredCount; index++) {
       ServerReport report = probes.get(index).findReport();
       if (report != null
+          && probes.get(index).isListed()
           && condition.test(probes.get(index))
           && !uuids.contains(report.getUuid())) {
         uuids.add(report.getUuid());
@@ -132,7 +150,9 @@ final class Confirmations {
 
   private boolean awaitsReport(PrimaryCheck check) {
     for (ServerProbe probe : probes) {
-      if (isOtherServer(probe, check.uuid) && probe.getReportNumber() < check.number) {
+      if (check.pollsAllServers
+          ? probe.findFreshReport() != null && probe.getVariablesNumber() < check.number
+          : isListedReplica(probe, check.uuid) && probe.getReportNumber() < check.number) {
         return true;
       }
     }
@@ -149,9 +169,9 @@ final class Confirmations {
     return loop.nanoTime() - startNanos > timeout.toNanos();
   }
 
-  private static boolean isOtherServer(ServerProbe probe, String uuid) {
+  private static boolean isListedReplica(ServerProbe probe, String uuid) {
     ServerReport report = probe.findFreshReport();
-    return report != null && !report.getUuid().equals(uuid);
+    return report != null && probe.isListed() && !report.getUuid().equals(uuid);
   }
 
   /** All statements that are ready now are sent first, and then share one poll. */
@@ -176,7 +196,11 @@ final class Confirmations {
     int promisingCount = 0;
     for (int index = 0; index < probes.size() && promisingCount < requiredCount; index++) {
       ServerProbe probe = probes.get(index);
-      if (isOtherServer(probe, newest.uuid)) {
+      if (newest.pollsAllServers || primaryChecks.element().pollsAllServers) {
+        if (probe.findFreshReport() != null && probe.getVariablesNumber() < newest.number) {
+          probe.refresh();
+        }
+      } else if (isListedReplica(probe, newest.uuid)) {
         if (probe.getReportNumber() < newest.number) {
           probe.startPoll();
         }
@@ -203,7 +227,7 @@ final class Confirmations {
     for (ServerProbe probe : probes) {
       ServerReport report = probe.findFreshReport();
       SaveCheck check = report == null ? null : findOldestUnsaved(probe, report);
-      if (report == null || check == null) {
+      if (report == null || check == null || !probe.isListed()) {
         continue;
       }
       if (!report.keepsRelayLog()) {

@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery.topology;
 
+import java.util.function.Function;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.mysql.wire.Capability;
@@ -31,6 +33,10 @@ final class ServerProbe {
   }
 
   final Address address;
+
+  /** The {@code server_uuid} that a server must have if it is not listed, or else null. */
+  @Nullable String discoveredUuid;
+
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private final LongSupplier pollNumbers;
@@ -68,6 +74,23 @@ final class ServerProbe {
     this.dialer = dialer;
     this.pollNumbers = pollNumbers;
     this.listener = listener;
+  }
+
+  /** Returns the graph of the reports that {@code selector} gives for {@code probes}. */
+  static ReplicationGraph createGraph(
+      List<ServerProbe> probes, Function<ServerProbe, @Nullable ServerReport> selector) {
+    List<ReplicationGraph.Node> nodes = new ArrayList<>();
+    for (ServerProbe probe : probes) {
+      ServerReport selected = selector.apply(probe);
+      if (selected != null) {
+        nodes.add(selected.toNode(probe.isListed()));
+      }
+    }
+    return new ReplicationGraph(nodes);
+  }
+
+  boolean isListed() {
+    return discoveredUuid == null;
   }
 
   /** Returns the latest report, or null if the latest poll has failed. */
@@ -217,6 +240,10 @@ final class ServerProbe {
     IOException failure = reply.findFailure();
     if (failure != null) {
       failPoll(failure);
+      return;
+    }
+    if (discoveredUuid != null && !discoveredUuid.equals(variables.get("uuid"))) {
+      failPoll(new IOException("it is no longer the discovered server " + discoveredUuid));
       return;
     }
     if (statusColumns.isEmpty()) {

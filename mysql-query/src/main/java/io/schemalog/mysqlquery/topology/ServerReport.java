@@ -78,6 +78,22 @@ record ServerReport(Map<String, String> variables, List<Map<String, String>> cha
     return channels.stream().anyMatch(channel -> !"No".equals(channel.get("Replica_IO_Running")));
   }
 
+  ReplicationGraph.Node toNode(boolean isListed) {
+    return new ReplicationGraph.Node(
+        getUuid(),
+        isListed,
+        isWritable(),
+        channels.stream()
+            .filter(channel -> "Yes".equals(channel.get("Replica_IO_Running")))
+            .map(channel -> channel.getOrDefault("Source_UUID", ""))
+            .toList());
+  }
+
+  /** Returns whether a channel, connected or not, last received from {@code sourceUuid}. */
+  boolean hasChannelFrom(String sourceUuid) {
+    return channels.stream().anyMatch(channel -> sourceUuid.equals(channel.get("Source_UUID")));
+  }
+
   /** Returns whether a receiver of this server is connected to {@code sourceUuid}. */
   boolean receivesFrom(String sourceUuid) {
     for (Map<String, String> channel : channels) {

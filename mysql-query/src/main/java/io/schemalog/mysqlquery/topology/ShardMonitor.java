@@ -1,5 +1,9 @@
 package io.schemalog.mysqlquery.topology;
 
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.protocol.cluster.MysqlSources;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.EventLoop;
@@ -27,6 +31,8 @@ public final class ShardMonitor {
   private static final Duration UNSTEADY_TIME = Duration.ofSeconds(2);
 
   private static final int PROGRESS_SAMPLE_COUNT = 20;
+  private static final Duration URGENT_DISCOVERY_INTERVAL = Duration.ofMillis(200);
+  private static final Duration STEADY_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
 
   /** A server that may run a statement. */
   public record Server(Address address, String uuid) {}
@@ -51,7 +57,11 @@ public final class ShardMonitor {
   private final Deque<Progress> primaryProgress = new ArrayDeque<>();
 
   private List<Server> replicas = List.of();
-  private List<ServerProbe> probes = List.of();
+  private final List<ServerProbe> probes = new ArrayList<>();
+  private final DiscoveryClient discovery;
+  private ReplicationGraph graph = new ReplicationGraph(List.of());
+  private @Nullable MysqlSources sources;
+  private boolean pollsAllServers;
   private int confirmationCount;
   private long changeNanos;
   private long pollNanos;
@@ -71,24 +81,20 @@ public final class ShardMonitor {
     this.changeNanos = loop.nanoTime();
     this.maxReplicaLag = maxReplicaLag;
     this.onServerSilent = onServerSilent;
+    this.discovery = new DiscoveryClient(loop, this::addDiscoveredServer);
     this.confirmations = new Confirmations(loop, timeout);
     this.barriers = new SchemaBarriers(confirmations::createNumber);
   }
 
-  /** Polls {@code servers}, and ends overdue polls and confirmations. Called periodically. */
-  public void refresh(List<Address> servers, int newConfirmationCount) {
-    confirmationCount = newConfirmationCount;
-    confirmations.setRequiredCount(newConfirmationCount);
-    if (!servers.equals(probes.stream().map(probe -> probe.address).toList())) {
-      probes.forEach(ServerProbe::close);
-      probes =
-          servers.stream()
-              .map(address ->
-                  new ServerProbe(
-                      address, loop, dialer, confirmations::createNumber, this::onPolled))
-              .toList();
-      confirmations.setProbes(probes);
-    }
+  /**
+   * Polls the servers of {@code shard}, and ends overdue polls and confirmations. Called
+   * periodically.
+   */
+  public void refresh(MysqlSources current, int shard) {
+    sources = current;
+    confirmationCount = current.confirmationCount();
+    confirmations.setRequiredCount(confirmationCount);
+    updateProbes(current, current.shards().get(shard).servers());
     long now = loop.nanoTime();
     boolean isPollDue =
         primary == null
@@ -108,7 +114,11 @@ public final class ShardMonitor {
         probe.refresh();
       }
     }
-    primary = selectPrimary();
+    updatePrimary();
+    if (primary == null ? !graph.nodes().isEmpty() : hasUnknownSource()) {
+      discovery.fetchServers(
+          shard, primary == null ? URGENT_DISCOVERY_INTERVAL : STEADY_DISCOVERY_INTERVAL);
+    }
     recordProgress();
     replicas = selectReplicas();
     recordSchemaProgress();
@@ -163,7 +173,7 @@ public final class ShardMonitor {
     if (confirmationCount == 0) {
       loop.execute(() -> listener.onConfirmation(true));
     } else {
-      confirmations.confirmPrimary(uuid, listener);
+      confirmations.confirmPrimary(uuid, pollsAllServers, listener);
     }
   }
 
@@ -185,13 +195,97 @@ public final class ShardMonitor {
 
   public void close() {
     probes.forEach(ServerProbe::close);
-    probes = List.of();
+    probes.clear();
+    sources = null;
+  }
+
+  /** Returns whether {@code address} is listed, or is a discovered server that is in use. */
+  public boolean hasServer(Address address) {
+    return probes.stream().anyMatch(probe -> probe.address.equals(address));
+  }
+
+  private void updateProbes(MysqlSources current, List<Address> listed) {
+    for (ServerProbe probe : List.copyOf(probes)) {
+      if (listed.contains(probe.address)) {
+        probe.discoveredUuid = null;
+      } else if (!isDiscoveredServerInUse(probe, current)) {
+        probe.close();
+        probes.remove(probe);
+        confirmations.setProbes(probes);
+      }
+    }
+    for (Address address : listed) {
+      if (!hasServer(address)) {
+        addProbe(address, null);
+      }
+    }
+  }
+
+  private boolean isDiscoveredServerInUse(ServerProbe probe, MysqlSources current) {
+    String uuid = probe.discoveredUuid;
+    return uuid != null
+        && current.mayDiscover(probe.address)
+        && probes.stream().noneMatch(other -> other.isListed() && hasUuid(other, uuid))
+        && (primary == null || primary.uuid.equals(uuid) || isSource(uuid));
+  }
+
+  /** Other discovered servers neither confirm nor serve, so they get no connection. */
+  private void addDiscoveredServer(SourceStatus.Server server) {
+    String uuid = requireNonNull(server.discoveredUuid());
+    Address address = Address.parse(server.address());
+    if (sources != null
+        && sources.mayDiscover(address)
+        && (server.role().equals("primary") || isSource(uuid))
+        && probes.stream().noneMatch(probe -> hasUuid(probe, uuid))) {
+      probes.stream()
+          .filter(probe -> probe.address.equals(address))
+          .findAny()
+          .ifPresentOrElse(probe -> probe.discoveredUuid = uuid, () -> addProbe(address, uuid));
+    }
+  }
+
+  private void addProbe(Address address, @Nullable String discoveredUuid) {
+    ServerProbe probe =
+        new ServerProbe(address, loop, dialer, confirmations::createNumber, this::onPolled);
+    probe.discoveredUuid = discoveredUuid;
+    probes.add(probe);
+    confirmations.setProbes(probes);
+  }
+
+  private static boolean hasUuid(ServerProbe probe, String uuid) {
+    ServerReport report = probe.findReport();
+    return report != null && report.getUuid().equals(uuid);
+  }
+
+  private boolean isSource(String uuid) {
+    return probes.stream()
+        .map(ServerProbe::findReport)
+        .anyMatch(report -> report != null && report.hasChannelFrom(uuid));
+  }
+
+  private boolean hasUnknownSource() {
+    return graph.nodes().stream().anyMatch(graph::hasUnknownSource);
+  }
+
+  private void updatePrimary() {
+    graph = ServerProbe.createGraph(probes, ServerProbe::findFreshReport);
+    Server selected = selectPrimary();
+    primary = selected;
+    ServerReport report = findPrimaryReport();
+    if (selected != null && report != null) {
+      pollsAllServers =
+          report.hasRunningReceiver()
+              || graph.nodes().stream()
+                      .filter(node -> node.isListed() && node.sourceUuids().contains(selected.uuid))
+                      .count()
+                  < confirmationCount;
+    }
   }
 
   private void onPolled(ServerProbe probe, boolean hasNewRole) {
     if (hasNewRole) {
       expectChange();
-      primary = selectPrimary();
+      updatePrimary();
     }
     confirmations.recordAnswer(probe);
     confirmations.settleChecks(findPrimaryReport());
@@ -211,8 +305,8 @@ public final class ShardMonitor {
     List<Server> standalone = new ArrayList<>();
     for (ServerProbe probe : probes) {
       ServerReport report = probe.findFreshReport();
-      if (report != null && report.isWritable()) {
-        long replicaCount = countReplicas(report.getUuid());
+      if (report != null && report.isWritable() && !graph.isUpstream(report.getUuid())) {
+        int replicaCount = graph.findReplicas(report.getUuid()).size();
         Server server = new Server(probe.address, report.getUuid());
         if (replicaCount >= Math.max(1, confirmationCount)) {
           followed.add(server);
@@ -221,8 +315,17 @@ public final class ShardMonitor {
         }
       }
     }
-    List<Server> candidates = followed.isEmpty() ? standalone : followed;
+    List<Server> candidates =
+        followed.isEmpty()
+            ? standalone
+            : followed.stream()
+                .filter(server -> followed.stream().noneMatch(other -> isRelayOf(server, other)))
+                .toList();
     return candidates.size() == 1 ? candidates.getFirst() : null;
+  }
+
+  private boolean isRelayOf(Server relay, Server source) {
+    return graph.findReceivers(source.uuid).contains(relay.uuid);
   }
 
   private void recordProgress() {
@@ -244,13 +347,15 @@ public final class ShardMonitor {
   /** MySQL's own figure for the lag is 0 on an empty replica whose applier has not begun. */
   private List<Server> selectReplicas() {
     List<Server> selected = new ArrayList<>();
+    Set<String> receivers = primary == null ? Set.of() : graph.findReceivers(primary.uuid);
     for (ServerProbe probe : probes) {
       ServerReport report = probe.findFreshReport();
       if (report != null
+          && probe.isListed()
           && !primaryProgress.isEmpty()
           && report.appliesEverything()
           && report.hasExecuted(primaryProgress.getFirst().lastTransactions)
-          && (primary == null || report.receivesFrom(primary.uuid))) {
+          && (primary == null || receivers.contains(report.getUuid()))) {
         selected.add(new Server(probe.address, report.getUuid()));
       }
     }
@@ -269,13 +374,6 @@ public final class ShardMonitor {
       }
     }
     barriers.recordReplicas(reports);
-  }
-
-  private long countReplicas(String uuid) {
-    return probes.stream()
-        .map(ServerProbe::findFreshReport)
-        .filter(report -> report != null && report.receivesFrom(uuid))
-        .count();
   }
 
   private static String describeServer(ServerProbe probe) {

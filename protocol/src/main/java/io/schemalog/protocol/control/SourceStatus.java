@@ -45,6 +45,7 @@ public record SourceStatus(
    * @param executedGtids empty if it is down
    * @param missingCount the primary's transactions that it has not executed
    * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
+   * @param discoveredUuid the {@code server_uuid} of a server that is not listed, or else null
    */
   public record Server(
       String address,
@@ -52,7 +53,13 @@ public record SourceStatus(
       String executedGtids,
       long missingCount,
       long lagSeconds,
-      @Nullable String problem) {
+      @Nullable String problem,
+      @Nullable String discoveredUuid) {
+    /** Returns whether it may confirm transactions and serve replica reads. */
+    public boolean isListed() {
+      return discoveredUuid == null;
+    }
+
     private void encode(ByteWriter writer) {
       writer.writeString(address);
       writer.writeString(role);
@@ -60,6 +67,7 @@ public record SourceStatus(
       writer.writeVarLong(missingCount);
       writer.writeLong(lagSeconds);
       writer.writeNullableString(problem);
+      writer.writeNullableString(discoveredUuid);
     }
 
     private static Server decode(ByteReader reader) {
@@ -69,6 +77,7 @@ public record SourceStatus(
           reader.readString(),
           reader.readVarLong(),
           reader.readLong(),
+          reader.readNullableString(),
           reader.readNullableString());
     }
   }

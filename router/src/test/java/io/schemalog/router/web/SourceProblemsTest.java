@@ -9,21 +9,21 @@ import org.junit.jupiter.api.Test;
 
 final class SourceProblemsTest {
   private static final SourceStatus.Server PRIMARY =
-      new SourceStatus.Server("a:1", "primary", "", 0, -1, null);
+      new SourceStatus.Server("a:1", "primary", "", 0, -1, null, null);
   private static final ShardMonitor.Shard SHARD =
       new ShardMonitor.Shard(0, true, new Since(0, true), List.of(), null);
 
   @Test
   void replicaWithStoppedApplierIsAProblem() {
-    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, 0, null))).isEmpty();
-    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, -1, null)))
+    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, 0, null, null))).isEmpty();
+    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, -1, null, null)))
         .flatMap(Problem::details)
         .containsExactly("b:1: it does not replicate");
   }
 
   @Test
   void stoppedShardServesOnlyWhileMysqlAnswers() {
-    SourceStatus.Server down = new SourceStatus.Server("a:1", "down", "", 0, -1, "refused");
+    SourceStatus.Server down = new SourceStatus.Server("a:1", "down", "", 0, -1, "refused", null);
     assertThat(SHARD.applySource(createStatus(SourceStatus.State.STOPPED, PRIMARY)).hasPrimary())
         .isTrue();
     assertThat(SHARD.applySource(createStatus(SourceStatus.State.STOPPED, down)).hasPrimary())
