@@ -31,6 +31,6 @@ The second looks, on every listed server, like replicas that are stopped for mai
 The shard is also `waiting` without connected replicas, and refuses `--at TIME`. A replica behind an unlisted relay counts as connected: it would receive that server's own transactions.
 
 **Left.** With a pending transaction, a bounded reader ends before it with 0, as documented, also if the receivers are stopped. It then has all that any quorum of listed replicas has, and
-`status` and the alert report the wait. An unlisted server that is promoted while a quorum stays connected to the former primary is a second primary that no listed server knows of.
+`status` and the alert report the wait. `discovered-servers.md` covers an unlisted server that is promoted while a quorum stays connected to the former primary.
 
 **Cost.** One more round trip for a bounded reader, and one poll of each MySQL server. **Test.** `MysqlTopologyTest`, `MysqlStopTest`.

@@ -31,7 +31,8 @@ final class RoutedQueries {
       MysqlShard shard,
       Supplier<SavedSchema> saved) {
     this.ddlLog = new DdlTail(shard);
-    this.versions = new PendingVersions(context.loop(), shard, saved, () -> context.state().getSystemRecords());
+    this.versions =
+        new PendingVersions(context.loop(), shard, saved, () -> context.state().getSystemRecords());
     this.executor =
         new MysqlExecutor(
             ExecutorHost.create(

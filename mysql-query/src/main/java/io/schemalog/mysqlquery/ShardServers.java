@@ -4,7 +4,6 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.cluster.Address;
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.Settings;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,7 +68,9 @@ final class ShardServers {
     ShardMonitor.Server primary = monitor.findPrimary();
     if (primary != null) {
       // A commit on the former primary may wait for a semi-synchronous replica for ever.
-      if (latestPrimary != null && !latestPrimary.equals(primary) && monitor.hasServer(latestPrimary.address())) {
+      if (latestPrimary != null
+          && !latestPrimary.equals(primary)
+          && monitor.hasServer(latestPrimary.address())) {
         disconnect(
             latestPrimary.address(), new IOException(primary.address() + " became the primary"));
       }

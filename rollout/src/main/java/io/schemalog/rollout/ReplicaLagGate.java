@@ -42,7 +42,8 @@ record ReplicaLagGate(RolloutContext context, RolloutLease lease, @Nullable Dura
     if (context.followsMysql()) {
       try {
         context.fetchSourceStatus(shard).servers().stream()
-            .filter(server -> server.isListed() && server.role().equals("replica") && server.lagSeconds() >= 0)
+            .filter(server ->
+                server.isListed() && server.role().equals("replica") && server.lagSeconds() >= 0)
             .forEach(server -> lags.put(server.address(), server.lagSeconds() * 1000));
       } catch (UncheckedIOException _) {
         // No replica is known to be serving.

@@ -192,7 +192,8 @@ final class MysqlTopologyTest extends FollowedShardFixture {
   }
 
   private void ignoreServer(LocalMysql server) throws IOException {
-    listServers("ignored_servers: [127.0.0.1:" + server.getPort() + "]", primary, replica, otherReplica)
+    listServers(
+            "ignored_servers: [127.0.0.1:" + server.getPort() + "]", primary, replica, otherReplica)
         .requireSuccess();
     shard.waitForStatus(status -> status.servers().size() == 3);
   }

@@ -1,12 +1,12 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.acceptance.ExternalTool;
-import io.schemalog.acceptance.TestCluster;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
@@ -99,15 +99,22 @@ final class RoutedTopologyTest {
     String column = "note" + ++rowCount;
     fleet
         .runCommand(
-            "rollout", "start", "--sql=ALTER TABLE entry ADD " + column + " INT", "--duration=0s", "--wait")
+            "rollout",
+            "start",
+            "--sql=ALTER TABLE entry ADD " + column + " INT",
+            "--duration=0s",
+            "--wait")
         .requireSuccess();
     try (Connection connection = fleet.connect("orders")) {
-      execute(connection, "INSERT INTO entry (seller_id, %s) VALUES (%d, 7)".formatted(column, rowCount));
+      execute(
+          connection,
+          "INSERT INTO entry (seller_id, %s) VALUES (%d, 7)".formatted(column, rowCount));
     }
     ReplicaSet.waitUntilExecuted(otherReplica, ReplicaSet.queryExecutedSet(server));
     assertThat(fleet.runCommand("history", "--shard=0").requireSuccess()).contains(column);
     for (String start : List.of("earliest", "snapshot")) {
-      assertThat(fleet.runCommand("stream", "--from=" + start, "--until=now").requireSuccess().lines())
+      assertThat(
+              fleet.runCommand("stream", "--from=" + start, "--until=now").requireSuccess().lines())
           .filteredOn(event -> event.contains("\"after\":{\"seller_id\""))
           .as(start)
           .hasSize(rowCount);

@@ -60,9 +60,7 @@ final class PrimarySession implements AutoCloseable {
     try {
       ServerState state = ServerState.query(session);
       String refusal =
-          state.isWritable()
-              ? monitor.getTopology().findWritableSource(state)
-              : "it is read-only";
+          state.isWritable() ? monitor.getTopology().findWritableSource(state) : "it is read-only";
       if (refusal != null) {
         throw new SQLTransientException(getAddress() + " takes no DDL: " + refusal);
       }

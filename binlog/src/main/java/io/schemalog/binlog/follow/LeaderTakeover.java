@@ -1,11 +1,11 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.mysqlquery.topology.ReplicationGraph;
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.mysqlquery.topology.ReplicationGraph;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
@@ -17,7 +17,6 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +47,6 @@ public final class LeaderTakeover {
   private final NodeName name;
   private final RpcClient<ControlRequest, ControlResponse> peers;
   private int betterCheckCount;
-
 
   /** Whether this member has led, and has not since reached all servers that the leader does. */
   private boolean mayBeCutOff;

@@ -130,8 +130,7 @@ final class PromotionCheck {
             IntStream.range(0, topology.servers().size())
                 .filter(other -> other != server && topology.isMember(other))
                 .count();
-    QuorumSet agreed =
-        new QuorumSet(Math.max(2, otherCount + 1 - topology.confirmationCount()));
+    QuorumSet agreed = new QuorumSet(Math.max(2, otherCount + 1 - topology.confirmationCount()));
     agreed.addSet(unproven);
     for (int reference : references.stream().filter(topology::isMember).toList()) {
       AtomicReference<GtidSet> equal = new AtomicReference<>(GtidSet.EMPTY);

@@ -47,7 +47,8 @@ final class SourceEndCheck implements EndCheck {
         context.monitor().requestStates();
         return new Outcome.Unknown("a MySQL server is slow to answer");
       }
-      String otherPrimary = context.monitor().findOtherPrimary(topology, context.monitor().getSource());
+      String otherPrimary =
+          context.monitor().findOtherPrimary(topology, context.monitor().getSource());
       if (otherPrimary != null) {
         if (!switchoverEnd.hasPassed()) {
           // The server may yet be discovered.
@@ -56,7 +57,9 @@ final class SourceEndCheck implements EndCheck {
         return topology.hasAllStates()
             ? new Outcome.Refused(otherPrimary)
             : new Outcome.Unknown(otherPrimary);
-      } else if (source == null || (!topology.isConfirmedPrimary(source.server()) && topology.findDetachedWriter(source.server()) == null)) {
+      } else if (source == null
+          || (!topology.isConfirmedPrimary(source.server())
+              && topology.findDetachedWriter(source.server()) == null)) {
         return new Outcome.Unknown(
             Objects.requireNonNullElse(
                 context.progress().getWaitReason(),

@@ -1,20 +1,20 @@
 package io.schemalog.binlog.pending;
 
-import io.schemalog.binlog.topology.ServerRecords;
-import io.schemalog.protocol.control.SystemRecord;
-import io.schemalog.agent.state.SystemRecords;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.schema.PendingSchema;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.mysqlquery.VersionResolver;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.control.SystemRecord;
 import io.schemalog.protocol.query.ResolvedVersion;
 import io.schemalog.protocol.query.SavedSet;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,7 +41,11 @@ public final class PendingVersions implements VersionResolver {
   private boolean isClosed;
 
   /** {@code saved} is called on any thread. */
-  public PendingVersions(EventLoop loop, MysqlShard shard, Supplier<SavedSchema> saved, Supplier<SystemRecords> records) {
+  public PendingVersions(
+      EventLoop loop,
+      MysqlShard shard,
+      Supplier<SavedSchema> saved,
+      Supplier<SystemRecords> records) {
     this.records = records;
     this.loop = loop;
     this.shard = shard;

@@ -1,13 +1,10 @@
 package io.schemalog.binlog.snapshot;
 
-import io.schemalog.protocol.cluster.Address;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
 import io.schemalog.agent.stream.StreamSource;
 import io.schemalog.binlog.source.RowLimit;
 import io.schemalog.binlog.topology.MysqlShard;
-import io.schemalog.binlog.topology.Topology;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.stream.TableFilter;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -15,7 +12,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,7 +1,5 @@
 package io.schemalog.binlog.topology;
 
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.Collection;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
@@ -13,7 +11,9 @@ import io.schemalog.protocol.cluster.MysqlSources;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**

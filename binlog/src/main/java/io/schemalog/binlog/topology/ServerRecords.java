@@ -1,11 +1,11 @@
 package io.schemalog.binlog.topology;
 
-import io.schemalog.protocol.cluster.Address;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.codec.MalformedDataException;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.control.SystemRecord;
 import java.util.Collection;
 import java.util.Map;

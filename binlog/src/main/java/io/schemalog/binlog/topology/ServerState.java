@@ -1,8 +1,8 @@
 package io.schemalog.binlog.topology;
 
-import io.schemalog.mysqlquery.topology.ReplicationGraph;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.mysqlquery.topology.ReplicationGraph;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;

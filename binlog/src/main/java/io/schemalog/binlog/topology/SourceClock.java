@@ -3,8 +3,6 @@ package io.schemalog.binlog.topology;
 import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.primary.ClockReading;
 import io.schemalog.agent.state.ClockIntervals;
-import io.schemalog.binlog.source.MysqlSession;
-import java.sql.SQLException;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

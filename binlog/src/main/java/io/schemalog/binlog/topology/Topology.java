@@ -1,11 +1,10 @@
 package io.schemalog.binlog.topology;
 
-import io.schemalog.mysqlquery.topology.ReplicationGraph;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.QuorumSet;
+import io.schemalog.mysqlquery.topology.ReplicationGraph;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.control.SourceStatus;
 import java.util.ArrayList;
@@ -14,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -65,7 +65,17 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
         long connectionNumber,
         @Nullable String problem) {
       return new Observation(
-          address, isListed, discoveredUuid, null, 0, connectionNumber, false, GtidSet.EMPTY, ServerRecord.EMPTY, List.of(), problem);
+          address,
+          isListed,
+          discoveredUuid,
+          null,
+          0,
+          connectionNumber,
+          false,
+          GtidSet.EMPTY,
+          ServerRecord.EMPTY,
+          List.of(),
+          problem);
     }
 
     boolean isInUse() {
@@ -83,7 +93,9 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
     return new ReplicationGraph(nodes);
   }
 
-  /** Returns whether {@code server} is listed or was followed last, and so has saved transactions. */
+  /**
+   * Returns whether {@code server} is listed or was followed last, and so has saved transactions.
+   */
   public boolean isMember(int server) {
     return servers.get(server).isListed()
         || followedUuid.equals(servers.get(server).discoveredUuid());
@@ -195,7 +207,12 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
       return null;
     }
     // Without a quorum's evidence, another server may have been promoted and have taken writes.
-    List<Observation> writers = hasQuorum(source) ? List.of(servers.get(source)) : witnesses.stream().filter(server -> server.isListed() || server.equals(servers.get(source))).toList();
+    List<Observation> writers =
+        hasQuorum(source)
+            ? List.of(servers.get(source))
+            : witnesses.stream()
+                .filter(server -> server.isListed() || server.equals(servers.get(source)))
+                .toList();
     return writers.stream()
             .allMatch(server -> saved.containsAll(requireNonNull(server.state()).executed()))
         ? witnesses.stream().mapToLong(Observation::polledMillis).min().orElseThrow()
@@ -416,7 +433,10 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
     return server == NO_SERVER ? null : servers.get(server).state();
   }
 
-  /** Returns a server that answers with {@code uuid}, preferably a listed one, or {@link #NO_SERVER}. */
+  /**
+   * Returns a server that answers with {@code uuid}, preferably a listed one, or {@link
+   * #NO_SERVER}.
+   */
   public int findServer(String uuid) {
     return IntStream.range(0, servers.size())
         .filter(server -> findState(server) != null && requireState(server).uuid().equals(uuid))

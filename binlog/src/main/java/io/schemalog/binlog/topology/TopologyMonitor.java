@@ -1,28 +1,25 @@
 package io.schemalog.binlog.topology;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.function.IntFunction;
-import java.util.function.IntConsumer;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.LinkedHashMap;
-import java.util.HashSet;
-import java.util.Map;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.binlog.source.SessionLease;
 import io.schemalog.binlog.topology.Topology.Observation;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.rpc.Deadline;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Observes a shard's listed and discovered servers during one term. Thread-safe. */
@@ -67,7 +64,8 @@ public final class TopologyMonitor implements AutoCloseable {
     this.topology =
         createTopology(
             IntStream.range(0, shard.countServers())
-                .mapToObj(server -> Observation.ofSilent(shard.getAddress(server), true, null, 0, null))
+                .mapToObj(
+                    server -> Observation.ofSilent(shard.getAddress(server), true, null, 0, null))
                 .toList());
   }
 
@@ -110,7 +108,8 @@ public final class TopologyMonitor implements AutoCloseable {
 
   /** Returns whether every server has answered or failed once. */
   public boolean hasPolledAll() {
-    return topology.servers().stream().allMatch(server -> server.connectionNumber() > 0 || !server.isInUse());
+    return topology.servers().stream()
+        .allMatch(server -> server.connectionNumber() > 0 || !server.isInUse());
   }
 
   /** Makes each poll of the source read its clock. */
@@ -198,7 +197,8 @@ public final class TopologyMonitor implements AutoCloseable {
         boolean isNew = server == topology.servers().size();
         publish(
             server,
-            Observation.ofSilent(address, listed.contains(address), discovered.get(address), 0, null));
+            Observation.ofSilent(
+                address, listed.contains(address), discovered.get(address), 0, null));
         if (former != null) {
           former.close();
           observers.remove(server);

@@ -107,15 +107,20 @@ final class MysqlOption {
     }
     for (Check check : checks) {
       for (String sourceUuid : check.sourceUuids()) {
-      Address source = addressesByUuid.get(sourceUuid);
-      if (source != null
-          && !mysql.sources().listShardsOn(source).getFirst().servers().contains(check.address())) {
-        errors.add(
-            check.address()
-                + ": it replicates from "
-                + source
-                + ", which is listed under another shard");
-      }
+        Address source = addressesByUuid.get(sourceUuid);
+        if (source != null
+            && !mysql
+                .sources()
+                .listShardsOn(source)
+                .getFirst()
+                .servers()
+                .contains(check.address())) {
+          errors.add(
+              check.address()
+                  + ": it replicates from "
+                  + source
+                  + ", which is listed under another shard");
+        }
       }
     }
     if (!errors.isEmpty()) {
@@ -138,7 +143,8 @@ final class MysqlOption {
               .isEmpty()) {
         System.err.println("warning: " + address + " has no database '" + database + "' yet");
       }
-      List<String> sourceUuids = problems.isEmpty() ? ServerState.query(session).listSourceUuids() : List.of();
+      List<String> sourceUuids =
+          problems.isEmpty() ? ServerState.query(session).listSourceUuids() : List.of();
       return new Check(
           address, session.queryValue("SELECT @@server_uuid"), sourceUuids, true, problems);
     } catch (SQLException e) {

@@ -148,7 +148,8 @@ final class RolloutWaitCommand implements Runnable {
         requiredGtids.computeIfAbsent(shard, _ -> GtidSet.parse(source.savedGtids()));
     return source.servers().stream()
         .filter(server ->
-            server.isListed() && server.role().equals("replica")
+            server.isListed()
+                && server.role().equals("replica")
                 && !GtidSet.parse(server.executedGtids()).containsAll(required))
         .map(SourceStatus.Server::address)
         .toList();

@@ -38,7 +38,8 @@ final class DiscoveryClient {
     isCalling = true;
     var _ =
         members
-            .call(NodeName.server(shard, member), new ControlRequest.GetSourceStatus(), CALL_TIMEOUT)
+            .call(
+                NodeName.server(shard, member), new ControlRequest.GetSourceStatus(), CALL_TIMEOUT)
             .whenCompleteAsync(
                 (response, _) -> {
                   isCalling = false;

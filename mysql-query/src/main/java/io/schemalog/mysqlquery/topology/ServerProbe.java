@@ -1,7 +1,5 @@
 package io.schemalog.mysqlquery.topology;
 
-import java.util.function.Function;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.mysql.wire.Capability;
@@ -13,8 +11,10 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 

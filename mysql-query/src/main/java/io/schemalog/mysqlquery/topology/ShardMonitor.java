@@ -1,11 +1,11 @@
 package io.schemalog.mysqlquery.topology;
 
-import io.schemalog.protocol.control.SourceStatus;
-import io.schemalog.protocol.cluster.MysqlSources;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;

@@ -15,7 +15,8 @@ final class SourceProblemsTest {
 
   @Test
   void replicaWithStoppedApplierIsAProblem() {
-    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, 0, null, null))).isEmpty();
+    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, 0, null, null)))
+        .isEmpty();
     assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, -1, null, null)))
         .flatMap(Problem::details)
         .containsExactly("b:1: it does not replicate");
