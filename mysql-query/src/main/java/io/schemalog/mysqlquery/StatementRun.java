@@ -361,7 +361,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       SqlException error = createRollback(cause);
       respond(
           isAutocommit()
-              ? new QueryResponse.Failed(getId(), error)
+              ? new QueryResponse.Failed(getId(), isCancelled ? createInterruption() : error)
               : new QueryResponse.RolledBack(getId(), error),
           false);
     } else if (isOnPrimary && !isCancelled && !isPreempted) {

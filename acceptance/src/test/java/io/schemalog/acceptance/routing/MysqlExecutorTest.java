@@ -324,7 +324,7 @@ final class MysqlExecutorTest {
       calls.forEach(call -> fixture.sendMessage(new QueryRequest.Cancel(call.id())));
     }
     assertThat(calls)
-        .allSatisfy(call -> assertThat(call.await().getErrorNumber()).isIn(1317, 9002));
+        .allSatisfy(call -> assertThat(call.await().getErrorNumber()).isEqualTo(1317));
   }
 
   @Test

@@ -165,7 +165,7 @@ class RoutedDdlTest {
           "CREATE TABLE offer (seller_id INT, code INT)",
           "INSERT INTO offer VALUES (1, NULL), (3, 5), (5, 5)");
       assertError(connection, "ALTER TABLE offer ADD UNIQUE (code)", 1062, "shard 1");
-      assertError(connection, "ALTER TABLE offer MODIFY code INT NOT NULL", 9020, "offer.code");
+      assertError(connection, "ALTER TABLE offer MODIFY code INT NOT NULL", 1138, "offer.code");
       assertError(connection, "ALTER TABLE offer DROP seller_id", 1235, "sharding column");
       assertError(connection, "RENAME TABLE offer TO local_offer", 1235, "one rule");
       assertError(

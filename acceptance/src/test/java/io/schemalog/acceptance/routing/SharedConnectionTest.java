@@ -307,7 +307,7 @@ class SharedConnectionTest {
   void reservationsAreBoundedAndEndWithTheirState() throws Exception {
     List<Connection> holders = new ArrayList<>();
     try (Connection other = fleet.connect("orders")) {
-      fleet.executeOnShard(0, "SET GLOBAL max_connections = 300");
+      fleet.executeOnShard(0, "SET GLOBAL max_connections = 600");
       // More than all executors together may reserve.
       for (int index = 0; index < 200; index++) {
         holders.add(fleet.connect("orders"));
@@ -323,11 +323,9 @@ class SharedConnectionTest {
         }
       }
       assertThat(outcomes.getLast()).contains("sessions have reserved a connection");
-      assertThat(outcomes).hasSizeGreaterThan(8);
+      assertThat(outcomes).hasSizeGreaterThan(32);
       assertThat(queryRows(other, "SELECT COUNT(*) FROM local_stock")).hasSize(1);
-      holders
-          .subList(0, outcomes.size() - 1)
-          .forEach(holder -> executeText(holder, "DROP TEMPORARY TABLE held"));
+      executeText(holders.getFirst(), "DROP TEMPORARY TABLE held");
       assertThat(executeText(other, "CREATE TEMPORARY TABLE held (id INT)")).isEqualTo("count 0");
     } finally {
       for (Connection holder : holders) {
@@ -368,6 +366,8 @@ class SharedConnectionTest {
           .containsExactly("2", "2", "2");
       assertThat(queryRows(first, "SELECT COUNT(*), COUNT(former) FROM quiet"))
           .containsExactly("8|3");
+      assertThat(queryRows(first, "SELECT @passed")).containsExactly("1");
+      assertThat(queryRows(second, "SELECT @passed")).containsExactly("2");
     }
   }
 

@@ -269,6 +269,7 @@ public final class FailureCheck {
 
   private void checkColumns(RestoredRows rows, boolean copiesTable) throws SQLException {
     Map<String, String> messagesByCondition = new LinkedHashMap<>();
+    Map<String, String> namesByNullCondition = new HashMap<>();
     for (Column column : rows.target().columns()) {
       Column old = rows.source().findColumnById(column.id());
       String name = rows.table() + "." + Objects.requireNonNullElse(old, column).name();
@@ -294,6 +295,7 @@ public final class FailureCheck {
                   + name
                   + " with the value of another row");
         }
+        namesByNullCondition.put(quoteIdentifier(old.name()) + " IS NULL", name);
         RejectedValues.listConditions(old, column)
             .forEach(condition -> messagesByCondition.put(condition, message));
         if (copiesTable && hasDate(old) && hasDate(column)) {
@@ -310,7 +312,11 @@ public final class FailureCheck {
     }
     List<String> conditions = List.copyOf(messagesByCondition.keySet());
     int index = findMatch(quoteIdentifier(rows.table()), conditions);
-    if (index >= 0) {
+    String nullColumn = index < 0 ? null : namesByNullCondition.get(conditions.get(index));
+    if (nullColumn != null) {
+      throw new SqlException(
+          SqlError.INVALID_USE_OF_NULL, "Invalid use of NULL value in column " + nullColumn);
+    } else if (index >= 0) {
       throw createError(requireNonNull(messagesByCondition.get(conditions.get(index))));
     }
   }

@@ -38,11 +38,13 @@ final class DefinitionRepair {
    * @param current the shards' definitions at that point of the script, on which the lineage of a
    *     renamed column depends
    * @param hasCommonRollout whether a rollout shows that the table is the majority's
+   * @param separateAdditions the column names that it and the majority have added separately
    */
   private record Source(
       @Nullable TableDefinition definition,
       boolean isSameTable,
       boolean hasCommonRollout,
+      Set<String> separateAdditions,
       Set<TableDefinition> current) {}
 
   private final String table;
@@ -95,7 +97,7 @@ final class DefinitionRepair {
     if (schema != null) {
 
       shards.forEach((number, shard) ->
-          repairShard(number, shard, schema.findDefinition(table), false, false));
+          repairShard(number, shard, schema.findDefinition(table), false, false, Set.of()));
       return;
     }
     TableDrift drift =
@@ -123,7 +125,8 @@ final class DefinitionRepair {
             !origin.hasGap()
                 && !shard.origins().getOrigin(table).hasGap()
                 && shard.origins().getOrigin(table).hasCommonPast(origin),
-            shard.origins().getOrigin(table).hasCommonRollout(origin)));
+            shard.origins().getOrigin(table).hasCommonRollout(origin),
+ shard.origins().getOrigin(table).listSeparateAdditions(origin)));
   }
 
   private void repairShard(
@@ -131,7 +134,8 @@ final class DefinitionRepair {
       Shard shard,
       @Nullable TableDefinition intended,
       boolean isSameTable,
-      boolean hasCommonRollout) {
+      boolean hasCommonRollout,
+ Set<String> separateAdditions) {
     TableDefinition actual = shard.tables().get(table);
     // Until the script reaches a shard's renames, the name can belong to another table there.
     countShards(requireNonNull(wholeShards.get(number)).tables().get(table), -1);
@@ -147,6 +151,7 @@ final class DefinitionRepair {
                   actual == null ? null : followParentRenames(actual, intended),
                   isSameTable,
                   isSameTable && hasCommonRollout,
+ separateAdditions,
                   Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
       List<String> statements =
@@ -235,6 +240,7 @@ final class DefinitionRepair {
             table, actual, intended, columnNames, List.copyOf(source.current()), rules);
     if (actual != null && schema == null) {
       requireEqualGenerations(actual, intended, columnNames);
+      requireCommonAdditions(actual, columnNames, source.separateAdditions());
     }
     if (actual != null && !repair.losses().isEmpty()) {
       if (schema == null) {
@@ -254,6 +260,19 @@ final class DefinitionRepair {
     }
     results.add(repair.result());
     return repair;
+  }
+
+  /** Throws if the repair renames a column that may only share its first name with its match. */
+  private static void requireCommonAdditions(
+      TableDefinition actual, Map<String, String> columnNames, Set<String> separateAdditions) {
+    columnNames.forEach((name, target) -> {
+      String firstName = Lineages.getFirstName(requireNonNull(actual.findColumn(name))).text();
+      if (!name.equals(target) && separateAdditions.contains(firstName)) {
+        throw new UnrepairableException(
+            "other shards have added their column `%s` separately, so it may not be column `%s`; rename it yourself"
+                .formatted(target, name));
+      }
+    });
   }
 
   /**

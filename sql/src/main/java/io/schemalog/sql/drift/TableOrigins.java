@@ -1,5 +1,9 @@
 package io.schemalog.sql.drift;
 
+import io.schemalog.sql.ddl.syntax.TableClause;
+import java.util.Locale;
+import java.util.Objects;
+import static java.util.stream.Collectors.toSet;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.sql.ddl.syntax.DdlParser;
@@ -32,6 +36,9 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
   /** One statement's effect on {@code table}; {@code occurrence} tells equal statements apart. */
   record Event(@Nullable String rolloutId, int ddlHash, String table, int occurrence) {}
 
+  /** An ALTER TABLE that added {@code column}, in lower case, after some events of rollouts. */
+  record Addition(String column, @Nullable String rolloutId, int earlierEventCount) {}
+
   /**
    * The past of one table.
    *
@@ -45,10 +52,11 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
       List<String> names,
       @Nullable Event creation,
       List<Event> rolloutEvents,
+      List<Addition> additions,
       boolean hasGap,
       TableIdentity.@Nullable Origin lineage) {
     static Origin ofUnknown(String name) {
-      return new Origin(List.of(name), null, List.of(), false, null);
+      return new Origin(List.of(name), null, List.of(), List.of(), false, null);
     }
 
     /**
@@ -78,6 +86,28 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
               && other.lineage != null
               && hasLineageOf(other)
               && lineage.hasRolloutOf(other.lineage));
+    }
+
+    /** Returns the names that both have added since their last common rollout, but not in one. */
+    Set<String> listSeparateAdditions(Origin other) {
+      List<Addition> others = other.listAdditionsSinceCommonRollout(this);
+      return listAdditionsSinceCommonRollout(other).stream()
+          .filter(own ->
+              others.stream()
+                  .anyMatch(added ->
+                      added.column.equals(own.column)
+                          && !Objects.equals(added.rolloutId, own.rolloutId)))
+          .map(Addition::column)
+          .collect(toSet());
+    }
+
+    private List<Addition> listAdditionsSinceCommonRollout(Origin other) {
+      int count = rolloutEvents.size();
+      while (count > 0 && !other.rolloutEvents.contains(rolloutEvents.get(count - 1))) {
+        count--;
+      }
+      int commonCount = count;
+      return additions.stream().filter(added -> added.earlierEventCount >= commonCount).toList();
     }
 
     /** Also covers a table whose creation was evicted, or that was created on its shard alone. */
@@ -178,6 +208,8 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     /** Any other statement on a table that the history does not know has an evicted predecessor. */
     private static final Pattern CREATION = Pattern.compile("(?i)\\s*CREATE\\s+TABLE\\b");
 
+    private static final Pattern ADDITION = Pattern.compile("(?i)\\bADD\\b");
+
     private final Map<String, Origin> origins = new HashMap<>();
     private final List<Origin> dropped = new ArrayList<>();
     private final Map<Event, Integer> occurrenceCounts = new HashMap<>();
@@ -215,6 +247,7 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
                 source.equals(table) ? origin.names() : append(origin.names(), table),
                 isCreation ? event : origin.creation(),
                 rolloutId == null ? origin.rolloutEvents() : append(origin.rolloutEvents(), event),
+                addAdditions(origin, ddl, rolloutId),
                 origin.hasGap(),
                 null));
       }
@@ -230,7 +263,7 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     /** Records that any statements may have run here, as before a resynchronization. */
     public void addGap() {
       origins.replaceAll((_, origin) ->
-          new Origin(origin.names(), origin.creation(), origin.rolloutEvents(), true, null));
+          new Origin(origin.names(), origin.creation(), origin.rolloutEvents(), origin.additions(), true, null));
     }
 
     /**
@@ -248,11 +281,32 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
       names.addAll(origin.names());
       origins.put(
           table,
-          new Origin(names, origin.creation(), origin.rolloutEvents(), origin.hasGap(), lineage));
+          new Origin(names, origin.creation(), origin.rolloutEvents(), origin.additions(), origin.hasGap(), lineage));
     }
 
     public TableOrigins build() {
       return new TableOrigins(Map.copyOf(origins), List.copyOf(dropped));
+    }
+
+    private static List<Addition> addAdditions(Origin origin, String ddl, @Nullable String rolloutId) {
+      if (!ADDITION.matcher(ddl).find()) {
+        return origin.additions();
+      }
+      List<Addition> additions = new ArrayList<>(origin.additions());
+      for (DdlStatement statement : parseStatements(ddl)) {
+        if (statement instanceof DdlStatement.AlterTable alter) {
+          for (TableClause clause : alter.clauses()) {
+            if (clause instanceof TableClause.AddColumn add) {
+              additions.add(
+                  new Addition(
+                      add.column().name().toLowerCase(Locale.ROOT),
+                      rolloutId,
+                      origin.rolloutEvents().size()));
+            }
+          }
+        }
+      }
+      return additions;
     }
 
     /** Returns the name that each table had before {@code ddl}, by its name afterwards. */

@@ -31,17 +31,10 @@ final class ModelShard {
   /** Where values are stored. No rename changes it, and a new table or column gets another. */
   private record Storage(long tableId, int columnId) {}
 
-  /** The first addition of {@code column} to the table whose key has {@code tableMeaning}. */
-  private record Addition(String tableMeaning, String column) {}
-
   /** The name by which queries reach a stored column. */
   record Address(String table, String column) {}
 
   private final Map<Storage, String> meanings = new HashMap<>();
-
-  /** For each {@link Addition} since {@link #forgetAdditions}, the meaning of its column. */
-  private final Map<Addition, String> additions = new HashMap<>();
-
   private SchemaHistory history = SchemaHistory.empty(0);
   private TableLineages lineages = TableLineages.EMPTY;
   private long evictedIndex;
@@ -118,31 +111,10 @@ final class ModelShard {
     getTables()
         .forEach((_, table) -> {
           for (Column column : table.definition().columns()) {
-            String meaning = step + "." + column.name();
-            if (meanings.putIfAbsent(new Storage(table.tableId(), column.id()), meaning) == null) {
-              Storage key =
-                  new Storage(table.tableId(), table.definition().columns().getFirst().id());
-              additions.putIfAbsent(new Addition(meanings.get(key), column.name()), meaning);
-            }
+            meanings.computeIfAbsent(
+                new Storage(table.tableId(), column.id()), _ -> step + "." + column.name());
           }
         });
-  }
-
-  void forgetAdditions() {
-    additions.clear();
-  }
-
-  /**
-   * Returns {@code meaning}, and that of the column which {@code other} has separately added to the
-   * same table under the same name. Routers merge those two.
-   */
-  List<String> listEquivalentMeanings(String meaning, ModelShard other) {
-    return Stream.concat(
-            Stream.of(meaning),
-            additions.entrySet().stream()
-                .filter(entry -> entry.getValue().equals(meaning))
-                .flatMap(entry -> Stream.ofNullable(other.additions.get(entry.getKey()))))
-        .toList();
   }
 
   /** Does what rollout {@code rolloutId} does for {@code ALTER TABLE t RENAME TO t}. */

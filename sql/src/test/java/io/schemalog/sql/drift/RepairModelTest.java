@@ -57,10 +57,10 @@ class RepairModelTest {
   /** Each has two shards that add one column by separate statements, and one that renames it. */
   @ParameterizedTest
   @ValueSource(ints = {65060, 66404, 69656})
-  void separatelyAddedColumnFollowsItsRename(int seed) {
+  void separatelyAddedColumnIsNotRenamed(int seed) {
     runSeed(new ModelCluster(), new Random(new Random(seed).nextLong()), UnaryOperator.identity());
 
-    assertThat(movedCount).isPositive();
+    assertThat(completeCount).isLessThan(repairCount);
   }
 
   @Test
@@ -117,7 +117,6 @@ class RepairModelTest {
       List<String> common = migrations.createScript(cluster.shards.getFirst().getTables());
       cluster.rollOut(ALL_SHARDS, common.toArray(String[]::new));
       file.addAll(common);
-      cluster.shards.forEach(ModelShard::forgetAdditions);
       List<Integer> order = new ArrayList<>(ALL_SHARDS);
       Collections.shuffle(order, random);
       if (random.nextInt(8) == 0) {
@@ -191,14 +190,7 @@ class RepairModelTest {
               movedCount++;
               assertThat(others)
                   .as("changed meaning: " + subject)
-                  .anyMatch(other ->
-                      cluster
-                          .shards
-                          .get(shard)
-                          .listEquivalentMeanings(meaning, cluster.shards.get(other))
-                          .stream()
-                          .map(after.get(other)::get)
-                          .anyMatch(address::equals));
+                  .anyMatch(other -> address.equals(after.get(other).get(meaning)));
             }
             for (int other : others) {
               Address otherAddress = after.get(other).get(meaning);
