@@ -10,6 +10,7 @@ import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.mysqlquery.ExecutorHost;
 import io.schemalog.mysqlquery.MysqlExecutor;
+import io.schemalog.mysqlquery.pool.ReservationBudget;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
@@ -43,7 +44,8 @@ final class RoutedQueries {
                 new ServerPool.Share(
                     1,
                     NodeName.MEMBER_COUNT,
-                    context.memory().getLimits().workingBytes() / shard.countServers())),
+                    context.memory().getLimits().workingBytes() / shard.countServers(),
+                    new ReservationBudget(1))),
             shard.shard(),
             versions,
             ddlLog,

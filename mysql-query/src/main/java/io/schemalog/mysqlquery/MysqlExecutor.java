@@ -86,18 +86,6 @@ public final class MysqlExecutor implements StatementExecutor {
     servers.close();
   }
 
-  int countReservations() {
-    return sessions.stream().mapToInt(RouterSession::getReservationCount).sum();
-  }
-
-  /** Leaves half of the primary's pool to other sessions. */
-  int getMaxReservationCount() {
-    ShardMonitor.Server primary = servers.monitor.findPrimary();
-    return primary == null
-        ? Integer.MAX_VALUE
-        : servers.getPool(primary.address()).getMaxConnectionCount() / 2;
-  }
-
   /** Equal settings mostly get one object, which compares at once with that of a connection. */
   ConnectionSettings decodeSettings(byte[] encoding) {
     if (settingsByEncoding.size() > MAX_SETTINGS_COUNT) {

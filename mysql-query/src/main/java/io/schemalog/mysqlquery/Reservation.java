@@ -17,6 +17,7 @@ final class Reservation {
   /** The caller uses {@code connection} until it releases that. */
   Reservation(PooledConnection connection) {
     this.connection = connection;
+    connection.markReserved();
     connection.setHolder(this::onReleased);
   }
 

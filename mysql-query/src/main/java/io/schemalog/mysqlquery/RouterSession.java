@@ -145,10 +145,6 @@ final class RouterSession implements StatementExecutor.Session {
     List.copyOf(runs.values()).forEach(RequestRun::cancel);
   }
 
-  int getReservationCount() {
-    return (int) reservations.values().stream().filter(Reservation::isOpen).count();
-  }
-
   @Override
   public boolean handleOther(QueryRequest request) {
     if (request instanceof QueryRequest.CommitLease(long endNanos)) {

@@ -95,6 +95,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
   public void start(@Nullable Transaction open) {
     beginsTransaction = open == null;
     transaction = open;
+    String refusal = exchange.createsReservation() ? findReservationRefusal() : null;
     if (exchange.reservationId() != SessionExchange.NO_RESERVATION
         && !exchange.createsReservation()) {
       reservation = reservations.get(exchange.reservationId());
@@ -105,12 +106,8 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       } else {
         prepareConnection(reservation.connection);
       }
-    } else if (exchange.createsReservation()
-        && executor.countReservations() >= executor.getMaxReservationCount()) {
-      String reason =
-          "%d sessions have reserved a connection, which is an executor's limit"
-              .formatted(executor.getMaxReservationCount());
-      respond(new QueryResponse.Unavailable(getId(), reason), false);
+    } else if (refusal != null) {
+      respond(new QueryResponse.Unavailable(getId(), refusal), false);
     } else if (open != null) {
       prepareConnection(open.connection);
     } else {
@@ -144,6 +141,13 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     if (run != null) {
       run.resumeReply();
     }
+  }
+
+  private @Nullable String findReservationRefusal() {
+    ShardMonitor.Server primary = monitor.findPrimary();
+    return primary == null
+        ? null
+        : executor.servers.getPool(primary.address()).findReservationRefusal();
   }
 
   private void borrowConnection() {

@@ -9,6 +9,7 @@ import io.schemalog.mysql.server.MysqlServer;
 import io.schemalog.mysql.server.ServerLimits;
 import io.schemalog.mysqlquery.DdlLog;
 import io.schemalog.mysqlquery.MysqlExecutor;
+import io.schemalog.mysqlquery.pool.ReservationBudget;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -138,6 +139,7 @@ final class Router {
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
     Map<Integer, DdlLog> ddlLogs = new HashMap<>();
+    ReservationBudget reservations = new ReservationBudget(getQueryThreadCount(config));
 
     for (int index = 0; index < getQueryThreadCount(config); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
@@ -159,7 +161,7 @@ final class Router {
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
       LocalExecutors executors =
-          LocalExecutors.createIfEnabled(loop, getQueryThreadCount(config), ddlLogs);
+          LocalExecutors.createIfEnabled(loop, getQueryThreadCount(config), ddlLogs, reservations);
       if (executors != null) {
         router.useLocalExecutors(executors);
       }

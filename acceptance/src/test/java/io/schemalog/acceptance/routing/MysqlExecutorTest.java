@@ -323,8 +323,7 @@ final class MysqlExecutorTest {
       fixture.grantsCredit = true;
       calls.forEach(call -> fixture.sendMessage(new QueryRequest.Cancel(call.id())));
     }
-    assertThat(calls)
-        .allSatisfy(call -> assertThat(call.await().getErrorNumber()).isEqualTo(1317));
+    assertThat(calls).allSatisfy(call -> assertThat(call.await().getErrorNumber()).isEqualTo(1317));
   }
 
   @Test

@@ -47,6 +47,7 @@ class SharedConnectionTest {
   static void startFleet() throws Exception {
     fleet =
         new RoutedFleet(directory)
+            .withOptions("--set=router_threads=2")
             .withRules(
                 "{tables: [label], column: name, function: hash, collation: utf8mb4_0900_ai_ci}",
                 "{tables: [elsewhere], shard: 1}");
@@ -308,7 +309,7 @@ class SharedConnectionTest {
     List<Connection> holders = new ArrayList<>();
     try (Connection other = fleet.connect("orders")) {
       fleet.executeOnShard(0, "SET GLOBAL max_connections = 600");
-      // More than all executors together may reserve.
+      // More than the router may reserve.
       for (int index = 0; index < 200; index++) {
         holders.add(fleet.connect("orders"));
         assertThat(executeText(holders.getLast(), "SELECT GET_LOCK('brief', 600) AS locked"))

@@ -315,7 +315,8 @@ public final class FailureCheck {
     String nullColumn = index < 0 ? null : namesByNullCondition.get(conditions.get(index));
     if (nullColumn != null) {
       throw new SqlException(
-          SqlError.INVALID_USE_OF_NULL, "Invalid use of NULL value in column " + nullColumn);
+          SqlError.INVALID_USE_OF_NULL,
+          "A NULL value of column " + nullColumn + " does not fit its new definition");
     } else if (index >= 0) {
       throw createError(requireNonNull(messagesByCondition.get(conditions.get(index))));
     }

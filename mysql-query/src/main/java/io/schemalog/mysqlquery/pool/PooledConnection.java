@@ -107,6 +107,11 @@ public final class PooledConnection {
     }
   }
 
+  /** Counts the connection as one that a session keeps until it closes it. */
+  public void markReserved() {
+    pool.addReservation(this);
+  }
+
   /** Makes the pool close the connection when it is released. */
   public void retire() {
     isReusable = false;

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -66,7 +67,11 @@ public final class ServerPool {
    *
    * @param heapBytes for what the pool keeps of its prepared statements
    */
-  public record Share(int connectionDivisor, int statementDivisor, long heapBytes) {}
+  public record Share(
+      int connectionDivisor,
+      int statementDivisor,
+      long heapBytes,
+      ReservationBudget reservations) {}
 
   /** A statement that needs a connection. It gets one call of the first two methods. */
   public interface Borrower {
@@ -111,6 +116,8 @@ public final class ServerPool {
   private boolean isInspecting;
   private long rotationNanos;
   private int openingCount;
+  private final Set<PooledConnection> reservedConnections = new HashSet<>();
+  private final AtomicInteger nodeReservationCount;
   private int maxConnectionCount = MAX_CONNECTION_COUNT;
   private long nextOpeningNanos;
   private long heartbeatNanos;
@@ -134,6 +141,7 @@ public final class ServerPool {
     this.dialer = dialer;
     this.timeout = timeout;
     this.share = share;
+    this.nodeReservationCount = share.reservations.getCount(address);
     this.nextOpeningNanos = loop.nanoTime();
     this.heartbeatNanos = nextOpeningNanos;
     this.rotationNanos = nextOpeningNanos;
@@ -180,6 +188,9 @@ public final class ServerPool {
     if (now - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos()) {
       heartbeatNanos = now;
       connections.forEach(connection -> connection.getChannel().sendHeartbeat());
+    }
+    while (connections.size() > getCapacity() && !idleConnections.isEmpty()) {
+      closeIdleConnection();
     }
     if (idleConnections.size() > MIN_CONNECTION_COUNT
         && now - idleConnections.getFirst().lastUseNanos > MAX_IDLE_TIME.toNanos()) {
@@ -241,8 +252,25 @@ public final class ServerPool {
     return killer;
   }
 
-  public int getMaxConnectionCount() {
-    return maxConnectionCount;
+  /** Returns why no further session may reserve a connection, or null. Half are left to others. */
+  public @Nullable String findReservationRefusal() {
+    int limit = maxConnectionCount / 2 * share.reservations.loopCount;
+    return nodeReservationCount.get() < limit
+        ? null
+        : "%d sessions have reserved a connection, which is a node's limit".formatted(limit);
+  }
+
+  void addReservation(PooledConnection connection) {
+    if (connection.getChannel().isOpen() && reservedConnections.add(connection)) {
+      nodeReservationCount.incrementAndGet();
+    }
+  }
+
+  /** Returns how many connections this pool may have, with those that it has reserved. */
+  private int getCapacity() {
+    return maxConnectionCount
+        + reservedConnections.size()
+        - nodeReservationCount.get() / share.reservations.loopCount;
   }
 
   private List<StatementCache> listIdleCaches() {
@@ -346,7 +374,7 @@ public final class ServerPool {
   }
 
   private int countFreeConnections() {
-    return maxConnectionCount - connections.size() + idleConnections.size();
+    return getCapacity() - connections.size() + idleConnections.size();
   }
 
   private int getLimit(StatementQueue queue) {
@@ -437,7 +465,7 @@ public final class ServerPool {
     if (openingCount == MAX_OPENING_COUNT) {
       return false;
     }
-    if (connections.size() + openingCount >= maxConnectionCount
+    if (connections.size() + openingCount >= getCapacity()
         || loop.nanoTime() - nextOpeningNanos < 0) {
       if (idleConnections.isEmpty()) {
         return false;
@@ -519,6 +547,9 @@ public final class ServerPool {
         .setCloseListener(() -> {
           connections.remove(connection);
           idleConnections.remove(connection);
+          if (reservedConnections.remove(connection)) {
+            nodeReservationCount.decrementAndGet();
+          }
           connection.statements.clear();
           scheduleDispatch();
         });

@@ -12,6 +12,7 @@ import io.schemalog.mysqlquery.DdlLog;
 import io.schemalog.mysqlquery.ExecutorHost;
 import io.schemalog.mysqlquery.MysqlExecutor;
 import io.schemalog.mysqlquery.VersionResolver;
+import io.schemalog.mysqlquery.pool.ReservationBudget;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
@@ -54,9 +55,13 @@ public final class LocalExecutors {
    * Returns null if the shards' servers are to execute the statements of this router.
    *
    * @param ddlLogs by shard, which the router's loops share and fill before they start
+   * @param reservations which they share too
    */
   public static @Nullable LocalExecutors createIfEnabled(
-      NettyEventLoop loop, int loopsPerRouter, Map<Integer, DdlLog> ddlLogs) {
+      NettyEventLoop loop,
+      int loopsPerRouter,
+      Map<Integer, DdlLog> ddlLogs,
+      ReservationBudget reservations) {
     ClusterDirectory directory = loop.getDirectory();
     int loopCount = loopsPerRouter * directory.config().routers().size();
     boolean isEnabled =
@@ -83,7 +88,10 @@ public final class LocalExecutors {
             CREDENTIAL_READER,
             memory,
             new ServerPool.Share(
-                loopCount, loopCount, memory.getLimits().workingBytes() / serverCount)),
+                loopCount,
+                loopCount,
+                memory.getLimits().workingBytes() / serverCount,
+                reservations)),
         ddlLogs);
   }
 

@@ -126,7 +126,7 @@ final class DefinitionRepair {
                 && !shard.origins().getOrigin(table).hasGap()
                 && shard.origins().getOrigin(table).hasCommonPast(origin),
             shard.origins().getOrigin(table).hasCommonRollout(origin),
- shard.origins().getOrigin(table).listSeparateAdditions(origin)));
+            shard.origins().getOrigin(table).listSeparateAdditions(origin)));
   }
 
   private void repairShard(
@@ -135,7 +135,7 @@ final class DefinitionRepair {
       @Nullable TableDefinition intended,
       boolean isSameTable,
       boolean hasCommonRollout,
- Set<String> separateAdditions) {
+      Set<String> separateAdditions) {
     TableDefinition actual = shard.tables().get(table);
     // Until the script reaches a shard's renames, the name can belong to another table there.
     countShards(requireNonNull(wholeShards.get(number)).tables().get(table), -1);
@@ -151,7 +151,7 @@ final class DefinitionRepair {
                   actual == null ? null : followParentRenames(actual, intended),
                   isSameTable,
                   isSameTable && hasCommonRollout,
- separateAdditions,
+                  separateAdditions,
                   Set.copyOf(shardCounts.keySet())),
               source -> computeRepair(source, intended));
       List<String> statements =

@@ -1,13 +1,12 @@
 package io.schemalog.sql.drift;
 
-import io.schemalog.sql.ddl.syntax.TableClause;
-import java.util.Locale;
-import java.util.Objects;
 import static java.util.stream.Collectors.toSet;
+
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
+import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
@@ -16,7 +15,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -263,7 +264,13 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
     /** Records that any statements may have run here, as before a resynchronization. */
     public void addGap() {
       origins.replaceAll((_, origin) ->
-          new Origin(origin.names(), origin.creation(), origin.rolloutEvents(), origin.additions(), true, null));
+          new Origin(
+              origin.names(),
+              origin.creation(),
+              origin.rolloutEvents(),
+              origin.additions(),
+              true,
+              null));
     }
 
     /**
@@ -281,14 +288,21 @@ public record TableOrigins(Map<String, Origin> origins, List<Origin> dropped) {
       names.addAll(origin.names());
       origins.put(
           table,
-          new Origin(names, origin.creation(), origin.rolloutEvents(), origin.additions(), origin.hasGap(), lineage));
+          new Origin(
+              names,
+              origin.creation(),
+              origin.rolloutEvents(),
+              origin.additions(),
+              origin.hasGap(),
+              lineage));
     }
 
     public TableOrigins build() {
       return new TableOrigins(Map.copyOf(origins), List.copyOf(dropped));
     }
 
-    private static List<Addition> addAdditions(Origin origin, String ddl, @Nullable String rolloutId) {
+    private static List<Addition> addAdditions(
+        Origin origin, String ddl, @Nullable String rolloutId) {
       if (!ADDITION.matcher(ddl).find()) {
         return origin.additions();
       }
