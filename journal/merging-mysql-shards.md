@@ -29,6 +29,7 @@ merged and the rest are joins that must be refused. `RoutingDifferentialTest` ch
 - MySQL matches a grouping expression only as a whole, so `HAVING alias > 1` with the alias replaced gave 1055. Such columns get `ANY_VALUE`.
 - MySQL keeps more digits of a quotient than it shows, so `SUM(a / 7)` needs a hidden column with all of them. For `AVG(a) * 1000` its own plans
   disagree (29173.7000 and 29173.6667), as they do for `ORDER BY MAX(enum)`, which is refused.
+- Rounding has no single right answer. On one server and three rows, the choice of index alone changed `SUM(a / 7)` from 0.5714 to 0.5715, and a sum of `DOUBLE` values from 1 to 0.
 - MySQL 8.4.2 itself loses rows in `SELECT DISTINCT a, b COLLATE x ... ORDER BY a, b COLLATE x`. The generator avoids that form.
 - **Wrong guess:** that each shard can keep its own `NOW()`. `GROUP BY TIMESTAMPDIFF(MICROSECOND, created, NOW(6))` split every group. The router's time
   alone would hide a row from `WHERE created <= NOW()` if its clock is behind. So a query that names the time first reads each shard's clock, and runs,
