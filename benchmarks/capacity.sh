@@ -2,7 +2,7 @@
 # Finds the rates that one machine serves with a read p99 of 10 ms, a write p99 of 20 ms and no
 # failure. It starts a packed cluster and, at each rate of RATES in turn, drives open-loop load while
 # a rollout changes the busiest tables. The last lines have one summary a rate, with the CPU time of
-# a query. The exit status is 1 after a wrong answer or an incomplete run, and 0 after a mere miss.
+# a query and of each kind of thread. The exit status is 1 after a wrong answer or an incomplete run, and 0 after a mere miss.
 #
 # Usage: benchmarks/capacity.sh [OPTION OF 'cluster up']...    for example --set tls=always
 #
@@ -25,8 +25,9 @@ workload=${WORKLOAD:-steady}
 warm_up_seconds=${WARM_UP_SECONDS:-15}
 # The audit reads every table in this time.
 start_delay_seconds=${START_DELAY_SECONDS:-10}
-rate_per_generator=${RATE_PER_GENERATOR:-100000}
-rate_per_generator_thread=${RATE_PER_GENERATOR_THREAD:-25000}
+rate_per_generator=${RATE_PER_GENERATOR:-300000}
+# A thread sends about 30,000 requests a second at most, and queues them well before that.
+rate_per_generator_thread=${RATE_PER_GENERATOR_THREAD:-18000}
 read -ra run_options <<<"${RUN_OPTIONS:-}"
 
 schemalog=${SCHEMALOG:-$(dirname "$0")/../bin/schemalog}
@@ -51,6 +52,26 @@ sum_cpu_ticks() {
 sample_cpu() {
   echo "$EPOCHREALTIME $(sum_cpu_ticks "${server_pids[@]}") $(sum_cpu_ticks "${router_pids[@]}")" \
     "$(sum_cpu_ticks "${generator_pids[@]}") $(awk '$1 == "cpu" { print $2 + $3 + $4 + $7 + $8, $9 }' /proc/stat)"
+}
+
+# Prints the role, id, clock ticks and name of each thread of the servers, routers and generators.
+sample_threads() {
+  local role pid
+  for role in server router generator; do
+    local -n pids=${role}_pids
+    for pid in "${pids[@]}"; do cat "/proc/$pid"/task/*/stat 2>/dev/null || true; done |
+      awk -v role="$role" '{ id = $1; name = $0; sub(/^[^(]*\(/, "", name); sub(/\).*/, "", name)
+        gsub(/[^A-Za-z]/, "", name); sub(/.*\) /, ""); print role, id, $12 + $13, name }'
+  done
+}
+
+# Prints the cores that each kind of thread, and its busiest one, used between samples $1 and $2, $3 seconds apart.
+summarize_threads() {
+  awk -v scale="$(($3 * $(getconf CLK_TCK)))" '
+    NR == FNR { before[$2] = $3; next }
+    { kind = $1 ":" $4; cores = ($3 - before[$2]) / scale; total[kind] += cores; if (cores > most[kind]) most[kind] = cores }
+    END { for (kind in total) if (total[kind] >= 0.2) printf "%s=%.1f/%.2f\n", kind, total[kind], most[kind] }' "$1" "$2" |
+    sort | paste -sd' '
 }
 
 # Prints the megabytes that the processes in the arguments have resident, without mapped files.
@@ -98,16 +119,19 @@ measure_rate() {
   wait_until_epoch_second "$measurement_start"
   local first_sample last_sample memory
   first_sample=$(sample_cpu)
+  sample_threads >"$output_directory/first-threads"
   if [[ -n ${PROBE:-} ]]; then
     $PROBE "$cluster_directory" "$seconds" "$output_directory" >"$output_directory/probe.log" 2>&1 &
     other_pids+=($!)
   fi
   wait_until_epoch_second $((measurement_start + seconds - 1))
   last_sample=$(sample_cpu)
+  sample_threads >"$output_directory/last-threads"
   memory=$(sum_resident_megabytes "${server_pids[@]}")+$(sum_resident_megabytes "${router_pids[@]}")
 
   for pid in "${generator_pids[@]}" "${other_pids[@]}"; do wait "$pid" || status=1; done
-  "$generator" bench report "$output_directory"/*.json >"$output_directory/report.txt" 2>&1 || status=1
+  "$generator" bench report "$output_directory"/*.json --series "$output_directory/series.csv" \
+    >"$output_directory/report.txt" 2>&1 || status=1
   cat "$output_directory/report.txt"
   if ((status != 0)); then
     tail -n 5 "$output_directory"/*.log
@@ -127,6 +151,10 @@ measure_rate() {
       printf " server_us=%.1f router_us=%.1f generator_us=%.1f busy_cores=%.1f steal_cores=%.1f rss_mb=%s\n",
         cores[2] * scale, cores[3] * scale, cores[4] * scale, cores[5], cores[6], memory
     }' "$output_directory/report.txt" >>"$temporary_directory/summary"
+  {
+    echo "  read p99 of each second: $(awk -F, '$1 == "reads" { printf "%.0f ", $5 }' "$output_directory/series.csv")"
+    echo "  cores, all/busiest: $(summarize_threads "$output_directory"/{first,last}-threads $((seconds - 1)))"
+  } >>"$temporary_directory/summary"
 }
 
 if [[ -e $cluster_directory/cluster.yaml ]]; then
