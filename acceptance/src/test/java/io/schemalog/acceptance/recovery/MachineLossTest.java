@@ -88,17 +88,32 @@ final class MachineLossTest {
       machines.runCommand(FIRST, "replica promote " + replacement).requireSuccess();
     }
 
-    // Each command starts with the former addresses.
-    waitUntil(
-        "status finds every server",
-        () -> {
-          CommandResult status = machines.runCommand(SECOND, "status");
-          return status.exitStatus() == 0 && !status.output().contains("down");
-        });
+    assertThat(machines.runCommand(SECOND, "status").requireSuccess()).doesNotContain("down");
     machines.runCommand(SECOND, "schema diff").requireSuccess();
     writeAndCheckRows();
     assertThat(ClusterDirectory.open(machines.getPath(SPARE)).config().zones().findZone(SPARE))
         .isEqualTo("north");
+  }
+
+  @Test
+  void oneCommandDrainsARunningMachineWhoseAddressThenStaysSilent() throws SQLException {
+    String command = "cluster replace --host " + THIRD + " --new-host " + SPARE;
+    machines.copyTemplate(SPARE);
+    machines.runCommand(SECOND, "cluster stop shard0-b").requireSuccess();
+    assertThat(machines.runCommand(SPARE, command).errors()).contains("shard0-c still serves");
+    assertThat(machines.getNodes(SPARE).hasProcesses()).isFalse();
+    machines.runCommand(SECOND, "cluster start shard0-b").requireSuccess();
+    machines.runCommand(FIRST, "cluster wait --timeout 2m").requireSuccess();
+
+    machines.runCommand(SPARE, command).requireSuccess();
+    writeAndCheckRows();
+    machines.runCommand(SPARE, "cluster wait --timeout 2m").requireSuccess();
+    machines.getNodes(THIRD).pause(NodeName.server(0, 2));
+
+    assertThat(machines.runCommand(SECOND, "status").requireSuccess())
+        .doesNotContain("down", THIRD + ":");
+    machines.getNodes(SECOND).killAll();
+    writeAndCheckRows();
   }
 
   @Test

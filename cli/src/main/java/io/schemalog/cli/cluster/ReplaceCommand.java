@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "replace",
     description = {
-      "Gives up the data of a lost server or machine, and starts empty servers instead.",
+      "Gives up the data of a lost server or of a whole machine, and starts empty servers instead.",
       "On several machines, run it on the new one. Running nodes learn the new addresses."
     },
     footer =
@@ -134,7 +134,7 @@ final class ReplaceCommand implements Runnable {
       }
       ServerDirectories.requireLinkTarget(directory.getDataDirectory(server));
     }
-    reportRisks(servers);
+    checkPeers(servers);
 
     Set<NodeName> stopped = new TreeSet<>();
     for (NodeName server : servers) {
@@ -193,17 +193,24 @@ final class ReplaceCommand implements Runnable {
     }
   }
 
-  private void reportRisks(List<NodeName> servers) {
+  /** Warns of peers that do not serve. A machine that still runs is not drained meanwhile. */
+  private void checkPeers(List<NodeName> servers) {
     Map<NodeName, ControlResponse.Status> statuses;
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       statuses =
           new ControlClient(loop)
-              .getStatuses(servers.stream().flatMap(server -> listPeers(server).stream()).toList());
+              .getStatuses(servers.stream().flatMap(server -> NodeName.serversOf(server.shard()).stream()).toList());
     }
     for (NodeName server : servers) {
       if (listPeers(server).stream()
           .map(statuses::get)
           .anyMatch(status -> status == null || status.role() == ServerRole.RECOVERING)) {
+        ControlResponse.Status own = statuses.get(server);
+        if (host != null && own != null && own.role() != ServerRole.RECOVERING) {
+          throw new LaunchException(
+              "%s still serves, and its shard needs it, since %s are not both serving. Nothing was changed; repeat the command after 'cluster wait'"
+                  .formatted(server, listPeers(server)));
+        }
         System.err.println(
             "Risk: "
                 + listPeers(server)

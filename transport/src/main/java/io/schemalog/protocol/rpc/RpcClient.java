@@ -54,7 +54,7 @@ public final class RpcClient<Q, R> {
     byte[] body = protocol.requestCodec().toBytes(request);
     loop.execute(() -> {
       try {
-        peers.computeIfAbsent(node, Peer::new).send(body, timeout, tickCount, response);
+        getPeer(node).send(body, timeout, tickCount, response);
       } catch (IllegalArgumentException e) {
         response.completeExceptionally(e);
       }
@@ -92,12 +92,22 @@ public final class RpcClient<Q, R> {
     CompletableFuture<Void> result = new CompletableFuture<>();
     loop.execute(() -> {
       try {
-        peers.computeIfAbsent(node, Peer::new).awaitHandshake(timeout, result);
+        getPeer(node).awaitHandshake(timeout, result);
       } catch (IllegalArgumentException e) {
         result.completeExceptionally(e);
       }
     });
     return result;
+  }
+
+  /** A connection to a former address may stay silent for as long as any call waits on it. */
+  private Peer getPeer(NodeName node) {
+    Peer peer = peers.get(node);
+    if (peer != null && peer.connection.hasOutdatedRoute()) {
+      peers.remove(node);
+      peer.closeIfUnused();
+    }
+    return peers.computeIfAbsent(node, Peer::new);
   }
 
   private final class Peer implements ConnectionHandler<RpcFrame> {
@@ -130,6 +140,12 @@ public final class RpcClient<Q, R> {
       });
     }
 
+    void closeIfUnused() {
+      if (calls.isEmpty() && !equals(peers.get(node))) {
+        connection.close();
+      }
+    }
+
     private void failAfterTimeout(Duration timeout, CompletableFuture<?> result) {
       if (calls.isEmpty()) {
         // The node may have moved or vanished, so the next call connects again.
@@ -160,6 +176,7 @@ public final class RpcClient<Q, R> {
         call.cancelTimer();
         call.response.complete(response);
       }
+      closeIfUnused();
     }
 
     @Override

@@ -56,7 +56,7 @@ public interface Connection<M> {
     return false;
   }
 
-  /** Returns whether a new connection to the same node would take another route. */
+  /** Returns whether a new connection to the same node would have another address or gateway. */
   default boolean hasOutdatedRoute() {
     return false;
   }

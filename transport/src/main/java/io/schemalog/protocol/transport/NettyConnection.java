@@ -1,5 +1,6 @@
 package io.schemalog.protocol.transport;
 
+import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -49,6 +50,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   private @Nullable NodeName target;
 
   private @Nullable NodeName gateway;
+  private BooleanSupplier hasTargetMoved = () -> false;
   private boolean reading = true;
   private boolean awaitsWritable;
 
@@ -68,6 +70,10 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
   void setRoute(NodeName newTarget, @Nullable NodeName newGateway) {
     target = newTarget;
     gateway = newGateway;
+  }
+
+  void setMoveCheck(BooleanSupplier check) {
+    hasTargetMoved = check;
   }
 
   void attach(Channel socket) {
@@ -178,7 +184,7 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public boolean hasOutdatedRoute() {
-    return target != null && !Objects.equals(gateway, scope.findGateway(target));
+    return hasTargetMoved.getAsBoolean() || (target != null && !Objects.equals(gateway, scope.findGateway(target)));
   }
 
   @Override

@@ -200,8 +200,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     AddressResolver.reloadConfig(directory)
         .thenComposeAsync(
             _ -> {
-              addressMonitor.addConnection(directory.locateNode(node), connection);
-              NodeConfig firstHop = directory.locateNode(gateway == null ? node : gateway);
+              NodeConfig target = directory.locateNode(node);
+              addressMonitor.addConnection(target, connection);
+              if (node.isServer()) {
+                connection.setMoveCheck(
+                    () -> !directory.locateNode(node).address().equals(target.address()));
+              }
+              NodeConfig firstHop = gateway == null ? target : directory.locateNode(gateway);
               return AddressResolver.resolve(directory.getRoutes().getAddress(localName, firstHop));
             },
             this)
