@@ -33,6 +33,7 @@ public final class AgentProcess {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
     List<NodeName> names = Arrays.stream(arguments).skip(1).map(NodeName::parse).toList();
+    directory.getRoutes().setProcessName(names.getFirst());
     Supplier<CompletableFuture<Void>> stop;
     if (names.size() > 1 || directory.config().settings().isPacked()) {
       PackedProcess process = new PackedProcess(directory, names, backends, AgentProcess::halt);

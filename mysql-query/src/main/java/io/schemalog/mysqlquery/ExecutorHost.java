@@ -1,5 +1,10 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.mysqlquery.topology.ShardMonitor;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.NodeName;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -12,13 +17,19 @@ import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.util.concurrent.Executor;
 
-/** What a server or a router gives the executors of one event loop. */
+/**
+ * What a server or a router gives the executors of one event loop.
+ *
+ * @param cutOffShards those whose executors report {@link ShardMonitor#isCutOff}
+ */
 public record ExecutorHost(
     EventLoop loop,
     MysqlDialer dialer,
     ClusterDirectory directory,
     MemoryBudget memory,
-    ServerPool.Share share) {
+    ServerPool.Share share,
+    NodeName node,
+    BitSet cutOffShards) {
   /** {@code worker} reads the credentials. */
   public static ExecutorHost create(
       NettyEventLoop loop, Executor worker, MemoryBudget memory, ServerPool.Share share) {
@@ -27,7 +38,15 @@ public record ExecutorHost(
         new MysqlDialer(loop.getThread(), worker, loop.getDirectory()),
         loop.getDirectory(),
         memory,
-        share);
+        share,
+        NodeName.parse(loop.getLocalName()),
+        new BitSet());
+  }
+
+  boolean sharesZone(Address server) {
+    ClusterConfig config = directory.config();
+    return !config.zones().isEmpty()
+        && config.zones().shareZone(config.getNode(node).address().host(), server.host());
   }
 
   MysqlSources getSources() {

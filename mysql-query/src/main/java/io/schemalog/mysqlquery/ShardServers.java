@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import java.util.Comparator;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The MySQL servers of one shard, each with its pool. Owned by the event loop. */
 final class ShardServers {
+  /** Replicas may notice a primary's exit a little later than its own probe does. */
+  private static final int CUT_OFF_REFRESH_COUNT = 3;
+
   final ShardMonitor monitor;
   private final ExecutorHost host;
   private final int shard;
@@ -22,6 +26,7 @@ final class ShardServers {
   private final Duration timeout;
   private final Map<Address, ServerPool> pools = new HashMap<>();
   private ShardMonitor.@Nullable Server latestPrimary;
+  private long cutOffCount;
 
   ShardServers(ExecutorHost host, int shard, Function<String, @Nullable TableDefinition> history) {
     this.host = host;
@@ -75,6 +80,25 @@ final class ShardServers {
             latestPrimary.address(), new IOException(primary.address() + " became the primary"));
       }
       latestPrimary = primary;
+    }
+    updateCutOffState();
+  }
+
+  /** Like {@link ShardMonitor#listReplicas}, but those in this node's zone come first. */
+  List<ShardMonitor.Server> listReplicas(long schemaIndex) {
+    List<ShardMonitor.Server> replicas = monitor.listReplicas(schemaIndex);
+    replicas.sort(Comparator.comparing(replica -> !host.sharesZone(replica.address())));
+    return replicas;
+  }
+
+  private void updateCutOffState() {
+    cutOffCount = monitor.isCutOff() ? cutOffCount + 1 : 0;
+    host.cutOffShards().set(shard, cutOffCount >= CUT_OFF_REFRESH_COUNT);
+    if (cutOffCount == CUT_OFF_REFRESH_COUNT && latestPrimary != null) {
+      ServerPool pool = pools.get(latestPrimary.address());
+      if (pool != null) {
+        pool.abandonRecentStatements(new IOException(latestPrimary.address() + " is unreachable"));
+      }
     }
   }
 

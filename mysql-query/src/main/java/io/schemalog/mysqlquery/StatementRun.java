@@ -102,7 +102,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       }
       monitor.recordChange(schemaIndex);
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
-        replicas.addAll(monitor.listReplicas(schemaIndex));
+        replicas.addAll(executor.servers.listReplicas(schemaIndex));
         replicas.removeIf(replica -> executor.expectsMismatch(replica.uuid(), request.tables()));
       }
       tryNextServer();

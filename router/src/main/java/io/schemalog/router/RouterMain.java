@@ -27,6 +27,7 @@ public final class RouterMain {
 
   /** Serves until the process ends. A router has no state to save. */
   public static void run(ClusterDirectory directory, NodeName name) throws InterruptedException {
+    directory.getRoutes().setProcessName(name);
     Router.start(directory, name);
     Thread.currentThread().join();
   }

@@ -138,8 +138,7 @@ final class CutLinkTest {
   }
 
   private static void cutLink(NodeName first, NodeName second) {
-    network.block(first.toString(), second.toString());
-    network.block(second.toString(), first.toString());
+    network.cutLink(first.toString(), second.toString());
   }
 
   private static void restartRouter() {

@@ -1,5 +1,7 @@
 package io.schemalog.binlog.topology;
 
+import io.schemalog.protocol.cluster.Routes;
+import java.util.function.UnaryOperator;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSslMode;
@@ -15,9 +17,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param authority the PEM certificates that must have signed the server's, or null if there are
  *     none
+ * @param route gives the address to dial for a server's; see {@link Routes}
  */
 public record MysqlLogin(
-    String user, String password, @Nullable String authority, MysqlSslMode sslMode) {
+    String user, String password, @Nullable String authority, MysqlSslMode sslMode, UnaryOperator<Address> route) {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   /** The server's certificate is not accepted, so it gets no credentials. */
@@ -29,8 +32,14 @@ public record MysqlLogin(
     }
   }
 
+  /** Creates a login that dials each server's own address. */
+  public MysqlLogin(String user, String password, @Nullable String authority, MysqlSslMode sslMode) {
+    this(user, password, authority, sslMode, UnaryOperator.identity());
+  }
+
   /** Returns a connector whose connections fail if the server is silent for {@code timeout}. */
-  public MysqlConnector createConnector(Address address, Duration timeout) {
+  public MysqlConnector createConnector(Address server, Duration timeout) {
+    Address address = route.apply(server);
     Properties properties = new Properties();
     properties.setProperty("user", user);
     properties.setProperty("password", password);

@@ -106,7 +106,7 @@ public final class MysqlShard {
         throw new SQLException("this server's cluster.yaml has no account '" + account + "'");
       }
       MysqlLogin own = readLogin();
-      return new MysqlLogin(account, password, own.authority(), own.sslMode())
+      return new MysqlLogin(account, password, own.authority(), own.sslMode(), own.route())
           .createConnector(getAddress(server), timeout)
           .connect();
     };
@@ -120,7 +120,7 @@ public final class MysqlShard {
   public MysqlLogin readLogin() throws SQLException {
     try {
       MysqlDialer.Access access = MysqlDialer.readAccess(directory, null);
-      return new MysqlLogin(access.user(), access.password(), access.authority(), access.sslMode());
+      return new MysqlLogin(access.user(), access.password(), access.authority(), access.sslMode(), directory.getRoutes()::getMysqlAddress);
     } catch (IOException | IllegalArgumentException e) {
       throw new SQLException("cannot read the credentials for MySQL: " + e, e);
     }

@@ -1,5 +1,6 @@
 package io.schemalog.cli.bench;
 
+import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.OnlineChanges;
 import io.schemalog.workload.history.FaultKind;
@@ -64,7 +65,7 @@ final class ChangesCommand implements Callable<Integer> {
         SHARD_COUNT,
         /* mysqlOptions= */ null,
         Settings.DEFAULTS,
-        /* partitionable= */ false,
+        PartitionableNetwork.Scope.NONE,
         /* jvmOptions= */ List.of(),
         progress,
         cluster ->

@@ -1,5 +1,6 @@
 package io.schemalog.cli.bench;
 
+import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.Demo;
@@ -56,7 +57,7 @@ public final class DemoCommand implements Callable<Integer> {
         isMysql ? Demo.MYSQL_SHARD_COUNT : Demo.SHARD_COUNT,
         isMysql ? List.of() : null,
         Settings.DEFAULTS,
-        /* partitionable= */ false,
+        PartitionableNetwork.Scope.NONE,
         NODE_JVM_OPTIONS,
         progress,
         cluster ->
@@ -72,7 +73,7 @@ public final class DemoCommand implements Callable<Integer> {
       int shardCount,
       @Nullable List<String> mysqlOptions,
       Settings settings,
-      boolean partitionable,
+      PartitionableNetwork.Scope relays,
       List<String> jvmOptions,
       Consumer<String> progress,
       Scenario scenario)
@@ -87,7 +88,7 @@ public final class DemoCommand implements Callable<Integer> {
             + " routers");
     try (TemporaryCluster cluster =
         TemporaryCluster.start(
-            shardCount, ROUTER_COUNT, settings, partitionable, jvmOptions, mysqlOptions)) {
+            shardCount, ROUTER_COUNT, settings, relays, jvmOptions, mysqlOptions)) {
       int status = ExitStatus.FAILURE;
       try {
         status = scenario.run(cluster);

@@ -1,5 +1,6 @@
 package io.schemalog.cli.bench;
 
+import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.FaultHarness;
@@ -23,6 +24,9 @@ import picocli.CommandLine.Option;
         "Runs load, rollouts, readers and random faults on a temporary cluster, and checks the recorded history. Exits with 1 on a violation.",
     footer = "%nExample:%n  schemalog bench faults --duration 30m")
 final class FaultsCommand implements Callable<Integer> {
+  /** A zone's fault excludes all others for up to 25 s, so it would fill a shorter run. */
+  private static final Duration MIN_ZONE_RUN = Duration.ofMinutes(2);
+
   @Option(
       names = "--cluster",
       paramLabel = "DIR",
@@ -96,7 +100,12 @@ final class FaultsCommand implements Callable<Integer> {
     }
     List<FaultKind> defaultKinds =
         isMysql ? FaultHarness.DEFAULT_MYSQL_FAULT_KINDS : FaultHarness.DEFAULT_FAULT_KINDS;
-    List<FaultKind> faultKinds = selectedKinds.isEmpty() ? defaultKinds : selectedKinds;
+    List<FaultKind> faultKinds = 
+        selectedKinds.isEmpty()
+            ? defaultKinds.stream()
+                .filter(kind -> !kind.strikesZone() || duration.compareTo(MIN_ZONE_RUN) >= 0)
+                .toList()
+            : selectedKinds;
     for (FaultKind kind : faultKinds) {
       if (!defaultKinds.contains(kind)) {
         throw new IllegalArgumentException(
@@ -113,7 +122,11 @@ final class FaultsCommand implements Callable<Integer> {
         shardCount,
         isMysql ? mysqlOptions.stream().map(option -> "--" + option).toList() : null,
         settings,
-        faultKinds.stream().anyMatch(FaultKind::isPartition),
+        faultKinds.stream().anyMatch(FaultKind::strikesZone)
+            ? PartitionableNetwork.Scope.NODES_AND_MYSQL
+            : faultKinds.stream().anyMatch(FaultKind::isPartition)
+                ? PartitionableNetwork.Scope.NODES
+                : PartitionableNetwork.Scope.NONE,
         /* jvmOptions= */ List.of(),
         progress,
         cluster ->

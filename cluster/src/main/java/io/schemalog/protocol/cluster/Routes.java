@@ -8,13 +8,14 @@ import java.nio.file.Path;
 import java.util.Properties;
 
 /**
- * The optional file {@code routes.properties}, which sends one source's traffic for a node to
+ * The optional file {@code routes.properties}, which sends one source's traffic for a node or a MySQL server to
  * another address. Fault tests use it to put a relay on each link.
  */
 public final class Routes {
   private static final String FILE_NAME = "routes.properties";
 
   private final Properties addresses = new Properties();
+  private volatile String processName = "";
 
   static Routes read(Path directory) throws IOException {
     Routes routes = new Routes();
@@ -31,6 +32,22 @@ public final class Routes {
     addresses.setProperty(createKey(source, target), address.toString());
   }
 
+  /** Like {@link #add}, from the process of node {@code source} to a MySQL server. */
+  public void addMysql(String source, Address server, Address address) {
+    addresses.setProperty(createKey(source, server), address.toString());
+  }
+
+  /** Names the source of this process's connections to MySQL. */
+  public void setProcessName(NodeName node) {
+    processName = node.toString();
+  }
+
+  /** Returns the address at which this process reaches the MySQL {@code server}. */
+  public Address getMysqlAddress(Address server) {
+    String address = addresses.getProperty(createKey(processName, server));
+    return address == null ? server : Address.parse(address);
+  }
+
   /** Takes effect in the processes that open {@code directory} afterwards. */
   public void write(Path directory) throws IOException {
     try (Writer writer = Files.newBufferedWriter(directory.resolve(FILE_NAME))) {
@@ -44,7 +61,7 @@ public final class Routes {
     return address == null ? target.transportAddress() : Address.parse(address);
   }
 
-  private static String createKey(String source, NodeName target) {
+  private static String createKey(String source, Object target) {
     return source + ">" + target;
   }
 }

@@ -94,7 +94,7 @@ public final class MysqlDialer {
       Function<Access, ClientLogin.Options> options,
       Consumer<MysqlChannel> onOpen,
       Consumer<IOException> onFailure) {
-    AddressResolver.resolve(address)
+    AddressResolver.resolve(directory.getRoutes().getMysqlAddress(address))
         .thenApplyAsync(resolved -> prepare(address, resolved, account), worker)
         .thenComposeAsync(
             preparation -> logIn(address, preparation, options.apply(preparation.access)),

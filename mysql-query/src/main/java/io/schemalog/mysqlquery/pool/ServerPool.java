@@ -217,6 +217,22 @@ public final class ServerPool {
     removeWaiters(_ -> true).forEach(ticket -> ticket.borrower().onFailure(cause));
   }
 
+  /**
+   * Fails the waiting statements, and those that have just begun and can run again, so that their
+   * routers still have time for another executor.
+   */
+  public void abandonRecentStatements(IOException cause) {
+    removeWaiters(_ -> true).forEach(ticket -> ticket.borrower().onFailure(cause));
+    for (PooledConnection connection : List.copyOf(connections)) {
+      Ticket ticket = connection.ticket;
+      if (ticket != null
+          && loop.nanoTime() - ticket.startNanos() < timeout.toNanos() / 2
+          && ticket.borrower().tryPreempt()) {
+        connection.getChannel().close(cause);
+      }
+    }
+  }
+
   public void close() {
     isClosed = true;
     disconnect(new IOException(address + " is no longer used"));

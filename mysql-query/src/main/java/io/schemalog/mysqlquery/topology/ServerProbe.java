@@ -103,6 +103,11 @@ final class ServerProbe {
     return isSilentFor(MAX_SILENCE) ? null : report;
   }
 
+  /** Returns whether a poll has failed or is overdue. */
+  boolean isUnreachable() {
+    return isSilentFor(MAX_SILENCE) || (hasBeenPolled && report == null);
+  }
+
   boolean receivesFrom(String sourceUuid) {
     return report != null && report.receivesFrom(sourceUuid);
   }

@@ -154,6 +154,17 @@ public final class ShardMonitor {
     return rotated;
   }
 
+  /**
+   * Returns whether another executor may reach a primary that this one does not: a server is
+   * unreachable, and no replica within reach shows a failover.
+   */
+  public boolean isCutOff() {
+    if (primary != null || probes.stream().noneMatch(ServerProbe::isUnreachable)) {
+      return false;
+    }
+    return hasUnknownSource() || graph.nodes().stream().allMatch(ReplicationGraph.Node::isWritable);
+  }
+
   /** Explains a null from {@link #findPrimary}. */
   public String describeServers() {
     return probes.stream()

@@ -95,6 +95,11 @@ public final class LocalExecutors {
         ddlLogs);
   }
 
+  /** Returns whether a server's executor may reach a primary of {@code shard} that this cannot. */
+  public boolean isCutOff(int shard) {
+    return host.cutOffShards().get(shard);
+  }
+
   /** Returns the function that connects a handler to a new executor of {@code shard}. */
   public Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> createExecutor(
       int shard, VersionResolver versions, Function<String, @Nullable TableDefinition> history) {

@@ -83,7 +83,8 @@ public final class QueryRouter {
           executors.createExecutor(
               number,
               new HistoryCall.Resolver(() -> getShardForCall(number)),
-              table -> context.findTable(number, table)));
+              table -> context.findTable(number, table)),
+          () -> executors.isCutOff(number));
     }
   }
 

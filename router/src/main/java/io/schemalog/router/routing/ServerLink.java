@@ -35,6 +35,8 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
    */
   private static final long PING_INTERVAL_TICKS = Duration.ofMillis(500).toNanos() / TICK_NANOS;
 
+  private static final long MAX_LIVENESS_TICKS = Duration.ofSeconds(1).toNanos() / TICK_NANOS;
+
   /** Outlasts the drain of a server that stops. */
   private static final long AVOIDANCE_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -80,6 +82,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private boolean datagramsPrepared;
   private boolean isTunneled;
   private int silentTicks;
+  private long ticksSinceMessage;
   private long avoidanceEndNanos;
   private long keepAliveEndNanos;
   private long leaseRenewalNanos;
@@ -138,6 +141,16 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   /** Returns for how long requests have awaited any response. */
   long getSilentNanos() {
     return silentTicks * TICK_NANOS;
+  }
+
+  /** Returns whether the server has answered within the last second, and pings it if not. */
+  boolean verifyLiveness() {
+    boolean isRecent = ticksSinceMessage < MAX_LIVENESS_TICKS;
+    if (!isRecent && pingTick == 0) {
+      pingTick = ++silentTicks;
+      send(new QueryRequest.GetTerm(receivers.createId()));
+    }
+    return isRecent;
   }
 
   /** Makes this executor the last choice for a while, since it may be stopping. */
@@ -284,6 +297,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (isTunneled) {
       leaveTunnelIfIdle();
     }
+    ticksSinceMessage++;
     boolean awaitsResponse = receiverCount > 0 || pingTick > 0;
     if (state != State.OPEN || !awaitsResponse) {
       silentTicks = 0;
@@ -321,6 +335,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   public void onOpen(Connection<QueryMessage> opened) {
     state = State.OPEN;
     connectionCount++;
+    ticksSinceMessage = 0;
     silentTicks = 0;
     pingTick = 0;
     datagramsPrepared = false;
@@ -394,6 +409,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
       pingDelay.recordExpiry();
     }
     boolean recovered = isPingExpired();
+    ticksSinceMessage = 0;
     silentTicks = 0;
     pingTick = 0;
     if (response instanceof QueryResponse.Chunk chunk) {

@@ -1,5 +1,6 @@
 package io.schemalog.router.routing;
 
+import java.util.function.BooleanSupplier;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
@@ -48,6 +49,7 @@ final class ShardClient {
 
   private @Nullable ServerLink primary;
   private @Nullable ServerLink localExecutor;
+  private BooleanSupplier isLocalExecutorCutOff = () -> false;
   private long unavailableSinceNanos = AVAILABLE;
   private long lastUnavailableNanos;
 
@@ -151,19 +153,35 @@ final class ShardClient {
   }
 
   void setLocalExecutor(
-      Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector) {
+      Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector, BooleanSupplier isCutOff) {
+    isLocalExecutorCutOff = isCutOff;
     localExecutor =
         new ServerLink(
             links.getFirst().getNode(), this, receivers, ServerLink.createPingDelay(), connector);
   }
 
-  /** Returns this loop's own executor if it has one, and otherwise a server's. */
+  /** Returns this loop's own executor if it has one that reaches MySQL, and otherwise a server's. */
   @Nullable ServerLink chooseExecutor(int excludedMembers) {
     if (localExecutor == null) {
-      return chooseServer(excludedMembers);
+      ServerLink link = chooseServer(excludedMembers);
+      return link == null || link.getMember() == preferredMember % links.size()
+          ? link
+          : chooseVerifiedServer(excludedMembers);
+    }
+    ServerLink server = isLocalExecutorCutOff.getAsBoolean() ? chooseVerifiedServer(excludedMembers) : null;
+    if (server != null) {
+      return server;
     }
     localExecutor.connectIfIdle();
     return excludedMembers == 0 && localExecutor.getConnectionNumber() >= 0 ? localExecutor : null;
+  }
+
+  /** An idle link may be cut, and the outcome of a write on it would be unknown. */
+  private @Nullable ServerLink chooseVerifiedServer(int excludedMembers) {
+    ServerLink link = chooseServer(excludedMembers);
+    return link == null || link.verifyLiveness()
+        ? link
+        : chooseVerifiedServer(excludedMembers | link.getMemberBit());
   }
 
   /**

@@ -113,6 +113,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     return type.cast(attachments.computeIfAbsent(type, _ -> factory.get()));
   }
 
+  /** Returns the name that peers see. */
+  public String getLocalName() {
+    return localName;
+  }
+
   public IoThread getThread() {
     return thread;
   }

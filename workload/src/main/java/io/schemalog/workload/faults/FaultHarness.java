@@ -45,6 +45,11 @@ public final class FaultHarness {
   /** Longer than the 10 s for which a connected router's view may be stale. */
   private static final int MAX_PARTITION_SECONDS = 16;
 
+  /** Longer than {@code query_timeout}, so that no statement outwaits the fault. */
+  private static final int MIN_ZONE_FAULT_SECONDS = 15;
+
+  private static final int MAX_ZONE_FAULT_SECONDS = 25;
+
   private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(10);
 
   /** Primary losses are listed several times, since they are the likeliest to break a guarantee. */
@@ -72,7 +77,7 @@ public final class FaultHarness {
    */
   private final Set<NodeName> busyTargets = ConcurrentHashMap.newKeySet();
 
-  /** A fault of a packed process excludes all others, since it strikes every shard. */
+  /** A fault of a zone or a packed process excludes all others, since it strikes every shard. */
   private final ReadWriteLock faultLock = new ReentrantReadWriteLock(true);
 
   /**
@@ -235,19 +240,23 @@ public final class FaultHarness {
           random.nextInt(onRouter ? cluster.config().routerCount() : cluster.config().shardCount());
       NodeName target = onRouter ? NodeName.router(0) : NodeName.server(number, 0);
       if (busyTargets.add(target)) {
-        Duration duration = drawDuration(random, 0, kind.isPartition() ? MAX_PARTITION_SECONDS : 6);
+        Duration duration =
+            kind.strikesZone()
+                ? drawDuration(random, MIN_ZONE_FAULT_SECONDS, MAX_ZONE_FAULT_SECONDS)
+                : drawDuration(random, 0, kind.isPartition() ? MAX_PARTITION_SECONDS : 6);
         Lock lock =
-            isPacked && kind.signalsServerProcess() ? faultLock.writeLock() : faultLock.readLock();
+            kind.strikesZone() || (isPacked && kind.signalsServerProcess()) ? faultLock.writeLock() : faultLock.readLock();
         lock.lock();
         try {
-          progress.accept(
-              kind
-                  + (onRouter ? " of router " : " on shard ")
-                  + number
-                  + " for "
-                  + duration.toMillis()
-                  + " ms");
-          if (kind.strikesMysql()) {
+          int zone = kind.strikesZone() ? random.nextInt(ZoneFaultInjector.ZONE_COUNT) : -1;
+          String subject =
+              zone >= 0 ? "of zone " + zone : (onRouter ? "of router " : "on shard ") + number;
+          progress.accept(kind + " " + subject + " for " + duration.toMillis() + " ms");
+          if (kind.strikesZone()) {
+            new ZoneFaultInjector(cluster, requireNonNull(network), fleet, run, progress)
+                .inject(kind, zone, duration, random);
+            keepMysqlReplicaDelayed(run, DELAYED_SHARD);
+          } else if (kind.strikesMysql()) {
             new MysqlFaultInjector(requireNonNull(fleet), run, progress)
                 .inject(kind, number, duration, random);
             keepMysqlReplicaDelayed(run, number);

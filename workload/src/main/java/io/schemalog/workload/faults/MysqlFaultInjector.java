@@ -1,5 +1,7 @@
 package io.schemalog.workload.faults;
 
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
@@ -61,6 +63,65 @@ final class MysqlFaultInjector {
       runFault(kind, shard, duration, random);
     } finally {
       lock.unlock();
+    }
+  }
+
+  /**
+   * Applies a zone's fault to {@code shard} for {@code duration}, and returns once it is repaired.
+   * A cut link between two MySQL servers is a stopped receiver.
+   *
+   * @param zoneIndex the index of the zone's server in {@link ReplicaSet#getAddresses}
+   * @param isCut whether the servers with two such indexes are cut off from each other
+   */
+  void injectZoneFault(
+      FaultKind kind,
+      int shard,
+      int zoneIndex,
+      BiPredicate<Integer, Integer> isCut,
+      Duration duration) {
+    ReplicaSet servers = fleet.getShard(shard);
+    LocalMysql primary = servers.getPrimary();
+    LocalMysql struck = servers.getServers().get(zoneIndex);
+    int primaryIndex = servers.getServers().indexOf(primary);
+    List<LocalMysql> cutReplicas =
+        servers.getReplicas().stream()
+            .filter(replica -> isCut.test(primaryIndex, servers.getServers().indexOf(replica)))
+            .toList();
+    boolean losesPrimary = kind != FaultKind.CUT_ZONE_LINK && struck.equals(primary);
+    // The harness's own DDL would still reach an isolated primary.
+    Lock lock =
+        losesPrimary && kind == FaultKind.ISOLATE_ZONE
+            ? run.getPrimaries().getChangeLock(shard)
+            : new ReentrantLock();
+    lock.lock();
+    try {
+      MysqlAction.run(() -> {
+        if (kind == FaultKind.KILL_ZONE) {
+          struck.kill();
+        }
+        if (losesPrimary) {
+          servers.promoteMostAdvancedReplica();
+        } else if (kind != FaultKind.KILL_ZONE) {
+          executeOnEach(cutReplicas, "STOP REPLICA IO_THREAD");
+        }
+        Thread.sleep(duration);
+        if (losesPrimary) {
+          servers.rejoin(primary);
+        } else if (kind == FaultKind.KILL_ZONE) {
+          struck.restart();
+        } else {
+          executeOnEach(cutReplicas, "START REPLICA IO_THREAD");
+        }
+        servers.waitUntilReceiving();
+      });
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static void executeOnEach(List<LocalMysql> servers, String sql) throws SQLException {
+    for (LocalMysql server : servers) {
+      server.execute(sql);
     }
   }
 

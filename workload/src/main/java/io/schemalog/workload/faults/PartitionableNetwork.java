@@ -1,5 +1,7 @@
 package io.schemalog.workload.faults;
 
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
@@ -17,18 +19,43 @@ public final class PartitionableNetwork implements AutoCloseable {
   /** The name under which all stream readers connect. */
   public static final String READERS = "stream-reader";
 
-  private record Link(String source, NodeName server, LinkRelay relay) {}
+  /** Which links of a cluster have a relay. */
+  public enum Scope {
+    NONE,
+    NODES,
+    /** Also from routers and servers to MySQL, whose servers are named by their addresses. */
+    NODES_AND_MYSQL
+  }
+
+  private record Link(String source, String server, int shard, LinkRelay relay) {}
 
   private final List<Link> links = new ArrayList<>();
 
   /** Must precede the start of the nodes and readers of {@code directory}. */
   public PartitionableNetwork(ClusterDirectory directory) throws IOException {
+    this(directory, Scope.NODES);
+  }
+
+  /** Does the same for the links of {@code scope}. */
+  public PartitionableNetwork(ClusterDirectory directory, Scope scope) throws IOException {
     Routes routes = new Routes();
     for (NodeConfig server : directory.config().servers()) {
       for (String source : listSources(directory, server.name())) {
         LinkRelay relay = new LinkRelay(server.transportAddress());
-        links.add(new Link(source, server.name(), relay));
+        links.add(new Link(source, server.name().toString(), server.name().shard(), relay));
         routes.add(source, server.name(), relay.getAddress());
+      }
+    }
+    MysqlSources mysql = directory.config().findMysql();
+    if (mysql != null && scope == Scope.NODES_AND_MYSQL) {
+      for (int shard = 0; shard < mysql.shards().size(); shard++) {
+        for (Address server : mysql.shards().get(shard).servers()) {
+          for (NodeName source : listNodes(directory, shard).toList()) {
+            LinkRelay relay = new LinkRelay(server);
+            links.add(new Link(source.toString(), server.toString(), shard, relay));
+            routes.addMysql(source.toString(), server, relay.getAddress());
+          }
+        }
       }
     }
     routes.write(directory.path());
@@ -36,12 +63,18 @@ public final class PartitionableNetwork implements AutoCloseable {
 
   /** Returns the names of everything that connects to {@code server}. */
   public List<String> listSources(NodeName server) {
-    return links.stream().filter(link -> link.server.equals(server)).map(Link::source).toList();
+    return links.stream().filter(link -> link.server.equals(server.toString())).map(Link::source).toList();
   }
 
   /** Holds all that {@code sender} sends to {@code receiver}, on the connections of either. */
   public void block(String sender, String receiver) {
     listDirections(sender, receiver).forEach(direction -> direction.setBlocked(true));
+  }
+
+  /** Blocks both directions. */
+  public void cutLink(String first, String second) {
+    block(first, second);
+    block(second, first);
   }
 
   /** Ends a {@link #block}, and delivers what it has held. */
@@ -61,7 +94,7 @@ public final class PartitionableNetwork implements AutoCloseable {
    */
   public void heal(int shard, boolean deliversHeldBytes) {
     for (Link link : links) {
-      if (link.server.shard() == shard) {
+      if (link.shard == shard) {
         link.relay.heal(deliversHeldBytes);
       }
     }
@@ -77,20 +110,23 @@ public final class PartitionableNetwork implements AutoCloseable {
   private List<LinkRelay.Direction> listDirections(String sender, String receiver) {
     List<LinkRelay.Direction> directions = new ArrayList<>();
     for (Link link : links) {
-      if (link.source.equals(sender) && link.server.toString().equals(receiver)) {
+      if (link.source.equals(sender) && link.server.equals(receiver)) {
         directions.add(link.relay.toTarget);
-      } else if (link.source.equals(receiver) && link.server.toString().equals(sender)) {
+      } else if (link.source.equals(receiver) && link.server.equals(sender)) {
         directions.add(link.relay.toSource);
       }
     }
     return directions;
   }
 
+  private static Stream<NodeName> listNodes(ClusterDirectory directory, int shard) {
+    return Stream.concat(
+        directory.config().routers().stream().map(NodeConfig::name),
+        NodeName.serversOf(shard).stream());
+  }
+
   private static List<String> listSources(ClusterDirectory directory, NodeName server) {
-    Stream<NodeName> nodes =
-        Stream.concat(
-            directory.config().routers().stream().map(NodeConfig::name),
-            NodeName.serversOf(server.shard()).stream().filter(peer -> !peer.equals(server)));
+    Stream<NodeName> nodes = listNodes(directory, server.shard()).filter(node -> !node.equals(server));
     return Stream.concat(nodes.map(NodeName::toString), Stream.of(READERS)).toList();
   }
 }

@@ -36,27 +36,15 @@ public final class TemporaryCluster implements AutoCloseable {
     this.processes = processes;
   }
 
-  /** Creates a cluster of stand-ins in a new temporary directory, and returns once it serves. */
-  public static TemporaryCluster start(
-      int shardCount,
-      int routerCount,
-      Settings settings,
-      boolean partitionable,
-      List<String> jvmOptions)
-      throws IOException {
-    return start(
-        shardCount, routerCount, settings, partitionable, jvmOptions, /* mysqlOptions= */ null);
-  }
-
   /**
-   * Does the same on a {@link MysqlFleet} of its own, whose servers get {@code mysqlOptions},
-   * unless that is null.
+   * Creates a cluster in a new temporary directory, and returns once it serves. It has stand-ins if
+   * {@code mysqlOptions} is null, and otherwise a {@link MysqlFleet} with those options.
    */
   public static TemporaryCluster start(
       int shardCount,
       int routerCount,
       Settings settings,
-      boolean partitionable,
+      PartitionableNetwork.Scope relays,
       List<String> jvmOptions,
       @Nullable List<String> mysqlOptions)
       throws IOException {
@@ -83,7 +71,7 @@ public final class TemporaryCluster implements AutoCloseable {
     TemporaryCluster cluster =
         new TemporaryCluster(
             new LocalCluster(directory).withJvmOptions(jvmOptions),
-            partitionable ? new PartitionableNetwork(directory) : null,
+            relays == PartitionableNetwork.Scope.NONE ? null : new PartitionableNetwork(directory, relays),
             fleet);
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     cluster.keepDirectory = true; // A failed start names a log file.
@@ -97,7 +85,7 @@ public final class TemporaryCluster implements AutoCloseable {
     return processes;
   }
 
-  /** Returns null unless the cluster was started as partitionable. */
+  /** Returns null unless the cluster was started with relays. */
   public @Nullable PartitionableNetwork getNetwork() {
     return network;
   }

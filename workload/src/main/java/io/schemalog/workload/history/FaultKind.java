@@ -56,7 +56,18 @@ public enum FaultKind {
   /** A third of the links to a shard's servers are cut, each in one direction or both. */
   PARTITION_RANDOM_LINKS,
   /** The links to a shard's servers each lose, duplicate and delay datagrams, or block them. */
-  DATAGRAM_FAULTS;
+  DATAGRAM_FAULTS,
+  /** One server of every shard is killed, with the zone's router and MySQL servers. */
+  KILL_ZONE,
+  /** The same are cut off from the other two zones, and keep running. */
+  ISOLATE_ZONE,
+  /** Two zones are cut off from each other, and both still reach the third. */
+  CUT_ZONE_LINK;
+
+  /** Returns whether the fault strikes all shards at once. */
+  public boolean strikesZone() {
+    return compareTo(KILL_ZONE) >= 0;
+  }
 
   /** Returns whether the fault strikes MySQL, and no node of the cluster. */
   public boolean strikesMysql() {

@@ -30,6 +30,7 @@ public final class HistoryChecker {
         .check(target);
     LinearizabilityChecker.check(
         history, state, dataset.getTables().size() - settings.readOnlyTableCount(), target);
+    ZoneFaultChecker.check(history, target);
     FailoverTimes.record(history, target);
   }
 }

@@ -34,7 +34,8 @@ final class ViewChecker {
       List<ShardViewSample> samples, History history, IndexFloor saved, Violations violations) {
     IndexFloor savedBeforeStart = new IndexFloor();
     for (Fault fault : history.faults) {
-      if (fault.kind() == FaultKind.KILL_ROUTER
+      if ((fault.kind() == FaultKind.KILL_ROUTER || fault.kind() == FaultKind.KILL_ZONE)
+          && !fault.node().isServer()
           && fault.node().number() == samples.getFirst().routerIndex()) {
         savedBeforeStart.addObservation(fault.repairNanos(), saved.getIndexAt(fault.repairNanos()));
       }

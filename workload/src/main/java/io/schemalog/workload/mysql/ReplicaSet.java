@@ -109,6 +109,11 @@ public final class ReplicaSet implements AutoCloseable {
     return List.of(servers.get((primaryIndex + 1) % 3), servers.get((primaryIndex + 2) % 3));
   }
 
+  /** Returns the servers in the order of {@link #getAddresses}. */
+  public List<LocalMysql> getServers() {
+    return List.copyOf(servers);
+  }
+
   public List<Address> getAddresses() {
     return servers.stream().map(server -> new Address("127.0.0.1", server.getPort())).toList();
   }
