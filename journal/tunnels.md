@@ -21,4 +21,12 @@ It races the direct route against both peers, and changes nothing unless one com
 - A read by key goes to a replica first, which may be behind the same cut. Reads of a tunneled primary go to it over TCP.
 - On MySQL any server runs statements, so only the tracker and rollouts use tunnels.
 
+## On MySQL
+
+A server's executor already answered "unavailable", and the router tried the next. A router's own executor had no fallback.
+
+- Falling back after every "unavailable" would start three cold executors at each failover. It does so only if a replica receives from a source that the router cannot reach, or no replica answers.
+- Statements sent in the 2 s before that waited for all of `query_timeout`. Those that have certainly had no effect are now abandoned, and run on the next executor.
+- The fault harness then showed writes with an unknown outcome 3 s *after* a cut: the fallback had chosen a server behind the same cut, whose idle connection looked healthy. A fallback now needs a response within the last second.
+
 **Limit.** The log is not tunneled. A replica that is cut off from its primary falls behind, and routers stop reading from it.

@@ -1,20 +1,19 @@
 package io.schemalog.mysqlquery;
 
-import io.schemalog.mysqlquery.topology.ShardMonitor;
-import io.schemalog.protocol.cluster.ClusterConfig;
-import io.schemalog.protocol.cluster.Address;
-import io.schemalog.protocol.cluster.NodeName;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.pool.ServerPool;
+import io.schemalog.mysqlquery.topology.ShardMonitor;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import java.util.BitSet;
 import java.util.concurrent.Executor;
 
 /**
@@ -28,7 +27,7 @@ public record ExecutorHost(
     ClusterDirectory directory,
     MemoryBudget memory,
     ServerPool.Share share,
-    NodeName node,
+    String hostName,
     BitSet cutOffShards) {
   /** {@code worker} reads the credentials. */
   public static ExecutorHost create(
@@ -39,14 +38,12 @@ public record ExecutorHost(
         loop.getDirectory(),
         memory,
         share,
-        NodeName.parse(loop.getLocalName()),
+        loop.getDirectory().config().getNode(NodeName.parse(loop.getLocalName())).address().host(),
         new BitSet());
   }
 
   boolean sharesZone(Address server) {
-    ClusterConfig config = directory.config();
-    return !config.zones().isEmpty()
-        && config.zones().shareZone(config.getNode(node).address().host(), server.host());
+    return directory.config().shareZone(hostName, server.host());
   }
 
   MysqlSources getSources() {

@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery;
 
-import java.util.Comparator;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -8,6 +7,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.Settings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

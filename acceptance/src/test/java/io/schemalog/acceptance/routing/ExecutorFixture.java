@@ -17,6 +17,7 @@ import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.cluster.Zones;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryMessage;
@@ -133,7 +134,8 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
             new Placement(List.of(), 1),
             List.of("shop"),
             1,
-            List.of());
+            List.of(),
+            Zones.NONE);
     ClusterDirectory cluster =
         ClusterInitializer.create(
             directory.resolve("cluster"),

@@ -1,15 +1,15 @@
 package io.schemalog.binlog.topology;
 
-import io.schemalog.protocol.cluster.Routes;
-import java.util.function.UnaryOperator;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSslMode;
+import io.schemalog.protocol.cluster.Routes;
 import java.security.cert.CertificateException;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Properties;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * @param route gives the address to dial for a server's; see {@link Routes}
  */
 public record MysqlLogin(
-    String user, String password, @Nullable String authority, MysqlSslMode sslMode, UnaryOperator<Address> route) {
+    String user,
+    String password,
+    @Nullable String authority,
+    MysqlSslMode sslMode,
+    UnaryOperator<Address> route) {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
   /** The server's certificate is not accepted, so it gets no credentials. */
@@ -33,7 +37,8 @@ public record MysqlLogin(
   }
 
   /** Creates a login that dials each server's own address. */
-  public MysqlLogin(String user, String password, @Nullable String authority, MysqlSslMode sslMode) {
+  public MysqlLogin(
+      String user, String password, @Nullable String authority, MysqlSslMode sslMode) {
     this(user, password, authority, sslMode, UnaryOperator.identity());
   }
 

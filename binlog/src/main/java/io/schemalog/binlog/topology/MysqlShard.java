@@ -120,7 +120,12 @@ public final class MysqlShard {
   public MysqlLogin readLogin() throws SQLException {
     try {
       MysqlDialer.Access access = MysqlDialer.readAccess(directory, null);
-      return new MysqlLogin(access.user(), access.password(), access.authority(), access.sslMode(), directory.getRoutes()::getMysqlAddress);
+      return new MysqlLogin(
+          access.user(),
+          access.password(),
+          access.authority(),
+          access.sslMode(),
+          directory.getRoutes()::getMysqlAddress);
     } catch (IOException | IllegalArgumentException e) {
       throw new SQLException("cannot read the credentials for MySQL: " + e, e);
     }

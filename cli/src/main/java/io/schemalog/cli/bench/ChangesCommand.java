@@ -1,8 +1,8 @@
 package io.schemalog.cli.bench;
 
-import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.OnlineChanges;
+import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.workload.history.FaultKind;
 import io.schemalog.workload.load.Workload;
 import java.time.Duration;

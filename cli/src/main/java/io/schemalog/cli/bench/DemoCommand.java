@@ -1,9 +1,9 @@
 package io.schemalog.cli.bench;
 
-import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.Demo;
+import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.workload.faults.TemporaryCluster;
 import io.schemalog.workload.result.Report;
 import java.io.IOException;

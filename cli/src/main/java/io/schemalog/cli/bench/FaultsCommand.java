@@ -1,9 +1,9 @@
 package io.schemalog.cli.bench;
 
-import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.workload.faults.FaultHarness;
+import io.schemalog.workload.faults.PartitionableNetwork;
 import io.schemalog.workload.history.FaultKind;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -100,7 +100,7 @@ final class FaultsCommand implements Callable<Integer> {
     }
     List<FaultKind> defaultKinds =
         isMysql ? FaultHarness.DEFAULT_MYSQL_FAULT_KINDS : FaultHarness.DEFAULT_FAULT_KINDS;
-    List<FaultKind> faultKinds = 
+    List<FaultKind> faultKinds =
         selectedKinds.isEmpty()
             ? defaultKinds.stream()
                 .filter(kind -> !kind.strikesZone() || duration.compareTo(MIN_ZONE_RUN) >= 0)

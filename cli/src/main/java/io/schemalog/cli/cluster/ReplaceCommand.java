@@ -199,7 +199,10 @@ final class ReplaceCommand implements Runnable {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       statuses =
           new ControlClient(loop)
-              .getStatuses(servers.stream().flatMap(server -> NodeName.serversOf(server.shard()).stream()).toList());
+              .getStatuses(
+                  servers.stream()
+                      .flatMap(server -> NodeName.serversOf(server.shard()).stream())
+                      .toList());
     }
     for (NodeName server : servers) {
       if (listPeers(server).stream()

@@ -155,11 +155,22 @@ public final class ClusterConfig {
     return zones;
   }
 
+  /** Like {@link Zones#shareZone}. A host without a label here may have one beside MySQL's. */
+  public boolean shareZone(String firstHost, String secondHost) {
+    String zone = findZone(firstHost);
+    return zone != null && zone.equals(findZone(secondHost));
+  }
+
+  private @Nullable String findZone(String host) {
+    String zone = zones.findZone(host);
+    return zone != null || mysql == null ? zone : mysql.zones().findZone(host);
+  }
+
   /** Returns the member of {@code shard} that is in the zone of {@code node}, or -1. */
   public int findLocalMember(int shard, NodeName node) {
     String host = getNode(node).address().host();
     return NodeName.serversOf(shard).stream()
-        .filter(server -> zones.shareZone(host, getNode(server).address().host()))
+        .filter(server -> shareZone(host, getNode(server).address().host()))
         .mapToInt(NodeName::member)
         .findFirst()
         .orElse(-1);

@@ -57,14 +57,7 @@ public final class ClusterFile {
     for (NodeConfig node : config.nodes()) {
       text.append("  " + node.name() + ": \"" + node.address() + "\"\n");
     }
-    if (!config.zones().isEmpty()) {
-      text.append("zones:\n");
-      config
-          .zones()
-          .groupHosts()
-          .forEach((zone, hosts) ->
-              text.append("  " + zone + ": [\"" + String.join("\", \"", hosts) + "\"]\n"));
-    }
+    text.append(config.zones().format(""));
     text.append("# Written by 'cluster replace' and 'restore'.\ngenerations:\n");
     for (NodeConfig node : config.servers()) {
       if (node.generation() > 0) {
@@ -107,11 +100,7 @@ public final class ClusterFile {
           document.forEachItem(value, id -> formerRestoreIds.add(RestoreIds.checkId(getText(id))));
       case "settings" -> document.forEachEntry(value, this::parseSetting);
       case "nodes" -> document.forEachEntry(value, this::parseNode);
-      case "zones" ->
-          document.forEachEntry(
-              value,
-              (zone, hosts) ->
-                  document.forEachItem(hosts, host -> zones = zones.withHost(zone, getText(host))));
+      case "zones" -> zones = Zones.parse(document, value);
       case "generations" -> document.forEachEntry(value, this::parseGeneration);
       case "mysql" -> mysql = new MysqlFile(document).parseSection(value);
       default ->

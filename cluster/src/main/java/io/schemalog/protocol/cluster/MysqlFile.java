@@ -116,6 +116,7 @@ public final class MysqlFile {
     if (!sources.ignoredServers().isEmpty()) {
       text.append("  ignored_servers: " + formatServers(sources.ignoredServers()) + "\n");
     }
+    text.append(sources.zones().format("  "));
     return text + "  confirmations: " + sources.confirmationCount() + "\n";
   }
 
@@ -179,7 +180,8 @@ public final class MysqlFile {
   /** {@code file} is null for the section of a cluster file, which names no other file. */
   private MysqlSources parseSources(Node node, List<String> textKeys, @Nullable Path file) {
     List<String> keys = new ArrayList<>(textKeys);
-    keys.addAll(List.of("shards", "placement", "accounts", "confirmations", "ignored_servers"));
+    keys.addAll(
+        List.of("shards", "placement", "accounts", "confirmations", "ignored_servers", "zones"));
     document.forEachEntry(
         node,
         (key, value) -> {
@@ -227,7 +229,8 @@ public final class MysqlFile {
         confirmations == null
             ? MysqlSources.DEFAULT_CONFIRMATION_COUNT
             : YamlDocument.getInteger(confirmations, "confirmations", 0, minReplicaCount),
-        ignoredServers);
+        ignoredServers,
+        sections.containsKey("zones") ? Zones.parse(document, sections.get("zones")) : Zones.NONE);
   }
 
   private void parseAccount(Node account, @Nullable Path file) {

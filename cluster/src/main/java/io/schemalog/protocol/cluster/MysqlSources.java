@@ -11,6 +11,7 @@ import java.util.List;
  * @param confirmationCount how many replicas confirm a saved change, which needs at least one, and
  *     a write or a primary read through a router
  * @param ignoredServers those that are never discovered
+ * @param zones the labels of the servers' hosts; see {@link ClusterConfig#shareZone}
  */
 public record MysqlSources(
     String database,
@@ -19,7 +20,8 @@ public record MysqlSources(
     Placement placement,
     List<String> accounts,
     int confirmationCount,
-    List<Address> ignoredServers) {
+    List<Address> ignoredServers,
+    Zones zones) {
 
   public static final int DEFAULT_CONFIRMATION_COUNT = 1;
 
@@ -40,7 +42,8 @@ public record MysqlSources(
         new Placement(List.of(), shards.size()),
         List.of(),
         DEFAULT_CONFIRMATION_COUNT,
-        List.of());
+        List.of(),
+        Zones.NONE);
   }
 
   /** Returns the listed servers of all shards, each once. */

@@ -8,8 +8,8 @@ import java.nio.file.Path;
 import java.util.Properties;
 
 /**
- * The optional file {@code routes.properties}, which sends one source's traffic for a node or a MySQL server to
- * another address. Fault tests use it to put a relay on each link.
+ * The optional file {@code routes.properties}, which sends one source's traffic for a node or a
+ * MySQL server to another address. Fault tests use it to put a relay on each link.
  */
 public final class Routes {
   private static final String FILE_NAME = "routes.properties";

@@ -31,6 +31,7 @@ final class MysqlFileTest {
       accounts:
         - {name: shop, password_file: ./mysql.secret}
       confirmations: 2
+      zones: {east: [127.0.0.1, app1], west: ["::1"]}
       """;
 
   @TempDir Path directory;
@@ -45,6 +46,7 @@ final class MysqlFileTest {
         .containsExactly("shop's #1", "it's 1");
     assertThat(content.accountPasswords()).containsExactly(Map.entry("shop", " two words "));
     assertThat(content.sources().confirmationCount()).isEqualTo(2);
+    assertThat(content.sources().zones().findZone("::1")).isEqualTo("west");
     assertThat(content.sources().placement().findRule("django_session"))
         .isEqualTo(new PlacementRule.OnShard(1));
     String text =
@@ -63,6 +65,8 @@ final class MysqlFileTest {
     assertRefused("\npassword_file", "\npassword", "line 3: unknown key 'password'");
     assertRefused("shards:", "ssl_mode: VERIFY_CA\nshards:", "ssl_mode VERIFY_CA needs a ca_file");
     assertRefused("user: schemalog", "", "user is missing");
+    assertRefused("\"::1\"", "app1", "app1 is in both zone east and west");
+    assertRefused("app1", "db1:3306", "'db1:3306' in zone east is not a host");
     assertRefused("mysql.secret", "other.secret", "cannot read the password_file");
     assertRefused(
         "  - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]\n  - {",

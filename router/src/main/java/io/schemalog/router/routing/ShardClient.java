@@ -1,6 +1,5 @@
 package io.schemalog.router.routing;
 
-import java.util.function.BooleanSupplier;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
@@ -10,6 +9,7 @@ import io.schemalog.protocol.transport.TunnelSelector;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -153,14 +153,17 @@ final class ShardClient {
   }
 
   void setLocalExecutor(
-      Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector, BooleanSupplier isCutOff) {
+      Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> connector,
+      BooleanSupplier isCutOff) {
     isLocalExecutorCutOff = isCutOff;
     localExecutor =
         new ServerLink(
             links.getFirst().getNode(), this, receivers, ServerLink.createPingDelay(), connector);
   }
 
-  /** Returns this loop's own executor if it has one that reaches MySQL, and otherwise a server's. */
+  /**
+   * Returns this loop's own executor if it has one that reaches MySQL, and otherwise a server's.
+   */
   @Nullable ServerLink chooseExecutor(int excludedMembers) {
     if (localExecutor == null) {
       ServerLink link = chooseServer(excludedMembers);
@@ -168,7 +171,8 @@ final class ShardClient {
           ? link
           : chooseVerifiedServer(excludedMembers);
     }
-    ServerLink server = isLocalExecutorCutOff.getAsBoolean() ? chooseVerifiedServer(excludedMembers) : null;
+    ServerLink server =
+        isLocalExecutorCutOff.getAsBoolean() ? chooseVerifiedServer(excludedMembers) : null;
     if (server != null) {
       return server;
     }

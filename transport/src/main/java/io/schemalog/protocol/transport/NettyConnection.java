@@ -1,6 +1,5 @@
 package io.schemalog.protocol.transport;
 
-import java.util.function.BooleanSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -15,6 +14,7 @@ import java.net.SocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -184,7 +184,8 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
 
   @Override
   public boolean hasOutdatedRoute() {
-    return hasTargetMoved.getAsBoolean() || (target != null && !Objects.equals(gateway, scope.findGateway(target)));
+    return hasTargetMoved.getAsBoolean()
+        || (target != null && !Objects.equals(gateway, scope.findGateway(target)));
   }
 
   @Override

@@ -245,7 +245,9 @@ public final class FaultHarness {
                 ? drawDuration(random, MIN_ZONE_FAULT_SECONDS, MAX_ZONE_FAULT_SECONDS)
                 : drawDuration(random, 0, kind.isPartition() ? MAX_PARTITION_SECONDS : 6);
         Lock lock =
-            kind.strikesZone() || (isPacked && kind.signalsServerProcess()) ? faultLock.writeLock() : faultLock.readLock();
+            kind.strikesZone() || (isPacked && kind.signalsServerProcess())
+                ? faultLock.writeLock()
+                : faultLock.readLock();
         lock.lock();
         try {
           int zone = kind.strikesZone() ? random.nextInt(ZoneFaultInjector.ZONE_COUNT) : -1;

@@ -1,7 +1,5 @@
 package io.schemalog.workload.faults;
 
-import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BiPredicate;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
@@ -20,6 +18,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**

@@ -1,8 +1,8 @@
 package io.schemalog.workload.faults;
 
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Routes;
@@ -63,7 +63,10 @@ public final class PartitionableNetwork implements AutoCloseable {
 
   /** Returns the names of everything that connects to {@code server}. */
   public List<String> listSources(NodeName server) {
-    return links.stream().filter(link -> link.server.equals(server.toString())).map(Link::source).toList();
+    return links.stream()
+        .filter(link -> link.server.equals(server.toString()))
+        .map(Link::source)
+        .toList();
   }
 
   /** Holds all that {@code sender} sends to {@code receiver}, on the connections of either. */
@@ -126,7 +129,8 @@ public final class PartitionableNetwork implements AutoCloseable {
   }
 
   private static List<String> listSources(ClusterDirectory directory, NodeName server) {
-    Stream<NodeName> nodes = listNodes(directory, server.shard()).filter(node -> !node.equals(server));
+    Stream<NodeName> nodes =
+        listNodes(directory, server.shard()).filter(node -> !node.equals(server));
     return Stream.concat(nodes.map(NodeName::toString), Stream.of(READERS)).toList();
   }
 }

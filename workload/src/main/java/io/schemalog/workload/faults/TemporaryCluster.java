@@ -71,7 +71,9 @@ public final class TemporaryCluster implements AutoCloseable {
     TemporaryCluster cluster =
         new TemporaryCluster(
             new LocalCluster(directory).withJvmOptions(jvmOptions),
-            relays == PartitionableNetwork.Scope.NONE ? null : new PartitionableNetwork(directory, relays),
+            relays == PartitionableNetwork.Scope.NONE
+                ? null
+                : new PartitionableNetwork(directory, relays),
             fleet);
     Runtime.getRuntime().addShutdownHook(cluster.shutdownHook);
     cluster.keepDirectory = true; // A failed start names a log file.

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -195,6 +196,33 @@ final class HistoryCheckerTest {
     history.addFault(
         new Fault(
             FaultKind.PAUSE_PRIMARY, NodeName.server(0, 0), 9 * SECOND, 11 * SECOND, 11 * SECOND));
+    assertThat(findViolations()).isEmpty();
+  }
+
+  @Test
+  void detectsRouterThatLosesAShardInAZoneFaultUnlessItIsInThatZone() {
+    for (long nanos = 42 * SECOND; nanos < 52 * SECOND; nanos += SECOND) {
+      history.addOperation(
+          new CompletedOperation(
+              OperationKind.UPDATE,
+              1,
+              0,
+              DATASET.getRowIndex(1, 0, 0),
+              false,
+              0,
+              nanos,
+              nanos,
+              nanos + 1,
+              RequestOutcome.FAILED,
+              0,
+              0,
+              SqlError.NO_PRIMARY.number()));
+    }
+    Function<NodeName, Fault> createFault =
+        node -> new Fault(FaultKind.ISOLATE_ZONE, node, 40 * SECOND, 60 * SECOND, 60 * SECOND);
+    history.addFault(createFault.apply(NodeName.server(0, 0)));
+    assertThat(findViolations()).containsOnly(ViolationKind.NO_PROGRESS);
+    history.addFault(createFault.apply(NodeName.router(0)));
     assertThat(findViolations()).isEmpty();
   }
 
