@@ -36,6 +36,7 @@ hosts=(127.0.0.1 127.0.0.2 127.0.0.3 127.0.0.11 127.0.0.12)
 rebooted=127.0.0.2 lost=127.0.0.3
 lost_pids=() generator_pids=()
 
+# shellcheck disable=SC2317 # The trap calls it.
 stop_cluster() {
   kill "${generator_pids[@]}" 2>/dev/null || true
   if [[ $signal == STOP ]]; then kill -KILL "${lost_pids[@]}" 2>/dev/null || true; fi
@@ -50,17 +51,19 @@ trap stop_cluster EXIT
 start_host() { "$schemalog" cluster up --cluster "$directory/$1" --host "$1" >&2; }
 wait_until_epoch_second() { while ((EPOCHSECONDS < $1)); do sleep 0.01; done; }
 
-# Returns once every router has a primary for every shard, and fails at epoch second $1.
-wait_until_healthy() {
+# Returns once curl succeeds with the arguments, and fails two minutes after the end of the load.
+poll_health() {
+  until curl --silent --fail-early --noproxy '*' --cacert "$directory/template/ca.pem" --max-time 2 "$@" >/dev/null; do
+    ((EPOCHSECONDS < end_second + 120)) || { echo "the cluster does not serve again" >&2 && return 1; }
+    sleep 0.1
+  done
+}
+
+# Prints the health URLs of the nodes that the jq filter $1 selects.
+list_health_urls() {
   local scheme=http
   if [[ -e $directory/template/ca.pem ]]; then scheme=https; fi
-  for address in "${router_addresses[@]}"; do
-    until curl --silent --fail --noproxy '*' --cacert "$directory/template/ca.pem" --max-time 2 \
-      "$scheme://$address/health" >/dev/null; do
-      ((EPOCHSECONDS < $1)) || { echo "the router at $address does not serve again" >&2 && return 1; }
-      sleep 0.05
-    done
-  done
+  "$schemalog" status --json "${cluster[@]}" | jq -r "$1 | \"$scheme://\(.http_address)/health\""
 }
 
 mkdir -p "$output_directory"
@@ -74,7 +77,8 @@ for host in "${hosts[@]}"; do
 done
 "$schemalog" cluster wait "${cluster[@]}" >&2
 "$schemalog" bench prepare "${cluster[@]}" --tables "${TABLES:-5000}" --rows "${ROWS:-20000}" >&2
-mapfile -t router_addresses < <("$schemalog" status --json "${cluster[@]}" | jq -r '.routers[].http_address')
+mapfile -t router_urls < <(list_health_urls '.routers[]')
+mapfile -t rebooted_urls < <(list_health_urls ".servers[] | select(.address | startswith(\"$rebooted:\"))")
 mapfile -t lost_pids < <(awk 'FNR == 1 { print $1 }' "$directory/$lost/run/"shard*.pid | sort -u)
 
 # Cold JVMs would otherwise build a backlog that outlasts the warm-up.
@@ -101,7 +105,9 @@ wait_until_epoch_second "$reboot_second"
 "$schemalog" cluster down --cluster "$directory/$rebooted" >&2
 launch_time=$EPOCHREALTIME
 start_host "$rebooted" &
-wait_until_healthy $((end_second + 120))
+poll_health "${rebooted_urls[@]}"
+started_time=$EPOCHREALTIME
+poll_health --fail "${rebooted_urls[@]}" "${router_urls[@]}"
 healthy_time=$EPOCHREALTIME
 
 status=0
@@ -115,17 +121,18 @@ if ((status != 0)); then tail -n 5 "$output_directory"/run*.log; fi
 cat <<'TEXT'
 
 gap_s is the slowest request from the loss until the reboot; a failed one counts as 10 s. From the launch of the rebooted
-servers, serving_s is the time until all routers reach all shards, and recovered_s until no request takes over 1 s.
+servers, started_s is the time until all of them listen, serving_s until they and the routers are healthy, and
+recovered_s until no request takes over 1 s.
 TEXT
 awk -F, -v loss="$loss_second" -v reboot="$reboot_second" -v launch="$launch_time" -v healthy="$healthy_time" \
-  -v rate="$rate" -v status="$status" '
+  -v started="$started_time" -v rate="$rate" -v status="$status" '
   $1 != "reads" && $1 != "writes" { next }
   $2 < loss - 1 && $5 > p99_before { p99_before = $5 }
   $2 >= loss - 1 && $2 < reboot - 1 && $7 > gap { gap = $7 }
   $2 >= reboot - 1 && $7 > 1000 && $2 + 1 > recovered { recovered = $2 + 1 }
   END {
-    printf "%s rate=%d p99_before_ms=%.1f gap_s=%.2f stop_s=%.1f serving_s=%.1f recovered_s=%.1f\n",
-      status ? "error" : "ok", rate, p99_before, gap / 1000, launch - reboot, healthy - launch,
+    printf "%s rate=%d p99_before_ms=%.1f gap_s=%.2f stop_s=%.1f started_s=%.1f serving_s=%.1f recovered_s=%.1f\n",
+      status ? "error" : "ok", rate, p99_before, gap / 1000, launch - reboot, started - launch, healthy - launch,
       (recovered > launch ? recovered - launch : 0)
   }' "$output_directory/series.csv"
 exit "$status"
