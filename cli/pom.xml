@@ -51,6 +51,10 @@
     </dependency>
     <dependency>
       <groupId>io.schemalog</groupId>
+      <artifactId>schemalog-mysql-query</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.schemalog</groupId>
       <artifactId>schemalog-binlog</artifactId>
     </dependency>
     <dependency>

@@ -106,12 +106,11 @@ record TableGuard(
     return null;
   }
 
-  /** A statement changes a reference table only if it uses no table of another kind. */
   private boolean mayCauseSideEffects(int index, SideEffects effects) {
-    return statement.kind() == StatementPayload.Kind.PLACED_INSERT
-        ? index == 0 && effects.hasTriggers()
-        : !effects.isReferenceTable()
-            || tables.stream().allMatch(table -> getSideEffects(table).isReferenceTable());
+    return effects.mayBeCaused(
+        index,
+        statement.kind() == StatementPayload.Kind.PLACED_INSERT,
+        () -> tables.stream().allMatch(table -> getSideEffects(table).isReferenceTable()));
   }
 
   SideEffects getSideEffects(PlannedTable table) {

@@ -54,6 +54,11 @@ public final class ClusterView {
     this.definitions = definitions;
   }
 
+  /** Returns a view that never loads a shard. */
+  public static ClusterView createEmpty(int shardCount) {
+    return new ClusterView(shardCount, Map.of(), () -> 0);
+  }
+
   public int getShardCount() {
     return views.length();
   }

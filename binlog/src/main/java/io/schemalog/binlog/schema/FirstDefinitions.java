@@ -102,7 +102,8 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
     return new LoggedDdl(database, foldsNames, Collation.SERVER_DEFAULT, settings);
   }
 
-  private static Map<String, TableDefinition> readTables(
+  /** Takes no lock, so DDL may run between two tables. */
+  public static Map<String, TableDefinition> readTables(
       MysqlSession session, String database, ServerFacts server)
       throws SQLException, UnfollowableException {
     LoggedDdl resolver = createResolver(session, database, server);

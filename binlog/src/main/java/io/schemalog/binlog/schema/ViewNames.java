@@ -36,7 +36,7 @@ public final class ViewNames {
         .orElse(null);
   }
 
-  static Set<String> queryNames(MysqlSession session, String database) throws SQLException {
+  public static Set<String> queryNames(MysqlSession session, String database) throws SQLException {
     return session
         .queryRows(
             "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND table_type = 'VIEW'",

@@ -6,10 +6,13 @@ import io.schemalog.catalog.MysqlVersion;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A connection whose results do not depend on the server's defaults for sessions. */
 public final class MysqlSession implements AutoCloseable {
@@ -81,6 +84,24 @@ public final class MysqlSession implements AutoCloseable {
           row.add(value == null ? "" : value);
         }
         rows.add(row);
+      }
+      return rows;
+    }
+  }
+
+  /** Returns each row by the labels of its columns, without its NULL values. */
+  public List<Map<String, String>> queryLabeledRows(String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      ResultSet result = statement.executeQuery(sql);
+      ResultSetMetaData columns = requireNonNull(result.getMetaData());
+      List<Map<String, String>> rows = new ArrayList<>();
+      while (result.next()) {
+        rows.add(new HashMap<>());
+        for (int column = 1; column <= columns.getColumnCount(); column++) {
+          if (result.getString(column) != null) {
+            rows.getLast().put(columns.getColumnLabel(column), result.getString(column));
+          }
+        }
       }
       return rows;
     }

@@ -2,6 +2,7 @@ package io.schemalog.cli.cluster;
 
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.ProgressReporter;
+import io.schemalog.cli.adoption.CheckCommand;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.ClusterLock;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Parameters;
     description = "Creates, starts, stops and repairs a cluster.",
     footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
     subcommands = {
+      CheckCommand.class,
       ReplaceCommand.class,
       SpareCommand.class,
       ReissueCommand.class,

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The option that makes a cluster follow MySQL, and the check of the servers that it lists. */
-final class MysqlOption {
+public final class MysqlOption {
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(10);
   private static final int MAX_CONCURRENT_CHECKS = 32;
 
@@ -80,6 +80,15 @@ final class MysqlOption {
   }
 
   private static void checkServers(MysqlFile.Content mysql, boolean requiresAllServers) {
+    List<String> errors = listErrors(mysql, requiresAllServers);
+    if (!errors.isEmpty()) {
+      throw new CommandException(
+          ExitStatus.FAILURE, "cannot follow MySQL:\n  " + String.join("\n  ", errors));
+    }
+  }
+
+  /** Returns what must change, each after its server's address and ": ". */
+  public static List<String> listErrors(MysqlFile.Content mysql, boolean requiresAllServers) {
     List<String> errors = new ArrayList<>();
     if (mysql.sources().shards().stream()
         .anyMatch(shard -> !shard.database().equals(mysql.sources().database()))) {
@@ -123,10 +132,7 @@ final class MysqlOption {
         }
       }
     }
-    if (!errors.isEmpty()) {
-      throw new CommandException(
-          ExitStatus.FAILURE, "cannot follow MySQL:\n  " + String.join("\n  ", errors));
-    }
+    return errors;
   }
 
   private static Check checkServer(MysqlFile.Content mysql, Address address) {

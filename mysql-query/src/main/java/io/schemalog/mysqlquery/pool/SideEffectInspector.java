@@ -219,8 +219,9 @@ final class SideEffectInspector {
   }
 
   private void startWalk(MysqlChannel open, Check check, Reply grants) {
-    new SideEffectWalk(open, sources, history)
+    new SideEffectWalk(sources, sources.database(), history)
         .start(
+            open,
             check.table,
             effects -> {
               if (grants.findFailure() != null) {

@@ -25,7 +25,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the triggers and cascades that a write to one table can reach. */
-final class SideEffectWalk {
+public final class SideEffectWalk {
   /** These copy each row into the table's own online copy, on the same shard. */
   private static final String ONLINE_COPY_PREFIX = "pt_osc_";
 
@@ -64,8 +64,17 @@ final class SideEffectWalk {
       Map<String, TriggerBody> triggers,
       List<CascadeCheck.KeyColumn> cascades) {}
 
-  private final MysqlChannel channel;
+  /** Runs a query, and returns each row by its labels, without NULL values. */
+  @FunctionalInterface
+  public interface RowReader<E extends Exception> {
+    List<Map<String, String>> readRows(String sql) throws E;
+  }
+
   private final MysqlSources sources;
+
+  /** The shard's name for it. */
+  private final String database;
+
   private final Function<String, @Nullable TableDefinition> history;
   private final List<String> tables = new ArrayList<>();
   private final Map<String, Facts> factsByTable = new LinkedHashMap<>();
@@ -73,21 +82,54 @@ final class SideEffectWalk {
   private boolean hasOwnTriggers;
 
   SideEffectWalk(
-      MysqlChannel channel,
-      MysqlSources sources,
-      Function<String, @Nullable TableDefinition> history) {
-    this.channel = channel;
+      MysqlSources sources, String database, Function<String, @Nullable TableDefinition> history) {
+    this.database = database;
     this.sources = sources;
     this.history = history;
   }
 
-  /** Fails with error 9001 if the history trails a reached table. */
-  void start(String table, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
-    tables.add(table);
-    readNextTable(onChecked, onFailure);
+  /** Walks from {@code table} with blocking queries. Every refusal is the result's escape. */
+  public static <E extends Exception> SideEffects inspectTable(
+      String table,
+      MysqlSources sources,
+      String database,
+      Function<String, @Nullable TableDefinition> definitions,
+      RowReader<E> reader)
+      throws E {
+    SideEffectWalk walk = new SideEffectWalk(sources, database, definitions);
+    walk.tables.add(table);
+    try {
+      while (walk.factsByTable.size() < walk.tables.size()) {
+        String next = walk.tables.get(walk.factsByTable.size());
+        List<Map<String, String>> columns = reader.readRows(walk.formatQuery(COLUMN_QUERY, next));
+        if (hasOtherEngine(columns)) {
+          return walk.createEffects(Pin.describeEngineRefusal(next));
+        }
+        walk.addFacts(
+            next,
+            columns,
+            reader.readRows(walk.formatQuery(TRIGGER_QUERY, next)),
+            reader.readRows(walk.formatQuery(CASCADE_QUERY, next)));
+      }
+      walk.factsByTable.forEach(walk::checkTable);
+      return walk.createEffects(null);
+    } catch (SqlException refusal) {
+      return walk.createEffects(refusal.getMessage());
+    }
   }
 
-  private void readNextTable(Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
+  /** Fails with error 9001 if the history trails a reached table. */
+  void start(
+      MysqlChannel channel,
+      String table,
+      Consumer<SideEffects> onChecked,
+      Consumer<Exception> onFailure) {
+    tables.add(table);
+    readNextTable(channel, onChecked, onFailure);
+  }
+
+  private void readNextTable(
+      MysqlChannel channel, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
     String table = tables.get(factsByTable.size());
     Reply columns = channel.sendQuery(formatQuery(COLUMN_QUERY, table), _ -> {});
     Reply triggers = channel.sendQuery(formatQuery(TRIGGER_QUERY, table), _ -> {});
@@ -96,8 +138,7 @@ final class SideEffectWalk {
         cascades -> {
           String escape = null;
           try {
-            if (readRows(columns).stream()
-                .anyMatch(row -> !row.getOrDefault("engine", "InnoDB").equals("InnoDB"))) {
+            if (hasOtherEngine(readRows(columns))) {
               // Not an escape, since MySQL refuses a sentinel that locks tables of both kinds.
               onFailure.accept(
                   new SqlException(SqlError.NOT_SUPPORTED, Pin.describeEngineRefusal(table)));
@@ -105,7 +146,7 @@ final class SideEffectWalk {
             }
             addFacts(table, readRows(columns), readRows(triggers), readRows(cascades));
             if (factsByTable.size() < tables.size()) {
-              readNextTable(onChecked, onFailure);
+              readNextTable(channel, onChecked, onFailure);
               return;
             }
             factsByTable.forEach(this::checkTable);
@@ -116,17 +157,23 @@ final class SideEffectWalk {
             }
             escape = refusal.getMessage();
           }
-          onChecked.accept(
-              new SideEffects(
-                  tables.stream().skip(1).sorted().toList(),
-                  Map.copyOf(savedDefinitions),
-                  escape,
-                  hasOwnTriggers,
-                  hasTriggerOnReferenceRows(),
-                  sources.placement().findRule(tables.getFirst())
-                      instanceof PlacementRule.Reference));
+          onChecked.accept(createEffects(escape));
         });
     channel.flush();
+  }
+
+  private static boolean hasOtherEngine(List<Map<String, String>> columns) {
+    return columns.stream().anyMatch(row -> !row.getOrDefault("engine", "InnoDB").equals("InnoDB"));
+  }
+
+  private SideEffects createEffects(@Nullable String escape) {
+    return new SideEffects(
+        tables.stream().skip(1).sorted().toList(),
+        Map.copyOf(savedDefinitions),
+        escape,
+        hasOwnTriggers,
+        hasTriggerOnReferenceRows(),
+        sources.placement().findRule(tables.getFirst()) instanceof PlacementRule.Reference);
   }
 
   private boolean hasTriggerOnReferenceRows() {
@@ -139,7 +186,7 @@ final class SideEffectWalk {
   }
 
   private String formatQuery(String template, String table) {
-    return template.formatted(formatName(sources.database()), formatName(table));
+    return template.formatted(formatName(database), formatName(table));
   }
 
   private void addFacts(

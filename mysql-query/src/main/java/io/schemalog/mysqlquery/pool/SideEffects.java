@@ -3,6 +3,7 @@ package io.schemalog.mysqlquery.pool;
 import io.schemalog.catalog.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,17 @@ public record SideEffects(
   /** Those of triggers that may reach anything, for a write that needs no proof. */
   static final SideEffects UNCHECKED_TRIGGERS =
       new SideEffects(List.of(), Map.of(), "Its triggers were not checked", true, false, false);
+
+  /**
+   * Returns whether a write may cause these effects of its table number {@code index}. It changes a
+   * reference table only if it uses no table of another kind.
+   */
+  public boolean mayBeCaused(
+      int index, boolean onlyAddsRows, BooleanSupplier usesOnlyReferenceTables) {
+    return onlyAddsRows
+        ? index == 0 && hasTriggers
+        : !isReferenceTable || usesOnlyReferenceTables.getAsBoolean();
+  }
 
   /** A change that leaves MySQL's definition equal can still give a name to another column. */
   boolean isCurrent(Function<String, @Nullable TableDefinition> history) {

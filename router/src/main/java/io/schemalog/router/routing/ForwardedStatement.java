@@ -2,7 +2,6 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.ShardFunction;
@@ -12,6 +11,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.forwarding.SpanRules;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.ShardLookup;
 import java.util.ArrayList;
@@ -141,18 +141,14 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
         spread = new SpreadWrite(router, placement, query, options, isAutocommit, route);
         spread.start(this);
       }
-      case Destination.ManyShards many
-          when sql.getKind() == PlanKind.SELECT || allowsSeveralShards() -> {
+      case Destination.ManyShards many -> {
+        SpanRules.checkStatement(
+            sql.getKind(), many, allowsSeveralShards(), context.settings().database());
         merged =
             new MergedRead(
                 router, placement, query, options, route, many.shards(), getDeadlineNanos(), this);
         merged.start();
       }
-      case Destination.ManyShards many ->
-          throw new SqlException(
-              SqlError.CROSS_SHARD_WRITE,
-              "The statement spans shards, since %s; confine it to one shard, name one as in '%s:0', or use --transaction-mode multi"
-                  .formatted(many.reason(), context.settings().database()));
     }
   }
 
@@ -272,15 +268,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     options.observer().onShardChosen(shard);
     Transaction transaction = options.transaction();
     int lockedShard = transaction == null ? -1 : transaction.findLockedShard();
-    if (lockedShard >= 0
-        && lockedShard != shard
-        && query.sql().getKind() != PlanKind.SELECT
-        && !allowsSeveralShards()) {
-      throw new SqlException(
-          SqlError.CROSS_SHARD_WRITE,
-          "The transaction has written or locked rows on shard %d, and could not be atomic with shard %d; use one transaction for each shard, or --transaction-mode multi"
-              .formatted(lockedShard, shard));
-    }
+    SpanRules.checkTransaction(query.sql().getKind(), shard, lockedShard, allowsSeveralShards());
     ShardClient client = router.getShardForCall(shard);
     Savepoints savepoints =
         transaction == null || query.sql().getKind() == PlanKind.SELECT

@@ -9,6 +9,7 @@ import io.schemalog.mysql.query.SessionExchange;
 import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.router.forwarding.SpanRules;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -99,10 +100,7 @@ public final class SessionLink {
   /** Throws error 9006 if the statement's use of the session keeps it from several shards. */
   void checkSeveralShards(String reason) {
     if (use.confinement() != null) {
-      throw new SqlException(
-          SqlError.CROSS_SHARD_WRITE,
-          "The statement spans shards, since %s, but %s confines it to one"
-              .formatted(reason, use.confinement()));
+      throw SpanRules.createConfined(reason, use.confinement());
     }
   }
 

@@ -17,6 +17,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.ReplayedSettings;
+import io.schemalog.router.forwarding.SpanRules;
 import io.schemalog.router.forwarding.TextTemplate;
 import io.schemalog.router.routing.ForwardedQuery;
 import io.schemalog.router.routing.Outcome;
@@ -137,10 +138,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
   /** Returns {@link #findOnlyShard}, or throws error 1235 for {@code subject}. */
   int requireOneShard(String subject) {
     if (findOnlyShard() < 0) {
-      throw new SqlException(
-          SqlError.NOT_SUPPORTED,
-          "%s can use rows of any shard, so the session must name one, as in '%s:0'"
-              .formatted(subject, getRoutingSettings().database()));
+      throw SpanRules.createShardRequired(subject, getRoutingSettings().database());
     }
     return findOnlyShard();
   }

@@ -1,0 +1,171 @@
+package io.schemalog.cli.adoption;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.router.forwarding.StatementSplitter;
+import io.schemalog.router.session.RoutingPreview;
+import io.schemalog.sql.parser.StatementDigest;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the connections of one general query log, and previews the statements of the
+ * application's.
+ */
+final class QueryLogReplay {
+  /** MySQL logs no end for a connection that breaks. */
+  private static final int MAX_CONNECTION_COUNT = 200_000;
+
+  private static final int MAX_USE_BYTES = 1024;
+  private static final Pattern LOGIN =
+      Pattern.compile("(?s)(.*)@\\S* (?:as \\S+ )?on (.*?)(?: using [^`]*)?");
+  private static final Pattern USE =
+      Pattern.compile("(?is)\\s*(?:/\\*.*?\\*/\\s*)*USE\\b\\s*`?(.+?)`?[\\s;]*");
+
+  /** MySQL logs this in place of the statement PREPARE, whose text follows as another entry. */
+  private static final Pattern ELIDED_PREPARE = Pattern.compile("PREPARE .* FROM \\.\\.\\.");
+
+  /** The state of one logged connection. What precedes the log is null. */
+  private final class Session {
+    final RoutingPreview.Connection connection = preview.new Connection();
+    @Nullable String account;
+
+    /** Empty if it has none. */
+    @Nullable String database;
+  }
+
+  private final MysqlSources sources;
+  private final RoutingPreview preview;
+  private final ProgramStatements programStatements;
+  private final StatementReport report;
+  private final Set<String> databases;
+
+  /** Matches a table's qualifier. */
+  private final Pattern qualifier;
+
+  private final SequencedMap<Long, Session> sessions =
+      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+
+  QueryLogReplay(
+      MysqlSources sources, FleetSchema schema, boolean isMultiMode, StatementReport report) {
+    this.sources = sources;
+    this.preview = new RoutingPreview(sources.database(), sources.placement(), isMultiMode, schema);
+    this.programStatements = new ProgramStatements(schema.streamProgramBodies());
+    this.report = report;
+    this.databases =
+        schema.getDefaults().foldsTableNames()
+            ? new TreeSet<>(String.CASE_INSENSITIVE_ORDER)
+            : new HashSet<>();
+    databases.add(sources.database());
+    sources.shards().forEach(shard -> databases.add(shard.database()));
+    this.qualifier =
+        Pattern.compile(
+            databases.stream()
+                .map(Pattern::quote)
+                .collect(joining("|", "(?<![\\w$.])(?:", ")[`\"]?\\s*\\.")));
+  }
+
+  void acceptEntry(GeneralLogReader.Entry entry, String file) {
+    byte[] argument = entry.argument();
+    if (argument == null) {
+      report.addSkipped("of more than " + (GeneralLogReader.MAX_ARGUMENT_BYTES >> 20) + " MiB");
+      return;
+    }
+    long id = entry.connectionId();
+    switch (entry.command()) {
+      case "Connect", "Change user" -> {
+        sessions.remove(id);
+        Matcher login = LOGIN.matcher(new String(argument, UTF_8));
+        if (login.matches()) {
+          getSession(id).account = login.group(1);
+          getSession(id).database = login.group(2);
+        }
+      }
+      case "Quit" -> sessions.remove(id);
+      case "Init DB" -> getSession(id).database = new String(argument, UTF_8);
+      case "Reset Connection" -> getSession(id).connection.reset();
+      // An execution is logged with its arguments in place, so its Prepare adds nothing.
+      case "Query", "Execute" -> acceptQuery(getSession(id), argument, file, entry.lineNumber());
+      default -> {}
+    }
+  }
+
+  private Session getSession(long connectionId) {
+    if (sessions.size() > MAX_CONNECTION_COUNT) {
+      sessions.pollFirstEntry();
+    }
+    return sessions.computeIfAbsent(connectionId, _ -> new Session());
+  }
+
+  private void acceptQuery(Session session, byte[] sql, String file, long lineNumber) {
+    // Under log_raw, an entry has all statements of a packet.
+    StatementSplitter splitter = StatementSplitter.findSplitter(sql);
+    do {
+      byte[] statement;
+      try {
+        statement =
+            splitter == null
+                ? sql
+                : splitter.readStatement(session.connection.getParser().dialect());
+      } catch (SqlException _) {
+        statement = sql;
+        splitter = null;
+      }
+      acceptStatement(session, statement, file, lineNumber);
+    } while (splitter != null && splitter.hasNext());
+  }
+
+  private void acceptStatement(Session session, byte[] sql, String file, long lineNumber) {
+    String shortText = sql.length > MAX_USE_BYTES ? "" : new String(sql, UTF_8);
+    Matcher use = USE.matcher(shortText);
+    if (use.matches()) {
+      session.database = use.group(1).replace("``", "`");
+    }
+    String cause = findSkipCause(session, sql);
+    if (cause != null) {
+      report.addSkipped(cause);
+      return;
+    }
+    StatementDigest shape = session.connection.getParser().createDigest(sql, 0, sql.length);
+    try {
+      RoutingPreview.Route route =
+          ELIDED_PREPARE.matcher(shortText).matches()
+              ? RoutingPreview.Route.SESSION
+              : session.connection.previewStatement(sql);
+      report.addAccepted(shape, route, file, lineNumber);
+    } catch (SqlException refusal) {
+      if (refusal.error() == SqlError.NO_SUCH_TABLE) {
+        report.addSkipped("on tables that the database does not have");
+      } else {
+        report.addRefused(shape, refusal, file, lineNumber);
+      }
+    }
+  }
+
+  private @Nullable String findSkipCause(Session session, byte[] sql) {
+    String account = session.account;
+    String database = session.database;
+    if (account != null
+        && (sources.accounts().isEmpty()
+            ? account.equals(sources.user())
+            : !sources.accounts().contains(account))) {
+      return "of the account '" + account + "', which routers do not accept";
+    } else if (database != null
+        && !database.isEmpty()
+        && !databases.contains(database)
+        && !qualifier.matcher(new String(sql, UTF_8)).find()) {
+      return "in the database '" + database + "'";
+    }
+    return programStatements.contains(sql) ? "inside triggers and stored functions" : null;
+  }
+}
