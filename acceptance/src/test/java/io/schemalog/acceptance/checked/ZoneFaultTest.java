@@ -11,8 +11,14 @@ final class ZoneFaultTest {
   void cutLinkBetweenTwoZonesCostsNoShard() {
     CommandResult result =
         CommandResult.runSchemalog(
-            "bench", "faults", "--duration=5s", "--shards=3", "--rate=200", "--seed=1",
-            "--concurrent-faults=1", "--kinds=CUT_ZONE_LINK");
+            "bench",
+            "faults",
+            "--duration=5s",
+            "--shards=3",
+            "--rate=200",
+            "--seed=1",
+            "--concurrent-faults=1",
+            "--kinds=CUT_ZONE_LINK");
 
     assertThat(result.exitStatus()).as(result.errors() + result.output()).isZero();
     assertThat(result.output()).containsPattern("without a write during CUT_ZONE_LINK +6 ");

@@ -9,7 +9,9 @@ import io.schemalog.replication.message.PeerMessage;
 import io.schemalog.replication.message.PeerMessage.CheckpointChunk;
 import io.schemalog.replication.message.PeerMessage.CheckpointRequest;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
 /** Downloads that outlast a timeout, or the checkpoint that they copy. */
@@ -39,23 +41,47 @@ final class CheckpointDownloadTest extends ScriptedScenario {
     runScenario(
         SEED_COUNT,
         () -> {
-          application.enlargeCheckpoints(3000);
-          application.stopPruning();
-          simulation.runUntil("a long log", () -> simulation.committedIndex() > 100);
-          ByteWriter pruneFloor = new ByteWriter();
-          pruneFloor.writeVarLong(90);
-          primary.member().propose(pruneFloor.toByteArray());
-          runFor(TIMEOUT);
-          simulation.rewriteMessages(this::stallAfterFirstChunk);
-          SimulatedProcess replica = replicas.getFirst();
-          simulation.removeProcess(replica);
-          simulation.faults().getMachine(replica.memberIndex()).disk = new SimulatedDisk();
-
-          Member restarted = startAgain(replica).member();
+          Member restarted = rebuildReplica(3000, this::stallAfterFirstChunk);
           runFor(30 * TIMEOUT);
 
           assertThat(restarted.role()).isEqualTo(Role.REPLICA);
         });
+  }
+
+  @Test
+  void chunksGrowSoThatADownloadNeedsFewRoundTrips() {
+    runScenario(
+        SEED_COUNT,
+        () -> {
+          List<Integer> lengths = new ArrayList<>();
+          Member restarted =
+              rebuildReplica(
+                  100_000,
+                  message -> {
+                    if (message instanceof CheckpointChunk chunk) {
+                      lengths.add(chunk.bytes().length);
+                    }
+                    return message;
+                  });
+          simulation.runUntil("the rebuild", () -> restarted.role() == Role.REPLICA);
+          assertThat(Collections.max(lengths)).isGreaterThanOrEqualTo(32 * lengths.getFirst());
+        });
+  }
+
+  /** Starts a replica with an empty disk, once the log is pruned. */
+  private Member rebuildReplica(int checkpointBytes, UnaryOperator<PeerMessage> rewriter) {
+    application.enlargeCheckpoints(checkpointBytes);
+    application.stopPruning();
+    simulation.runUntil("a long log", () -> simulation.committedIndex() > 100);
+    ByteWriter pruneFloor = new ByteWriter();
+    pruneFloor.writeVarLong(90);
+    primary.member().propose(pruneFloor.toByteArray());
+    runFor(TIMEOUT);
+    simulation.rewriteMessages(rewriter);
+    SimulatedProcess replica = replicas.getFirst();
+    simulation.removeProcess(replica);
+    simulation.faults().getMachine(replica.memberIndex()).disk = new SimulatedDisk();
+    return startAgain(replica).member();
   }
 
   private PeerMessage stallAfterFirstChunk(PeerMessage message) {

@@ -255,7 +255,8 @@ public final class FaultHarness {
               zone >= 0 ? "of zone " + zone : (onRouter ? "of router " : "on shard ") + number;
           progress.accept(kind + " " + subject + " for " + duration.toMillis() + " ms");
           if (kind.strikesZone()) {
-            // As the only replica left, it would make each of the shard's writes wait for its delay.
+            // As the only replica left, it would make each of the shard's writes wait for its
+            // delay.
             setMysqlReplicaDelay(run, DELAYED_SHARD, Duration.ZERO);
             new ZoneFaultInjector(cluster, requireNonNull(network), fleet, run, progress)
                 .inject(kind, zone, duration, random);
