@@ -37,6 +37,7 @@ public enum ExternalTool {
   MYSQL_9("Ver 9.", getServerProgram("9"), "--version"),
   NODE_MYSQL2("", "node", "--eval", "require('mysql2')"),
   OPENSSL("OpenSSL", "openssl", "version"),
+  PERCONA_TOOLKIT("", "pt-online-schema-change", "--version"),
   PHP("", "php", "--ri", "pdo_mysql"),
   PROMTOOL("", "promtool", "--version"),
   PYMYSQL("", "python3", "-c", "import pymysql"),

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Gatherers;
 
@@ -35,6 +37,16 @@ public record MysqlTexts(PrimaryCaller control, int shard) {
     return texts;
   }
 
+  /** Returns those {@code tables} whose writes no statement may block. */
+  Set<String> findLargeTables(List<String> tables) {
+    Set<String> large = new HashSet<>();
+    tables.stream()
+        .gather(Gatherers.windowFixed(MysqlInspection.MAX_REQUEST_TABLES))
+        .forEach(
+            page -> large.addAll(sendRequest(new ControlRequest.FindLargeTables(page)).keySet()));
+    return large;
+  }
+
   /** Returns a hash of the current text of every table. */
   public Map<String, String> hashTexts() {
     NavigableMap<String, String> hashes = new TreeMap<>();
@@ -47,7 +59,7 @@ public record MysqlTexts(PrimaryCaller control, int shard) {
   }
 
   /** Returns the texts after {@code trial}, or throws an {@link SqlException} with its refusal. */
-  public Map<String, String> tryStatements(ControlRequest.TryStatements trial) {
+  public Map<String, String> tryStatements(ControlRequest.Trial trial) {
     while (true) {
       try {
         return control.callPrimary(shard, trial, ControlResponse.TableTexts.class).texts();

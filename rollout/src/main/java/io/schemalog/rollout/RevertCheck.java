@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** What reverting a rollout would do on each shard, and what prevents it. Changes nothing. */
 final class RevertCheck {
@@ -36,6 +37,7 @@ final class RevertCheck {
   private final Map<String, BitSet> shardsByStatement = new LinkedHashMap<>();
   private final Map<String, BitSet> shardsByConflict = new LinkedHashMap<>();
   private final Set<String> notes = new LinkedHashSet<>();
+  private final ScriptAnalysis costs = new ScriptAnalysis();
 
   private final Set<UsageSubject> affected = new LinkedHashSet<>();
 
@@ -97,6 +99,13 @@ final class RevertCheck {
                         ? ShardRevert.listValueConflicts(
                             context, shard, revert, history.current().tables(), allowBreaking)
                         : trialConflicts);
+                if (context.followsMysql()) {
+                  check.addCosts(
+                      new MysqlTexts(context.control(), shard),
+                      revert,
+                      history.current().tables(),
+                      trialConflicts.isEmpty() && copyMode != CopyMode.BLOCKING);
+                }
               }
             });
     return check;
@@ -115,9 +124,24 @@ final class RevertCheck {
     return formatLines(shardsByConflict);
   }
 
-  /** Returns the data that the revert cannot bring back, or that it discards. */
+  /** Returns the data that the revert cannot bring back or discards, and its costly steps. */
   List<String> listNotes() {
-    return List.copyOf(notes);
+    return Stream.concat(notes.stream(), costs.listCostNotes(MAX_LISTED_LINES).stream()).toList();
+  }
+
+  private void addCosts(
+      MysqlTexts mysql, Revert revert, Map<String, TableVersion> tables, boolean plansCopies) {
+    List<OnlineCopyCheck.Statement> statements = OnlineCopyCheck.listStatements(revert);
+    try {
+      Map<String, String> causes =
+          plansCopies ? OnlineCopyCheck.planCopies(mysql, statements, tables) : Map.of();
+      synchronized (this) {
+        costs.addCosts(statements, tables);
+        costs.addCopies(causes);
+      }
+    } catch (SqlException refusal) {
+      addConflicts(mysql.shard(), List.of(String.valueOf(refusal.getMessage())));
+    }
   }
 
   /** A statement that a resynchronization has skipped is in no history, so it cannot be undone. */

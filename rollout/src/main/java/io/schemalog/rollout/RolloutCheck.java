@@ -13,6 +13,7 @@ import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.sql.breaking.ObjectEffects;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.StorageTracker;
@@ -20,11 +21,13 @@ import io.schemalog.sql.ddl.TableStorage;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /**
  * The check before a rollout starts: its statements resolve on every shard, and it breaks nothing
@@ -129,6 +132,9 @@ record RolloutCheck(
         ObjectEffects effects = new ObjectEffects(group.tables(), schema.getTables());
         fetchDependents(context, group)
             .forEach(dependents -> analysis.addDependents(effects, dependents));
+        if (plan.spec().pace().copyMode() != CopyMode.BLOCKING) {
+          planCopies(context, group).forEach(analysis::addCopies);
+        }
       }
     }
     requireEqualResults(plan, groups.getFirst(), context.placement());
@@ -189,6 +195,30 @@ record RolloutCheck(
       }
     }
     return schema.getTables();
+  }
+
+  /** Returns each shard's answer, in the order of the shards. */
+  private static Collection<Map<String, String>> planCopies(RolloutContext context, Group group) {
+    List<OnlineCopyCheck.Statement> statements = OnlineCopyCheck.listStatements(group.script());
+    Map<Integer, Map<String, String>> causes = new ConcurrentSkipListMap<>();
+    context
+        .scheduler()
+        .forEachConcurrently(
+            group.shards(),
+            RolloutPlan.MAX_CONCURRENT_SHARDS,
+            shard -> {
+              try {
+                causes.put(
+                    shard,
+                    OnlineCopyCheck.planCopies(
+                        new MysqlTexts(context.control(), shard), statements, group.tables()));
+              } catch (SqlException e) {
+                throw RolloutPlan.addShard(shard, e);
+              } catch (UncheckedIOException e) {
+                throw new SqlException(SqlError.NO_PRIMARY, String.valueOf(e.getMessage()), e);
+              }
+            });
+    return causes.values();
   }
 
   /** Returns the distinct answers of the group's shards, in the order of the shards. */

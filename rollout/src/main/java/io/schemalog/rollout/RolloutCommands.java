@@ -369,8 +369,10 @@ final class RolloutCommands {
           .forEachConcurrently(
               stopped.shards(),
               RolloutPlan.MAX_CONCURRENT_SHARDS,
-              progress ->
-                  context.withWaiting(_ -> {}).control().callPrimary(progress.shard(), fence));
+              progress -> {
+                context.withWaiting(_ -> {}).control().callPrimary(progress.shard(), fence);
+                context.discardCopy(progress.shard(), stopped.id());
+              });
     }
   }
 

@@ -58,6 +58,13 @@ record RolloutContext(
         .status();
   }
 
+  /** Ends the online copy that the fenced rollout may have on {@code shard}. */
+  void discardCopy(int shard, String rolloutId) {
+    if (followsMysql()) {
+      control.callPrimary(shard, new ControlRequest.DiscardCopy(rolloutId));
+    }
+  }
+
   /** Returns a context whose statements run on MySQL with the session {@code variables}. */
   RolloutContext withSessionVariables(Map<String, String> variables) {
     return mapChangeRequests(request -> request.withSessionVariables(variables));

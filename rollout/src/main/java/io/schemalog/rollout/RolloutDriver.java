@@ -401,6 +401,9 @@ final class RolloutDriver {
         known -> {
           ShardTask task = createTask(known);
           retryWhileUnreachable(() -> task.recover(known));
+          if (status == RolloutStatus.CANCELLED) {
+            retryWhileUnreachable(() -> context.discardCopy(known.shard(), id));
+          }
           if (known.state() != ShardProgress.State.FAILED) {
             lease.setProgress(task.getProgress());
           }

@@ -28,18 +28,27 @@ import io.schemalog.sql.script.ScriptStatement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What scripts do to the tables that they are resolved against. Confined to one thread. */
 public final class ScriptAnalysis {
   private final Set<String> breakingChanges = new LinkedHashSet<>();
   private final Set<String> rollbacks = new LinkedHashSet<>();
-  private final Set<String> writeBlockers = new LinkedHashSet<>();
+
+  /** The table of each predicted note. */
+  private final Map<String, String> writeBlockers = new LinkedHashMap<>();
+
   private final Set<String> rebuilds = new LinkedHashSet<>();
+
+  /** By large table, why it gets an online copy; empty if MySQL does not block its writes. */
+  private final Map<String, String> copyCauses = new TreeMap<>();
+
   private final Set<UsageSubject> affected = new LinkedHashSet<>();
 
   /** A line after which the tables are as they were before the script, having differed. */
@@ -117,9 +126,45 @@ public final class ScriptAnalysis {
               .formatted(undoingLine));
     }
     addNotes("incompatible", rollbacks, maxCount, notes);
-    addNotes("blocking", writeBlockers, maxCount, notes);
+    notes.addAll(listCostNotes(maxCount));
+    return notes;
+  }
+
+  /** MySQL's answer for a large table replaces the prediction. */
+  List<String> listCostNotes(int maxCount) {
+    Set<String> copies = new LinkedHashSet<>();
+    copyCauses.forEach((table, cause) -> {
+      if (!cause.isEmpty()) {
+        copies.add(
+            "table %s gets an online copy, since MySQL would block its writes (%s)"
+                .formatted(table, cause));
+      }
+    });
+    Set<String> blockers = new LinkedHashSet<>(writeBlockers.keySet());
+    blockers.removeIf(note -> copyCauses.containsKey(writeBlockers.get(note)));
+    List<String> notes = new ArrayList<>();
+    addNotes("copying", copies, maxCount, notes);
+    addNotes("blocking", blockers, maxCount, notes);
     addNotes("rebuilding", rebuilds, maxCount, notes);
     return notes;
+  }
+
+  /** Adds one shard's result of {@link OnlineCopyCheck#planCopies}. */
+  void addCopies(Map<String, String> causes) {
+    causes.forEach((table, cause) ->
+        copyCauses.merge(table, cause, (first, second) -> first.isEmpty() ? second : first));
+  }
+
+  /** Adds only the cost of the {@code statements} of a revert, which apply to {@code tables}. */
+  void addCosts(List<OnlineCopyCheck.Statement> statements, Map<String, TableVersion> tables) {
+    InMemorySchema schema = new InMemorySchema(tables);
+    for (OnlineCopyCheck.Statement statement : statements) {
+      List<TableChange> changes = statement.resolver().apply(schema.getTables());
+      if (statement.parsed() instanceof DdlStatement.AlterTable alter) {
+        addMysqlEffects(alter, schema.getTables(), new StorageTracker(), changes);
+      }
+      schema.applyChanges(changes);
+    }
   }
 
   /** Returns the tables and columns that the statements drop, rename or narrow. */
@@ -201,7 +246,7 @@ public final class ScriptAnalysis {
             && !statement.listTableNames().contains(parent)) {
           throw new SqlException(
               SqlError.NOT_SUPPORTED,
-              "a rollout runs with foreign_key_checks=1, so create table %s before a foreign key references it"
+              "a rollout must create table %s before a foreign key references it"
                   .formatted(parent));
         }
       }
@@ -252,7 +297,7 @@ public final class ScriptAnalysis {
         AlterCost.describeSessionEffects(table, alter.clauses(), source, target));
     AlterCost cost = AlterCost.predict(alter.clauses(), source, target, storage.findScheme(table));
     if (cost.blocksWrites()) {
-      writeBlockers.add(cost.describe(table));
+      writeBlockers.put(cost.describe(table), table);
     } else if (cost.algorithm() == AlterAlgorithm.REBUILD) {
       rebuilds.add(cost.describe(table));
     }

@@ -1,6 +1,7 @@
 package io.schemalog.binlog.change;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.copy.NonBlockingDdl;
 import io.schemalog.binlog.schema.ShownTexts;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerRequirements;
@@ -57,9 +58,15 @@ final class BatchRun {
 
   static final Set<Integer> PRIVILEGE_ERRORS = Set.of(1044, 1142, 1227);
 
+  /** Sends the statement of an attempt that the log has. */
+  private interface Execution {
+    void execute(StatementAttempt attempt) throws SQLException, InterruptedException;
+  }
+
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
   private final AttemptLog log;
+  private final CopySelector copies;
   private final String rolloutId;
   private final ControlRequest.ApplySchemaChanges request;
   private final List<SchemaChange> changes;
@@ -77,12 +84,14 @@ final class BatchRun {
       MysqlShard shard,
       TopologyMonitor monitor,
       AttemptLog log,
+      CopySelector copies,
       String rolloutId,
       ControlRequest.ApplySchemaChanges request,
       List<SchemaChange> changes) {
     this.shard = shard;
     this.monitor = monitor;
     this.log = log;
+    this.copies = copies;
     this.rolloutId = rolloutId;
     this.request = request;
     this.changes = changes;
@@ -101,6 +110,7 @@ final class BatchRun {
         recordOutcomes(endAttempts());
       }
       List<SchemaChange> remaining = listRemaining();
+      copies.discardEndedCopy(outcomes);
       if (remaining.isEmpty()) {
         return outcomes;
       }
@@ -136,7 +146,7 @@ final class BatchRun {
           // The failover may have lost the statements before this one.
           break;
         }
-        Optional<ChangeOutcome> outcome = executeAsAccount(primary, change);
+        Optional<ChangeOutcome> outcome = executeStatement(primary, change);
         outcome.ifPresent(known -> outcomes.put(change.changeId(), known));
         if (outcome.isPresent() && !(outcome.get() instanceof ChangeOutcome.Saved)) {
           break;
@@ -149,15 +159,65 @@ final class BatchRun {
     return Duration.ZERO;
   }
 
+  private Optional<ChangeOutcome> executeStatement(PrimarySession primary, SchemaChange change)
+      throws SQLException, InterruptedException {
+    String sql = formatStatement(change);
+    OnlineCopy copy = copies.findCopy(change, sql, progress -> waitReason = progress);
+    if (copy != null) {
+      return executeCopy(primary, change, copy);
+    }
+    String restrictedSql = copies.restrictLock(primary.getSession(), change, sql);
+    try {
+      return executeAsAccount(primary, change, restrictedSql);
+    } catch (SQLException failure) {
+      if (restrictedSql.equals(sql) || !NonBlockingDdl.isRefusal(failure)) {
+        throw failure;
+      }
+      // MySQL has checked the account's privileges first, so the cluster's account may copy.
+      copies.markRefused(change, failure);
+      throw new SQLTransientException("preparing an online copy", failure);
+    }
+  }
+
   /** A client's statement runs with the privileges of its account. */
-  private Optional<ChangeOutcome> executeAsAccount(PrimarySession primary, SchemaChange change)
+  private Optional<ChangeOutcome> executeAsAccount(
+      PrimarySession primary, SchemaChange change, String sql)
       throws SQLException, InterruptedException {
     String account = findAccount();
-    if (account == null) {
-      return executeChange(primary, change);
+    try (PrimarySession client = account == null ? null : new PrimarySession(primary, account)) {
+      PrimarySession session = client == null ? primary : client;
+      return executeChange(
+          session,
+          change,
+          Revert.isUndo(change.changeId()) || request.requiresExactValues(),
+          attempt -> executeAttempt(session, attempt, change, sql));
     }
-    try (PrimarySession client = new PrimarySession(primary, account)) {
-      return executeChange(client, change);
+  }
+
+  private Optional<ChangeOutcome> executeCopy(
+      PrimarySession primary, SchemaChange change, OnlineCopy copy)
+      throws SQLException, InterruptedException {
+    try {
+      copy.prepareCopy(primary, lockFailureCount);
+    } catch (OnlineCopy.StoppedException stop) {
+      return Optional.of(stop.getOutcome());
+    } catch (SqlException | SQLException failure) {
+      // The cleanup after a cancellation, and other DDL, fail the copy's statements.
+      Optional<ChangeOutcome> outcome = log.findOutcome(change, request.epoch());
+      if (outcome.isEmpty() && failure instanceof SQLException error) {
+        throw error;
+      }
+      return outcome.or(() -> Optional.of(new ChangeOutcome.Rejected((SqlException) failure)));
+    }
+    try (PrimarySession cutOver = new PrimarySession(shard, monitor)) {
+      if (!cutOver.getUuid().equals(primary.getUuid())) {
+        throw new SQLTransientException(primary.getAddress() + " is no longer the primary");
+      }
+      return executeChange(
+          cutOver,
+          change,
+          /* locksDefinitions= */ true,
+          _ -> copy.cutOver(cutOver, lockFailureCount));
     }
   }
 
@@ -166,10 +226,11 @@ final class BatchRun {
   }
 
   /** Returns nothing if MySQL has executed {@code change}. */
-  private Optional<ChangeOutcome> executeChange(PrimarySession primary, SchemaChange change)
+  private Optional<ChangeOutcome> executeChange(
+      PrimarySession primary, SchemaChange change, boolean locksDefinitions, Execution execution)
       throws SQLException, InterruptedException {
     primary.useDatabase();
-    if (Revert.isUndo(change.changeId()) || request.requiresExactValues()) {
+    if (locksDefinitions) {
       // The text is derived from or checked against the definitions, so no other DDL may precede
       // it.
       waitReason = "waiting for other DDL on " + primary.getAddress() + ", and for its replicas";
@@ -188,7 +249,8 @@ final class BatchRun {
       log.storeTexts(change, texts);
     }
     try (FailoverKill _ = primary.prepareFailoverKill(attempt)) {
-      executeAttempt(primary, attempt, change);
+      checkChange(primary, change);
+      execution.execute(attempt);
     } catch (SqlException refusal) {
       return Optional.of(new ChangeOutcome.Rejected(refusal));
     }
@@ -204,7 +266,7 @@ final class BatchRun {
     return Optional.empty();
   }
 
-  private void executeAttempt(PrimarySession primary, StatementAttempt attempt, SchemaChange change)
+  private void checkChange(PrimarySession primary, SchemaChange change)
       throws SQLException, InterruptedException {
     ReleaseCheck.checkChange(primary.getSession().getVersion(), change);
     RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
@@ -219,6 +281,11 @@ final class BatchRun {
           .createUndoCheck(history, remaining)
           .checkChange(change);
     }
+  }
+
+  private void executeAttempt(
+      PrimarySession primary, StatementAttempt attempt, SchemaChange change, String sql)
+      throws SQLException, InterruptedException {
     ValueCheck check =
         request.requiresExactValues() && Revert.isUndo(change.changeId())
             ? new ValueCheck(log.getHistory(), log.getRolloutArchive(), change)
@@ -240,8 +307,7 @@ final class BatchRun {
               && ImplicitIndexes.skipsForeignKeyChecks(change.ddl()))) {
         primary.getSession().execute("SET foreign_key_checks = OFF");
       }
-      new DdlSession(primary.getSession())
-          .executeWithVariables(formatStatement(change), request.sessionVariables());
+      new DdlSession(primary.getSession()).executeWithVariables(sql, request.sessionVariables());
     } catch (SQLException failure) {
       switch (watchdog.getKillReason()) {
         case TIMEOUT -> throw ValueCheck.createTimeoutError();

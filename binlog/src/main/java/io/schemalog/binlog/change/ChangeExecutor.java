@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.binlog.copy.CopyTool;
+import io.schemalog.binlog.copy.PtOnlineSchemaChange;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.TopologyMonitor;
@@ -63,6 +65,8 @@ public final class ChangeExecutor implements AutoCloseable {
   private final AgentContext context;
   private final AttemptLog log;
   private final TextService texts;
+  private final CopyTool copyTool = new PtOnlineSchemaChange();
+  private final CopyCleaner copyCleaner;
 
   /** The latest run of each rollout. */
   private final Map<String, Run> runs = new HashMap<>();
@@ -84,13 +88,15 @@ public final class ChangeExecutor implements AutoCloseable {
     this.monitor = monitor;
     this.context = context;
     this.log = new AttemptLog(context, term, applied);
-    this.texts = new TextService(shard, monitor);
+    this.texts = new TextService(shard, monitor, copyTool);
+    this.copyCleaner = new CopyCleaner(shard, monitor, log);
   }
 
   /** Ends the attempts of earlier leaders. Called once all entries of earlier terms are applied. */
   public void start() {
     hasStarted = true;
     guardThreads.add(Thread.startVirtualThread(texts::dropAbandonedDatabases));
+    guardThreads.add(Thread.startVirtualThread(copyCleaner));
     monitor.runForEachServer(
         Thread.ofVirtual(), server -> new FormerPrimaryGuard(shard, monitor, server).run());
     log.applied().get().attempts().open().stream()
@@ -160,10 +166,17 @@ public final class ChangeExecutor implements AutoCloseable {
   }
 
   public void queryServer(ControlRequest.ServerQuery query, Consumer<ControlResponse> responder) {
-    Thread.startVirtualThread(() -> {
-      ControlResponse response = new ServerQueries(shard, monitor).answerQuery(query);
-      context.loop().execute(() -> responder.accept(response));
-    });
+    guardThreads.removeIf(thread -> !thread.isAlive());
+    guardThreads.add(
+        Thread.startVirtualThread(() -> {
+          try {
+            ControlResponse response =
+                new ServerQueries(shard, monitor, copyCleaner).answerQuery(query);
+            context.loop().execute(() -> responder.accept(response));
+          } catch (InterruptedException _) {
+            // The term has ended, and the request is sent again.
+          }
+        }));
   }
 
   /** Returns why MySQL may still save a statement of the rollout, or null if it cannot. */
@@ -209,7 +222,15 @@ public final class ChangeExecutor implements AutoCloseable {
   }
 
   private Run startRun(String rolloutId, ApplySchemaChanges request, List<SchemaChange> changes) {
-    BatchRun batch = new BatchRun(shard, monitor, log, rolloutId, request, changes);
+    BatchRun batch =
+        new BatchRun(
+            shard,
+            monitor,
+            log,
+            new CopySelector(shard, monitor, log, copyTool, copyCleaner, rolloutId, request),
+            rolloutId,
+            request,
+            changes);
     CompletableFuture<Map<String, ChangeOutcome>> outcomes = new CompletableFuture<>();
     Thread thread =
         Thread.ofPlatform()

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.change;
 
+import io.schemalog.binlog.copy.CopyTriggers;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.catalog.SchemaChange;
@@ -43,6 +44,9 @@ public record DependentObjects(MysqlSession session, String database) {
     Set<String> unreadableDatabases = new TreeSet<>();
     for (List<String> row : session.queryRows(OBJECTS_QUERY)) {
       String kind = row.get(0);
+      if (kind.equals("trigger") && CopyTriggers.isOwn(row.get(2))) {
+        continue;
+      }
       String schema = row.get(1);
       boolean isTracked = schema.equalsIgnoreCase(database);
       String triggerTable = isTracked && tables.contains(row.get(3)) ? row.get(3) : null;

@@ -174,11 +174,16 @@ final class PrimarySession implements AutoCloseable {
     }
   }
 
-  /** Returns whether the connection of {@code attempt} still exists on this server. */
-  boolean isRunning(StatementAttempt attempt) throws SQLException {
+  /** Throws if another server has become the primary. */
+  void requireCurrent() throws SQLException {
     if (isReplaced()) {
       throw new SQLTransientException(getAddress() + " is no longer the primary");
     }
+  }
+
+  /** Returns whether the connection of {@code attempt} still exists on this server. */
+  boolean isRunning(StatementAttempt attempt) throws SQLException {
+    requireCurrent();
     return attempt.serverUuid().equals(uuid) && AttemptWatchdog.findState(session, attempt) != null;
   }
 

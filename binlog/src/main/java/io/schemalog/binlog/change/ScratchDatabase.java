@@ -8,6 +8,7 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.control.ControlRequest.TryStatements;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.render.AlterClauses;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs DDL on empty tables in a database of its own, to learn whether MySQL accepts it and what it
@@ -38,6 +40,12 @@ public record ScratchDatabase(MysqlSession session, String database) {
   private static final Pattern DEPENDENCY =
       Pattern.compile("REFERENCES|PARTITION|-00|-3[01]|-02-29");
 
+  /** May execute a statement in another form. */
+  interface Interceptor {
+    /** Returns whether it has executed {@code sql}, the rewritten statement at {@code index}. */
+    boolean tryExecute(int index, String sql) throws SQLException;
+  }
+
   /**
    * Returns the text of the request's tables after its statements.
    *
@@ -45,9 +53,15 @@ public record ScratchDatabase(MysqlSession session, String database) {
    * @throws SQLException if another attempt may succeed. The database may then remain.
    */
   public Map<String, String> tryStatements(TryStatements request) throws SQLException {
+    return tryStatements(request, null);
+  }
+
+  Map<String, String> tryStatements(TryStatements request, @Nullable Interceptor interceptor)
+      throws SQLException {
     Map<String, String> originals =
         request.copiesTables() ? readRelatedTables(request.statements()) : Map.of();
-    if (request.tables().isEmpty()
+    if (interceptor == null
+        && request.tables().isEmpty()
         && originals.values().stream().noneMatch(sql -> DEPENDENCY.matcher(sql).find())) {
       return Map.of();
     } else if (database.equalsIgnoreCase(NAME)) {
@@ -56,15 +70,17 @@ public record ScratchDatabase(MysqlSession session, String database) {
     try {
       lockAndDrop();
       try {
-        return runStatements(request, originals);
+        return runStatements(request, originals, interceptor);
       } finally {
         dropDatabase();
       }
     } catch (SQLException failure) {
       if (BatchRun.PRIVILEGE_ERRORS.contains(failure.getErrorCode())) {
-        throw createError(
+        throw new SqlException(
+            SqlError.ROLLOUT_STOPPED,
             "trying DDL on an empty copy needs more privileges on every MySQL server: GRANT SESSION_VARIABLES_ADMIN ON *.* TO %s; GRANT ALL ON %s.* TO %1$s"
-                .formatted(formatAccount(), NAME));
+                .formatted(formatAccount(), NAME),
+            failure);
       }
       throw failure;
     }
@@ -92,7 +108,8 @@ public record ScratchDatabase(MysqlSession session, String database) {
     session.execute("DROP DATABASE IF EXISTS " + NAME);
   }
 
-  private Map<String, String> runStatements(TryStatements request, Map<String, String> originals)
+  private Map<String, String> runStatements(
+      TryStatements request, Map<String, String> originals, @Nullable Interceptor interceptor)
       throws SQLException {
     String collation = request.collation();
     session.execute(
@@ -122,15 +139,17 @@ public record ScratchDatabase(MysqlSession session, String database) {
     for (int index = 0; index < request.statements().size(); index++) {
       String sql = request.statements().get(index);
       String rewritten = rewriter.rewriteStatement(sql);
+      Map<String, String> variables =
+          request.variables().isEmpty() ? Map.of() : request.variables().get(index);
       session.execute(
           "SET foreign_key_checks = "
               + (request.copiesTables()
+                  && !"0".equals(variables.get(MysqlSettings.FOREIGN_KEY_CHECKS))
                   && !ScratchStatements.hasForeignParent(rewritten)
                   && !ImplicitIndexes.skipsForeignKeyChecks(sql)));
-      executeStatement(
-          rewritten,
-          request.variables().isEmpty() ? Map.of() : request.variables().get(index),
-          sql.replaceAll("\\s+", " "));
+      if (interceptor == null || !interceptor.tryExecute(index, rewritten)) {
+        executeStatement(rewritten, variables, sql.replaceAll("\\s+", " "));
+      }
     }
     Map<String, String> texts = new ShownTexts(session, NAME).readTexts(request.tables());
     texts.replaceAll((_, sql) -> rewriter.restoreParents(sql));

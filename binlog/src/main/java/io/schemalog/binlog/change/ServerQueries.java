@@ -8,7 +8,6 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.sql.ddl.MysqlSettings;
 import java.sql.SQLException;
 import java.util.List;
@@ -17,9 +16,13 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** Answers a {@link ControlRequest.ServerQuery} from the MySQL primary. */
-record ServerQueries(MysqlShard shard, TopologyMonitor monitor) {
+record ServerQueries(MysqlShard shard, TopologyMonitor monitor, CopyCleaner copyCleaner) {
   /** Blocks, also through a usual failover. */
-  ControlResponse answerQuery(ControlRequest.ServerQuery query) {
+  ControlResponse answerQuery(ControlRequest.ServerQuery query) throws InterruptedException {
+    if (query instanceof ControlRequest.DiscardCopy(String rolloutId)) {
+      copyCleaner.discardCopy(rolloutId);
+      return new ControlResponse.Done();
+    }
     Deadline deadline = Deadline.after(ChangeValidator.TIMEOUT);
     while (true) {
       try (PrimarySession primary = new PrimarySession(shard, monitor)) {
@@ -29,13 +32,14 @@ record ServerQueries(MysqlShard shard, TopologyMonitor monitor) {
           case ControlRequest.ListDependents(List<String> tables) ->
               new DependentObjects(primary.getSession(), shard.getDatabase())
                   .listObjects(Set.copyOf(tables));
+          case ControlRequest.DiscardCopy _ -> throw new AssertionError();
         };
       } catch (SQLException | RuntimeException failure) {
         if (deadline.hasPassed()) {
           return new ControlResponse.Failed(
               new SqlException(SqlError.ROLLOUT_STOPPED, TopologyMonitor.describeFailure(failure)));
         }
-        Futures.sleep(ChangeValidator.RETRY_DELAY);
+        Thread.sleep(ChangeValidator.RETRY_DELAY);
       }
     }
   }

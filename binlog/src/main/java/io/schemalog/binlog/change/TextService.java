@@ -1,5 +1,6 @@
 package io.schemalog.binlog.change;
 
+import io.schemalog.binlog.copy.CopyTool;
 import io.schemalog.binlog.schema.ShownTexts;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -32,6 +33,7 @@ final class TextService {
 
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
+  private final CopyTool copyTool;
 
   /** A trial can outlast its request, whose repetition then joins it. */
   private final Map<TextRequest, CompletableFuture<ControlResponse>> trials =
@@ -40,13 +42,14 @@ final class TextService {
   /** An earlier leader may have failed during a trial. */
   private final Semaphore cleanupRequests = new Semaphore(1);
 
-  TextService(MysqlShard shard, TopologyMonitor monitor) {
+  TextService(MysqlShard shard, TopologyMonitor monitor, CopyTool copyTool) {
+    this.copyTool = copyTool;
     this.shard = shard;
     this.monitor = monitor;
   }
 
   CompletableFuture<ControlResponse> handleRequest(TextRequest request) {
-    if (!(request instanceof ControlRequest.TryStatements)) {
+    if (!(request instanceof ControlRequest.Trial)) {
       return startRequest(request);
     }
     CompletableFuture<ControlResponse> trial = trials.computeIfAbsent(request, this::startRequest);
@@ -86,7 +89,7 @@ final class TextService {
       } catch (SqlException refusal) {
         return new ControlResponse.Failed(refusal);
       } catch (SQLException failure) {
-        if (request instanceof ControlRequest.TryStatements) {
+        if (request instanceof ControlRequest.Trial) {
           cleanupRequests.release();
         }
         if (deadline.hasPassed()) {
@@ -102,13 +105,23 @@ final class TextService {
   }
 
   private Map<String, String> queryTexts(TextRequest request) throws SQLException {
-    if (request instanceof ControlRequest.TryStatements trial) {
+    if (request instanceof ControlRequest.Trial trial) {
       try (PrimarySession primary = new PrimarySession(shard, monitor)) {
         primary.extendTimeout(STATEMENT_TIMEOUT);
-        return new ScratchDatabase(primary.getSession(), shard.getDatabase()).tryStatements(trial);
+        return switch (trial) {
+          case ControlRequest.TryStatements statements ->
+              new ScratchDatabase(primary.getSession(), shard.getDatabase())
+                  .tryStatements(statements);
+          case ControlRequest.PlanCopies plan ->
+              new CopyCheck(primary.getSession(), shard.getDatabase(), copyTool)
+                  .planCopies(plan.statements());
+        };
       }
     }
     try (MysqlSession session = openSession(monitor.getSource())) {
+      if (request instanceof ControlRequest.FindLargeTables find) {
+        return new CopyCheck(session, shard.getDatabase(), copyTool).findLargeTables(find.tables());
+      }
       ShownTexts texts = new ShownTexts(session, shard.getDatabase());
       return request instanceof ControlRequest.HashTableTexts(String afterName)
           ? texts.hashTexts(afterName)

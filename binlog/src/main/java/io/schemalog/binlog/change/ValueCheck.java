@@ -92,6 +92,14 @@ public final class ValueCheck {
     return !conditions.isEmpty();
   }
 
+  /** Returns the SQL of each condition under which a row of {@code table} loses a value. */
+  List<String> listConditions(String table) {
+    return conditions.stream()
+        .filter(condition -> condition.table().equals(table))
+        .map(Condition::sql)
+        .toList();
+  }
+
   /** The tables stay locked until {@code session} ends. */
   public void lockAndCheck(MysqlSession session) throws SQLException {
     session.execute(

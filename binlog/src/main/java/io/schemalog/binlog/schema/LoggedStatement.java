@@ -3,6 +3,7 @@ package io.schemalog.binlog.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
+import io.schemalog.binlog.event.CutOver;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.source.Attempts;
@@ -92,10 +93,10 @@ public final class LoggedStatement {
 
   private ScannedTables scannedTables = ScannedTables.EMPTY;
 
-  public LoggedStatement(String database, GtidEvent header, QueryEvent event, ServerFacts server) {
+  public LoggedStatement(String database, GtidEvent header, QueryEvent logged, ServerFacts server) {
     this.database = database;
     this.gtid = header.gtid();
-    this.event = event;
+    this.event = CutOver.unwrapEvent(logged);
     this.server = server;
     long mode = event.sqlMode();
     names = new TableNames(database, event.database(), server.foldsNames());
@@ -167,7 +168,8 @@ public final class LoggedStatement {
     List<TableChange> changes = List.of();
     Set<Long> scannedTableIds = new HashSet<>();
     LoggedDdl ddl = createResolver(context.databaseCollation());
-    StatementAttempt attempt = attempts.findOrigin(gtid, event);
+    // The connection of a cut-over also drops triggers.
+    StatementAttempt attempt = isDdl() ? attempts.findOrigin(gtid, event) : null;
     if (dropsTrackedDatabase()) {
       changes =
           history.getVersionsAt(history.knownIndex()).entrySet().stream()

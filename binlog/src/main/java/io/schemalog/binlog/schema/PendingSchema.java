@@ -77,6 +77,10 @@ public final class PendingSchema {
       }
       return;
     }
+    if (parsed instanceof CreateTableLike create
+        && !names.isTrackedDatabase(create.table().database())) {
+      return;
+    }
     DdlStatement mapped = mapNames(parsed, names);
     if (mapped == null || !tryApply(mapped, statement, startTime)) {
       parsed.listTables().forEach(table -> unknownTables.add(names.mapName(table).name()));

@@ -51,6 +51,18 @@ public final class ServerRequirements {
 
   private static final List<String> ROLLOUT_PRIVILEGES =
       List.of("ALTER", "CREATE", "DROP", "INDEX", "INSERT", "REFERENCES");
+  private static final List<String> COPY_PRIVILEGES =
+      List.of(
+          "ALTER",
+          "CREATE",
+          "DELETE",
+          "DROP",
+          "INDEX",
+          "INSERT",
+          "LOCK TABLES",
+          "SELECT",
+          "UPDATE");
+
   private static final Pattern GRANT =
       Pattern.compile("(GRANT|REVOKE) ([A-Z_, ]+) ON (?:\\*|[`\"](.+)[`\"])\\.\\* (?:TO|FROM) .*");
 
@@ -175,6 +187,42 @@ public final class ServerRequirements {
         + quote(account.substring(0, separator))
         + "@"
         + quote(account.substring(separator + 1));
+  }
+
+  /** Returns the GRANT statements that the account lacks for a copy in {@code copyDatabases}. */
+  public static List<String> findCopyGrants(MysqlSession session, List<String> copyDatabases)
+      throws SQLException {
+    List<String> grants = new ArrayList<>();
+    for (String database : copyDatabases) {
+      if (!findMissingGrants(session, database, COPY_PRIVILEGES).isEmpty()) {
+        grants.add("GRANT ALL ON " + quote(database) + ".*" + formatGrantee(session));
+      }
+    }
+    if (!hasGlobalPrivilege(session, "PROCESS")) {
+      grants.add("GRANT PROCESS ON *.*" + formatGrantee(session));
+    }
+    return grants;
+  }
+
+  /** Returns what the account needs to create a trigger in {@code database}, as instructions. */
+  public static List<String> findTriggerCreationProblems(MysqlSession session, String database)
+      throws SQLException {
+    List<String> problems = new ArrayList<>(findTriggerGrants(session, database));
+    if (!session.queryValue("SELECT @@GLOBAL.log_bin_trust_function_creators").equals("1")
+        && !hasGlobalPrivilege(session, "SUPER")) {
+      problems.add("log_bin_trust_function_creators=ON on every MySQL server");
+    }
+    return problems;
+  }
+
+  private static boolean hasGlobalPrivilege(MysqlSession session, String privilege)
+      throws SQLException {
+    return session.queryRows("SHOW GRANTS").stream()
+        .map(row -> GRANT.matcher(row.getFirst()))
+        .anyMatch(grant ->
+            grant.matches()
+                && grant.group(3) == null
+                && List.of(grant.group(2).split(", ?", -1)).contains(privilege));
   }
 
   private static List<String> findMissingGrants(

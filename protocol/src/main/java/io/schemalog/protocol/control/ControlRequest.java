@@ -102,6 +102,21 @@ public sealed interface ControlRequest {
               (request, writer) -> writer.writeString(request.afterName()),
               reader -> new HashTableTexts(reader.readString()))
           .add(87, TryStatements.class, TryStatements::encode, TryStatements::decode)
+          .add(
+              110,
+              FindLargeTables.class,
+              (request, writer) -> writer.writeStrings(request.tables()),
+              reader -> new FindLargeTables(reader.readStrings()))
+          .add(
+              111,
+              PlanCopies.class,
+              (request, writer) -> writer.writeList(request.statements(), PlannedStatement::encode),
+              reader -> new PlanCopies(reader.readList(PlannedStatement::decode)))
+          .add(
+              112,
+              DiscardCopy.class,
+              (request, writer) -> writer.writeString(request.rolloutId()),
+              reader -> new DiscardCopy(reader.readString()))
           .add(63, GetStall.class, (_, _) -> {}, _ -> new GetStall())
           .add(62, GetClock.class, (_, _) -> {}, _ -> new GetClock())
           .add(60, GetSourceStatus.class, (_, _) -> {}, _ -> new GetSourceStatus())
@@ -459,11 +474,29 @@ public sealed interface ControlRequest {
   /** Gets the {@link ControlResponse.Dependents} of {@code tables}. */
   record ListDependents(List<String> tables) implements ServerQuery {}
 
+  /**
+   * Ends the online copy of a fenced rollout. Gets {@link ControlResponse.Done} once its tables are
+   * dropped, or are certain to be.
+   */
+  record DiscardCopy(String rolloutId) implements ServerQuery {}
+
   /** Primary. Gets {@link ControlResponse.TableTexts} from the MySQL primary. */
   sealed interface TextRequest extends ControlRequest {}
 
   /** Asks for MySQL's {@code SHOW CREATE TABLE} of those {@code tables} that exist. */
   record ReadTableTexts(List<String> tables) implements TextRequest {}
+
+  /** Asks for an empty text for each of {@code tables} that is too large to block its writes. */
+  record FindLargeTables(List<String> tables) implements TextRequest {}
+
+  /** Runs statements in a scratch database, which can outlast the request. */
+  sealed interface Trial extends TextRequest {}
+
+  /**
+   * Asks why MySQL would block the writes to each large table, which is empty if it would not.
+   * Fails if such a table can have no online copy.
+   */
+  record PlanCopies(List<PlannedStatement> statements) implements Trial {}
 
   /** Asks for a hash of that text, for some of the first tables that follow {@code afterName}. */
   record HashTableTexts(String afterName) implements TextRequest {}
@@ -483,7 +516,7 @@ public sealed interface ControlRequest {
       boolean allowsZeroDates,
       @Nullable String collation,
       List<Map<String, String>> variables)
-      implements TextRequest {
+      implements Trial {
     public TryStatements(
         List<String> statements,
         List<String> tables,

@@ -121,7 +121,7 @@ public record MysqlSettings(
     return name == null ? Collation.SERVER_DEFAULT : new Collation(name.toLowerCase(Locale.ROOT));
   }
 
-  boolean hasExplicitTimestampDefaults() {
+  public boolean hasExplicitTimestampDefaults() {
     return isOn(variables.getOrDefault(EXPLICIT_DEFAULTS, "1"));
   }
 

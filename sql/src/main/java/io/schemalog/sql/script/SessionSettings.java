@@ -21,6 +21,7 @@ public record SessionSettings(Map<String, Setting> changed) {
   static final String UTF8MB4 = "utf8mb4";
   static final String CONNECTION_CHARACTER_SET = "character_set_connection";
   static final String SQL_MODE = "sql_mode";
+  static final String FOREIGN_KEY_CHECKS = "foreign_key_checks";
 
   /** The variables of a MySQL server that decide which definition or values a statement leaves. */
   public static final List<String> SERVER_VARIABLE_NAMES =
@@ -58,7 +59,7 @@ public record SessionSettings(Map<String, Setting> changed) {
           """
           .*_timeout|.*_size|innodb_.*|optimizer_.*|session_track_.*|binlog_.*|wsrep_.*|gtid_.*
           |max_.*|net_.*|pseudo_.*|original_.*|immediate_.*|transaction_isolation|tx_isolation
-          |autocommit|foreign_key_checks|unique_checks|check_constraint_checks|sql_notes|note_verbosity
+          |autocommit|unique_checks|check_constraint_checks|sql_notes|note_verbosity
           |sql_warnings|sql_log_bin|sql_log_off|sql_safe_updates|sql_big_selects|sql_select_limit
           |sql_auto_is_null|sql_quote_show_create|sql_require_primary_key|old_alter_table
           |group_concat_max_len|auto_increment_increment|auto_increment_offset|insert_id
@@ -102,7 +103,8 @@ public record SessionSettings(Map<String, Setting> changed) {
   public Map<String, String> mapMysqlAssignments() {
     Map<String, String> assignments = new HashMap<>();
     changed.forEach((name, setting) -> {
-      if (SERVER_VARIABLE_NAMES.contains(name) && setting.value() != null) {
+      if ((SERVER_VARIABLE_NAMES.contains(name) || name.equals(FOREIGN_KEY_CHECKS))
+          && setting.value() != null) {
         assignments.put(name, setting.value());
       }
     });
@@ -124,7 +126,13 @@ public record SessionSettings(Map<String, Setting> changed) {
           isLiteral);
     }
     Map<String, Setting> updated = new HashMap<>(changed);
-    if (value != null
+    if (name.equals(FOREIGN_KEY_CHECKS)) {
+      // A value that is not followed, as when a dump restores it, turns the checks on.
+      updated.compute(
+          name,
+          (_, _) ->
+              value != null && value.matches("(?i)0|off|false") ? new Setting("0", line) : null);
+    } else if (value != null
         && value.equalsIgnoreCase(getDefault(name))
         && !(isLiteral && SERVER_VARIABLE_NAMES.contains(name))) {
       updated.remove(name);

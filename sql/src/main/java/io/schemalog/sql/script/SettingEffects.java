@@ -121,6 +121,7 @@ final class SettingEffects {
   private @Nullable String findEffect(String name, String writtenValue) {
     String value = writtenValue.toLowerCase(Locale.ROOT);
     return switch (name) {
+      case SessionSettings.FOREIGN_KEY_CHECKS -> null;
       case SessionSettings.SQL_MODE -> findModeEffect(value.equals("?"));
       case "time_zone" ->
           value.matches("(etc/)?(utc|gmt)|[+-]0?0:00") ? null : findTimeZoneEffect();

@@ -1,0 +1,229 @@
+package io.schemalog.acceptance.routing;
+
+import static io.schemalog.acceptance.routing.SqlAssertions.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.protocol.admin.RolloutStatus;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Statements that would block a large table's writes. Plain MySQL gives the expected results. */
+@RequiresTool({ExternalTool.MYSQL_SERVER, ExternalTool.PERCONA_TOOLKIT})
+final class OnlineCopyTest {
+  @TempDir private static Path directory;
+  private static CopyFixture shard;
+
+  @BeforeAll
+  static void startShard() throws Exception {
+    shard =
+        new CopyFixture(
+            directory,
+            "SET sql_mode = ALLOW_INVALID_DATES, GLOBAL innodb_file_per_table = ON",
+            """
+            CREATE TABLE mixed (code VARBINARY(4), id INT AUTO_INCREMENT, `größe` INT, day DATE,
+              name VARCHAR(9) CHARACTER SET latin1, unused INT DEFAULT 3, twice INT AS (unused * 2) STORED,
+              PRIMARY KEY (code, id), UNIQUE KEY (id), CONSTRAINT positive CHECK (unused > 0), CHECK (unused <> -1))
+            """,
+            "INSERT mixed (code, id, `größe`, day, name) SELECT CHAR(n % 256, 92, 39), n, n, '2021-02-28', CONCAT('é', n) FROM number",
+            "DELETE FROM mixed WHERE id = " + CopyFixture.ROW_COUNT,
+            "CREATE TABLE price (id INT PRIMARY KEY, amount DECIMAL(9, 2), tag VARCHAR(9) COLLATE utf8mb4_bin UNIQUE)",
+            "INSERT price SELECT n, n, CONCAT('a', n) FROM number",
+            "CREATE TABLE stock (id INT PRIMARY KEY, count INT)",
+            "CREATE TABLE parent LIKE stock",
+            "CREATE TABLE audited LIKE stock",
+            "CREATE TABLE routed LIKE stock",
+            "CREATE TABLE small LIKE stock",
+            "CREATE TABLE keyless (id INT, count INT)",
+            "INSERT stock SELECT n, n FROM number",
+            "INSERT parent SELECT * FROM stock",
+            "INSERT audited SELECT * FROM stock",
+            "INSERT routed SELECT * FROM stock",
+            "INSERT keyless SELECT * FROM stock",
+            "CREATE TABLE child (id INT PRIMARY KEY, CONSTRAINT link FOREIGN KEY (id) REFERENCES parent (id))",
+            "CREATE TRIGGER audit BEFORE INSERT ON audited FOR EACH ROW SET NEW.count = 1",
+            "CREATE TABLE dated (id INT PRIMARY KEY, paid DATETIME NOT NULL DEFAULT '0000-00-00')");
+  }
+
+  @AfterAll
+  static void stopShard() {
+    shard.close();
+  }
+
+  @AfterEach
+  void requireCleanup() throws Exception {
+    shard.waitUntilClean();
+  }
+
+  @Test
+  void copyEqualsTheStatementAndIsOneChangeThatCanBeReverted() throws Exception {
+    String sql =
+        "ALTER TABLE mixed MODIFY id BIGINT AUTO_INCREMENT, CHANGE `größe` size BIGINT, MODIFY name VARCHAR(9) CHARACTER SET utf8mb4, ADD note INT DEFAULT 7";
+    String definition = shard.queryRows("SHOW CREATE TABLE mixed").getFirst();
+    shard.fleet.executeDirectly(
+        "CREATE DATABASE plain",
+        "USE plain",
+        definition.substring(definition.indexOf("CREATE TABLE")),
+        "INSERT mixed (code, id, `größe`, day, name) SELECT code, id, `größe`, day, name FROM orders.mixed",
+        sql);
+
+    CommandResult rollout = shard.runRollout(sql, "--allow-breaking", "--wait");
+
+    String id = rollout.requireSuccess().strip();
+    assertThat(rollout.errors()).contains("copying: table mixed").doesNotContain("blocking");
+    assertThat(shard.queryRows("SHOW CREATE TABLE mixed"))
+        .isEqualTo(shard.queryRows("SHOW CREATE TABLE plain.mixed"));
+    String rows = "SELECT HEX(code), id, size, day, name, unused, twice, note FROM %s ORDER BY id";
+    assertThat(shard.queryRows(rows.formatted("mixed")))
+        .isEqualTo(shard.queryRows(rows.formatted("plain.mixed")));
+    String events =
+        shard
+            .fleet
+            .runCommand("stream", "--from", "earliest", "--until", "now", "--tables", "mixed")
+            .requireSuccess();
+    assertThat(events.lines().filter(event -> event.contains("ALTER TABLE mixed"))).hasSize(1);
+    assertThat(events).doesNotContain("\"after\":{\"code\"", "schemalog_", "RENAME");
+
+    CommandResult revert = shard.fleet.runCommand("rollout", "revert", id, "--wait");
+    assertThat(revert.errors()).contains("copying: table mixed");
+    revert.requireSuccess();
+    assertThat(shard.queryRows("SHOW CREATE TABLE mixed")).containsExactly(definition);
+  }
+
+  @Test
+  void lostOrChangedValueFailsTheCopyAndNoWrite() throws Exception {
+    String caseInsensitive = "ALTER TABLE price MODIFY tag VARCHAR(9) COLLATE utf8mb4_0900_ai_ci";
+    String rounding = "ALTER TABLE price MODIFY amount DECIMAL(9, 1)";
+    assertCopyFails("ALTER TABLE price MODIFY amount TINYINT", "Out of range value");
+    shard.fleet.executeDirectly("INSERT price VALUES (-1, 0.25, 'A7')");
+    assertCopyFails(caseInsensitive, "a row would be lost");
+    assertCopyFails(rounding, "a value would be rounded");
+    shard.fleet.executeDirectly("DELETE FROM price WHERE id = -1");
+
+    // After the verification, only the triggers can notice.
+    assertLateWriteFailsCopy(caseInsensitive, "INSERT price VALUES (-2, 0, 'A7')", "Duplicate");
+    assertLateWriteFailsCopy(rounding, "UPDATE price SET amount = 0.25 WHERE id = 5", "change");
+    assertThat(
+            shard.queryRows(
+                "SELECT COUNT(*) FROM price WHERE amount = 0.25 OR tag IN ('a7', 'A7')"))
+        .containsExactly("3");
+  }
+
+  @Test
+  void statementWithoutAnOnlineCopyIsRefusedUnlessAllowed() throws Exception {
+    String widening = "ALTER TABLE %s MODIFY count BIGINT";
+    assertRefused(widening.formatted("parent"), "foreign key link of table child");
+    assertRefused(widening.formatted("audited"), "the trigger audit");
+    assertRefused(widening.formatted("keyless"), "needs a primary key");
+    shard.mysql.getPrimary().execute("SET GLOBAL log_bin_trust_function_creators = OFF");
+    assertRefused("ALTER TABLE number MODIFY n BIGINT", "log_bin_trust_function_creators=ON");
+
+    // R1: the revert of a small table's copy has the note of its rollout.
+    CommandResult small = shard.runRollout(widening.formatted("small"), "--wait");
+    assertThat(small.errors()).contains("blocking: MySQL copies table small");
+    CommandResult revert =
+        shard.fleet.runCommand("rollout", "revert", small.requireSuccess().strip(), "--dry-run");
+    assertThat(revert.requireSuccess() + revert.errors()).contains("blocking: MySQL copies");
+    shard.mysql.getPrimary().execute(CopyFixture.TRUST_SETTING);
+
+    shard.startRollout(widening.formatted("keyless"), "--allow-blocking", "--wait");
+    shard.startRollout(widening.formatted("audited") + ", LOCK=SHARED", "--wait");
+  }
+
+  /** R1: an open transaction repeats no copy. */
+  @Test
+  void copyWaitsForTransactionsAndCanBePausedAndCancelled() throws Exception {
+    String sql = "ALTER TABLE stock MODIFY count BIGINT";
+    String id;
+    try (Connection _ = shard.openTransaction("READ COMMITTED", "SELECT * FROM stock LIMIT 1")) {
+      id = shard.startRollout(sql);
+      shard.waitForDetail(id, "holds a metadata lock");
+      shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
+      shard.waitUntilClean();
+    }
+
+    try (Connection older = shard.openTransaction("REPEATABLE READ", "SELECT * FROM small")) {
+      id = shard.startRollout(sql);
+      shard.waitForDetail(id, "online copy of table stock: verified; waiting for the transaction");
+      shard.fleet.runCommand("rollout", "pause", id).requireSuccess();
+      assertThat(TestCluster.queryRows(older, "SELECT COUNT(*) FROM stock"))
+          .containsExactly("" + CopyFixture.ROW_COUNT);
+    }
+    // TRUNCATE runs no trigger, so the verified copy is outdated.
+    shard.fleet.executeDirectly("TRUNCATE stock", "INSERT stock VALUES (1, 1)");
+    shard.fleet.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+    assertThat(shard.queryRows("SELECT COUNT(*) FROM stock")).containsExactly("1");
+    assertThat(shard.queryRows("SHOW CREATE TABLE stock").getFirst()).contains("`count` bigint");
+  }
+
+  @Test
+  void clientNeedsItsOwnPrivilegeForACopy() throws SQLException {
+    String sql = "ALTER TABLE routed MODIFY count BIGINT";
+    try (Connection unprivileged = shard.fleet.connect("orders")) {
+      assertThatThrownBy(() -> execute(unprivileged, sql)).hasMessageContaining("denied");
+    }
+    assertThatThrownBy(() -> shard.fleet.migrate("ALTER TABLE parent MODIFY count BIGINT"))
+        .hasMessageContaining("add LOCK=SHARED");
+    List<String> renameCount = shard.queryRows("SHOW GLOBAL STATUS LIKE 'Com_rename_table'");
+
+    shard.fleet.migrate(sql, "ALTER TABLE routed ADD note INT");
+
+    assertThat(shard.queryRows("SHOW GLOBAL STATUS LIKE 'Com_rename_table'"))
+        .isNotEqualTo(renameCount);
+    assertThat(shard.queryRows("SHOW CREATE TABLE routed").getFirst())
+        .contains("`count` bigint", "`note` int");
+  }
+
+  /** R2: a file that plain MySQL executes passes its check and its rollout. */
+  @Test
+  void fileRunsUnderItsOwnSettings() {
+    shard.startRollout(
+        """
+        SET sql_mode = '', foreign_key_checks = 0;
+        ALTER TABLE dated ADD parent_id INT;
+        ALTER TABLE dated ADD FOREIGN KEY (parent_id) REFERENCES child (id), ALGORITHM=INPLACE, LOCK=NONE;
+        """,
+        "--allow-breaking",
+        "--wait");
+  }
+
+  private static void assertRefused(String sql, String expectedCause) {
+    CommandResult result = shard.runRollout(sql);
+    assertThat(result.errors()).contains(expectedCause, "--allow-blocking");
+    assertThat(result.exitStatus()).isOne();
+  }
+
+  private static void assertCopyFails(String sql, String expectedCause) throws Exception {
+    assertFailure(shard.startRollout(sql, "--allow-breaking"), expectedCause);
+  }
+
+  private static void assertLateWriteFailsCopy(String sql, String write, String expectedCause)
+      throws Exception {
+    String id = shard.startRollout(sql, "--allow-breaking", "--postpone-cut-over");
+    assertThat(shard.waitUntilStopped(id).status()).isEqualTo(RolloutStatus.PAUSED);
+    assertThat(shard.getReport(id).nextSteps().getFirst().arguments()).contains("--cut-over");
+    try (Connection connection = shard.fleet.connect("orders")) {
+      assertThat(execute(connection, write)).isOne();
+    }
+    shard.fleet.runCommand("rollout", "resume", id, "--cut-over").requireSuccess();
+    assertFailure(id, expectedCause);
+  }
+
+  private static void assertFailure(String id, String expectedCause) throws Exception {
+    assertThat(shard.waitUntilStopped(id).error())
+        .hasMessageContainingAll("the table is unchanged", expectedCause);
+    shard.waitUntilClean();
+    shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
+  }
+}
