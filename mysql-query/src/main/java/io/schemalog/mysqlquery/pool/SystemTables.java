@@ -1,0 +1,80 @@
+package io.schemalog.mysqlquery.pool;
+
+import io.schemalog.mysqlquery.connection.MysqlChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Shows one server's {@code information_schema} as if a shard's database had the name that clients
+ * use, and were the only one besides MySQL's own. Owned by the event loop.
+ */
+final class SystemTables {
+  private static final String COLUMN_QUERY =
+      """
+      SELECT CAST(table_name AS BINARY) AS table_name, CAST(column_name AS BINARY) AS column_name
+      FROM information_schema.columns WHERE table_schema = 'information_schema'
+      ORDER BY ordinal_position LIMIT 100000\
+      """;
+
+  private Map<String, List<String>> columnsByTable = Map.of();
+
+  /** Reads the columns, which differ between releases, before any later reply of {@code channel}. */
+  void loadIfNeeded(MysqlChannel channel, ShardDatabase database) {
+    if (!columnsByTable.isEmpty() || database.isPlain()) {
+      return;
+    }
+    channel.sendQuery(
+        COLUMN_QUERY,
+        reply -> {
+          if (reply.findFailure() != null) {
+            channel.close(reply.findFailure());
+            return;
+          }
+          columnsByTable = new HashMap<>();
+          for (Map<String, String> row : reply.decodeRows()) {
+            columnsByTable
+                .computeIfAbsent(toUpperCase(row.getOrDefault("table_name", "")), _ -> new ArrayList<>())
+                .add(row.getOrDefault("column_name", ""));
+          }
+        });
+  }
+
+  /** Called when the server may have restarted. */
+  void markOutdated() {
+    columnsByTable = Map.of();
+  }
+
+  /** Returns the derived table that replaces {@code table}, or null if that names no database. */
+  @Nullable String formatView(String table, ShardDatabase database) {
+    List<String> columns = columnsByTable.getOrDefault(toUpperCase(table), List.of());
+    // MySQL merges the derived table, and finds its rows by the index of this column.
+    String owner = columns.stream().filter(SystemTables::namesDatabase).findFirst().orElse(null);
+    return owner == null
+        ? null
+        : "(SELECT %s FROM information_schema.%s WHERE %s IN ('%s', 'information_schema', 'mysql', 'performance_schema', 'sys'))"
+            .formatted(
+                columns.stream()
+                    .map(column ->
+                        namesDatabase(column)
+                            ? "IF(%1$s = '%2$s', '%3$s', %1$s) AS %1$s"
+                                .formatted(column, database.name, database.clientName)
+                            : "`" + column + "`")
+                    .collect(Collectors.joining(", ")),
+                toUpperCase(table),
+                owner,
+                database.name);
+  }
+
+  private static boolean namesDatabase(String column) {
+    return column.endsWith("_SCHEMA") || column.equals("SCHEMA_NAME");
+  }
+
+  private static String toUpperCase(String name) {
+    return name.toUpperCase(Locale.ROOT);
+  }
+}
