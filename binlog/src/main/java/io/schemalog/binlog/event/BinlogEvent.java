@@ -34,6 +34,11 @@ public final class BinlogEvent {
     this(array, offset, length, length, new ByteArrayInputStream(array, 0, 0));
   }
 
+  /** Creates an event of {@code length} bytes, of which {@code remainder} follows {@code head}. */
+  public BinlogEvent(byte[] head, long length, InputStream remainder) {
+    this(head, 0, head.length, length, remainder);
+  }
+
   private BinlogEvent(byte[] array, int offset, int headLength, long length, InputStream input) {
     this.array = array;
     this.offset = offset;
@@ -93,6 +98,11 @@ public final class BinlogEvent {
     return new EventReader(array, offset + HEADER_LENGTH, headLength - HEADER_LENGTH);
   }
 
+  /** Returns the header and {@link #getHead}. */
+  public byte[] copyHead() {
+    return Arrays.copyOfRange(array, offset, offset + headLength);
+  }
+
   /** Returns the whole body. The caller has checked {@link #getBodyLength}. */
   public EventReader readBody() throws IOException {
     if (length == headLength) {
@@ -110,7 +120,7 @@ public final class BinlogEvent {
   }
 
   /** Returns the unread bytes after the head. Closing the result has no effect. */
-  InputStream openRemainder() {
+  public InputStream openRemainder() {
     return new InputStream() {
       @Override
       public int read() throws IOException {

@@ -198,7 +198,7 @@ final class AnchorCheck {
   }
 
   /** Reads the transaction at which {@code dump} is. An untranslatable one counts as an effect. */
-  boolean hasEffect(BinlogDump dump, SourceState state) throws IOException {
+  boolean hasEffect(EventStream dump, SourceState state) throws IOException {
     try (BinlogTranslator translator = context.createTranslator(source, state)) {
       do {
         try (SourceTransaction transaction = translator.acceptEvent(dump.getEvent())) {

@@ -37,7 +37,7 @@ import org.mariadb.jdbc.message.ClientMessage;
  * The events of a server's binary log, read with {@code COM_BINLOG_DUMP_GTID} on a connection of
  * the JDBC driver, which provides authentication, TLS and packets. Used by one thread.
  */
-final class BinlogDump {
+final class BinlogDump implements EventStream {
   private static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
   private static final int COM_BINLOG_DUMP = 0x12;
   private static final int COM_BINLOG_DUMP_GTID = 0x1e;
@@ -71,6 +71,7 @@ final class BinlogDump {
     }
   }
 
+  private final MysqlSession session;
   private final PacketInput packets;
   private final byte[] buffer = new byte[16 << 10];
   private final CRC32 checksum = new CRC32();
@@ -93,6 +94,7 @@ final class BinlogDump {
   }
 
   private BinlogDump(MysqlSession session, Request request) throws SQLException {
+    this.session = session;
     // With a UUID of its own, this connection displaces no replica's.
     session.execute(
         "SET @source_binlog_checksum = 'NONE', @replica_uuid = UUID(), @source_heartbeat_period = "
@@ -117,12 +119,8 @@ final class BinlogDump {
     }
   }
 
-  /**
-   * Starts the next event. Blocks for about a heartbeat at most.
-   *
-   * @return false for a heartbeat or another event that is not part of the log's content
-   */
-  boolean readEvent() throws IOException, UnfollowableException {
+  @Override
+  public boolean readEvent() throws IOException, UnfollowableException {
     finishEvent();
     int length = packets.startMessage() - 1;
     byte[] array =
@@ -180,14 +178,14 @@ final class BinlogDump {
     return true;
   }
 
-  /** Returns the event, which is valid until {@link #finishEvent} or the next read. */
-  BinlogEvent getEvent() {
+  @Override
+  public BinlogEvent getEvent() {
     event.setFileName(fileName);
     return event;
   }
 
-  /** Skips the event's unread bytes. A large event is verified only by this. */
-  void finishEvent() throws IOException, UnfollowableException {
+  @Override
+  public void finishEvent() throws IOException, UnfollowableException {
     if (!isStreaming) {
       return;
     }
@@ -202,9 +200,9 @@ final class BinlogDump {
     }
   }
 
-  /** Returns null unless the event starts a transaction. */
-  @Nullable GtidEvent findGtidEvent() {
-    return GtidEvent.find(event);
+  @Override
+  public void close() {
+    session.abort();
   }
 
   private void verifyChecksum(byte[] array, int offset) throws UnfollowableException {

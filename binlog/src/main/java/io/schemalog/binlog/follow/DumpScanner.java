@@ -11,18 +11,8 @@ import java.sql.SQLException;
 
 /** Scans a binary log from a byte offset, which unlike a GTID set needs no search of a file. */
 public record DumpScanner(MysqlConnector connector) implements BinlogScanner {
-  /**
-   * Passes {@code visitor} the events of all transactions but {@code excluded}, also of future
-   * ones, until it returns false or {@code session} ends.
-   *
-   * @throws UnfollowableException if the server cannot send them
-   */
-  public static void followEvents(MysqlSession session, GtidSet excluded, Visitor visitor)
-      throws IOException, SQLException, UnfollowableException {
-    visitEvents(new BinlogDump(session, excluded), visitor);
-  }
-
-  private static void visitEvents(BinlogDump dump, Visitor visitor)
+  /** Passes {@code visitor} the events of {@code dump} until it returns false. */
+  public static void visitEvents(EventStream dump, Visitor visitor)
       throws IOException, UnfollowableException {
     while (!dump.readEvent() || visitor.visitEvent(dump.getEvent())) {
       // A heartbeat is no event.

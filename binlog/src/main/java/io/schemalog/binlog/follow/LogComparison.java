@@ -172,6 +172,7 @@ final class LogComparison implements AutoCloseable {
   private SummaryReader openLog(int index) throws SQLException {
     return new SummaryReader(
         context.openSession(index),
+        context.createOpener(index),
         referenceFacts,
         context.shard().getDatabase(),
         skipped,

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.topology.SharedSession;
 import io.schemalog.binlog.follow.ContinuityCheck.Continuity;
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
 import io.schemalog.binlog.source.GtidSet;
@@ -61,7 +62,11 @@ final class ServerAuditor {
 
   void auditNewTransactions() {
     repeatAudit(
-        this::compareContinuously,
+        scope ->
+            SharedSession.<UnfollowableException>runTask(
+                context.shard(),
+                context.shard().getAddress(server),
+                session -> compareContinuously(scope, session)),
         failure ->
             problem =
                 ++failureCount < MIN_REPORTED_FAILURE_COUNT
@@ -121,10 +126,9 @@ final class ServerAuditor {
         && observation.connectionNumber() == scope.connectionNumber();
   }
 
-  private void compareContinuously(Scope scope)
+  private void compareContinuously(Scope scope, MysqlSession session)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     int source = scope.source().server();
-    try (MysqlSession session = context.openSession(server)) {
       ContinuityCheck check = new ContinuityCheck(context, server, session);
       if (check.getUuid().equals(scope.source().uuid())) {
         problem = null;
@@ -152,7 +156,6 @@ final class ServerAuditor {
           problem = null;
         } while (advanceMark(check, source));
       }
-    }
   }
 
   /** After a break, the tailer connects again and decides. */

@@ -95,6 +95,11 @@ final class SourceGuard {
     }
   }
 
+  /** Returns whether enough replicas are already known to have {@code gtid}. */
+  boolean isConfirmed(Gtid gtid) {
+    return switchoverEnd == null && replicated.contains(gtid);
+  }
+
   /**
    * Waits until enough replicas have {@code gtid} as the source has it. The source has synced it,
    * or it would not have sent it.
@@ -104,7 +109,7 @@ final class SourceGuard {
    */
   void awaitMajority(Gtid gtid, @Nullable String ddl, long ageNanos)
       throws IOException, UnfollowableException, InterruptedException {
-    if (switchoverEnd != null || ddl != null || !replicated.contains(gtid)) {
+    if (ddl != null || !isConfirmed(gtid)) {
       boolean hasWaited = ageNanos > 0 && !checkSource().getReplicatedSet(source).contains(gtid);
       awaitMajority(GtidSet.EMPTY.add(gtid), ddl, hasWaited ? ageNanos : 0);
     }

@@ -35,8 +35,7 @@ final class SummaryReader implements AutoCloseable {
   private static final int MAX_CACHED_COUNTERS = 200;
   private static final int TABLE_ID_LENGTH = 6;
 
-  private final MysqlSession session;
-  private final BinlogDump dump;
+  private final EventStream dump;
   private final GtidSet purged;
   private final String database;
   private final ServerFacts facts;
@@ -52,20 +51,20 @@ final class SummaryReader implements AutoCloseable {
   /** Takes {@code session} over. Of {@code skipped}, only later commits of the server are read. */
   SummaryReader(
       MysqlSession session,
+      EventStream.Opener opener,
       ServerFacts facts,
       String database,
       GtidSet skipped,
       boolean readsRows,
       BooleanSupplier isCancelled)
       throws SQLException {
-    this.session = session;
     this.facts = facts;
     this.database = database;
     this.readsRows = readsRows;
     this.isCancelled = isCancelled;
     try {
       purged = session.queryPurgedSet();
-      dump = new BinlogDump(session, skipped.intersect(session.queryExecutedSet()).addAll(purged));
+      dump = opener.open(session, skipped.intersect(session.queryExecutedSet()).addAll(purged));
     } catch (SQLException failure) {
       session.abort();
       throw failure;
@@ -88,6 +87,7 @@ final class SummaryReader implements AutoCloseable {
     try (SummaryReader log =
         new SummaryReader(
             new MysqlSession(connector),
+            BinlogDump::new,
             facts,
             database,
             skipped,
@@ -131,7 +131,7 @@ final class SummaryReader implements AutoCloseable {
 
   @Override
   public void close() {
-    session.abort();
+    dump.close();
   }
 
   private boolean readEvent() throws IOException, UnfollowableException {

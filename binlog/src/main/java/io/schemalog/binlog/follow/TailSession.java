@@ -47,6 +47,8 @@ final class TailSession {
   /** Many times the interval of the server's heartbeats. */
   static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
+  private static final int MAX_MERGED_COUNT = 1000;
+
   private final TailerContext context;
   private final int source;
   private final Address address;
@@ -68,6 +70,9 @@ final class TailSession {
   private @Nullable Gtid reorderedAnchor;
 
   private boolean skipsEvents;
+
+  /** A confirmed record without an effect, which the next such record can replace. */
+  private @Nullable SourceRecord heldRecord;
 
   /**
    * What the server had executed at the connection, so that no poll may have observed its commit.
@@ -118,18 +123,23 @@ final class TailSession {
           start.isInsideTransaction()
               ? resumeSet.addAll(executed.subtract(start.executed()))
               : resumeSet;
-      BinlogDump dump =
-          new BinlogDump(session, anchor == null ? excluded : excluded.remove(anchor));
-      if (anchor == null) {
-        guard.markVerified();
-      }
-      LOG.info("shard {} reads the binary log of {}", shard.shard(), address);
-      context.progress().setWaitReason(null);
-      try {
+      try (EventStream dump =
+          context
+              .createOpener(source)
+              .open(session, anchor == null ? excluded : excluded.remove(anchor))) {
+        if (anchor == null) {
+          guard.markVerified();
+        }
+        LOG.info("shard {} reads the binary log of {}", shard.shard(), address);
+        context.progress().setWaitReason(null);
         while (!start.isInsideTransaction() || anchor != null || translator.isInsideTransaction()) {
+          if (!dump.hasBufferedEvent()) {
+            appendHeldRecord();
+          }
           if (dump.readEvent()) {
             acceptEvent(dump, translator, resumeSet);
           } else {
+            appendHeldRecord();
             clearStopIfCurrent(executed);
           }
           if (anchor == null && !translator.isInsideTransaction()) {
@@ -137,14 +147,15 @@ final class TailSession {
           }
           guard.checkSource();
         }
-      } finally {
-        // An orderly close would first read what the server is still sending.
-        session.getConnection().abort(Runnable::run);
+      } catch (UnfollowableException failure) {
+        appendHeldRecord();
+        throw failure;
       }
+      appendHeldRecord();
     }
   }
 
-  private void acceptEvent(BinlogDump dump, BinlogTranslator translator, GtidSet resumeSet)
+  private void acceptEvent(EventStream dump, BinlogTranslator translator, GtidSet resumeSet)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     if (anchor != null || reorderedAnchor != null || skipsEvents) {
       GtidEvent event = dump.findGtidEvent();
@@ -182,7 +193,7 @@ final class TailSession {
     }
   }
 
-  private void checkAnchor(GtidEvent event, BinlogDump dump)
+  private void checkAnchor(GtidEvent event, EventStream dump)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     if (event.commitMicros() != start.lastCommitMicros()) {
       if (!skipsEvents) {
@@ -226,7 +237,7 @@ final class TailSession {
       throws IOException, UnfollowableException, InterruptedException {
     for (SourceRecord record : deferredRecords) {
       guard.awaitMajority(record.gtid(), null, /* ageNanos= */ 0);
-      context.appender().append(new LogRecord.Followed(record));
+      appendRecord(record);
     }
     deferredRecords.clear();
   }
@@ -248,6 +259,9 @@ final class TailSession {
               + transaction.gtid()
               + "; prune, or raise server_heap");
     }
+    if (transaction.hasEffect() || !guard.isConfirmed(transaction.gtid())) {
+      appendHeldRecord();
+    }
     guard.awaitMajority(
         transaction.gtid(), change == null ? null : change.ddl(), computeAgeNanos(transaction));
     // An empty transaction may be injected for a replica that is no successor.
@@ -255,10 +269,30 @@ final class TailSession {
       checkOrigin(transaction.gtid());
     }
     for (SourceRecord record; (record = transaction.readRecord()) != null; ) {
-      context.appender().append(new LogRecord.Followed(record));
+      appendRecord(record);
       if (record.change() != null) {
         context.appender().awaitApplied();
       }
+    }
+  }
+
+  /** On a server with many shards, most transactions are those of others, and share an entry. */
+  private void appendRecord(SourceRecord record) throws UnfollowableException, InterruptedException {
+    SourceRecord merged = heldRecord == null ? null : heldRecord.tryMerge(record);
+    if (merged == null) {
+      appendHeldRecord();
+    }
+    heldRecord = merged == null ? record : merged;
+    if (!heldRecord.isEmpty() || heldRecord.precedingCount() == MAX_MERGED_COUNT) {
+      appendHeldRecord();
+    }
+  }
+
+  private void appendHeldRecord() throws UnfollowableException, InterruptedException {
+    SourceRecord record = heldRecord;
+    heldRecord = null;
+    if (record != null) {
+      context.appender().append(new LogRecord.Followed(record));
     }
   }
 

@@ -38,6 +38,10 @@ record TailerContext(
     return new MysqlSession(shard.getConnector(server, TailSession.SILENCE_TIMEOUT));
   }
 
+  EventStream.Opener createOpener(int server) {
+    return EventStream.createOpener(shard, shard.getAddress(server));
+  }
+
   ServerFacts createFacts(int server) {
     return new ServerFacts(shard.getConnector(server, Tailer.QUERY_TIMEOUT));
   }

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.pending;
 
+import io.schemalog.binlog.follow.EventStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -51,7 +52,7 @@ public final class DdlTail implements DdlLog {
   private record Waiter(ExecutedSet executed, CompletableFuture<@Nullable Void> result) {}
 
   /** The server that is being read, and what it had executed when the dump began. */
-  private record Source(MysqlSession session, String uuid, GtidSet executed) {}
+  private record Source(EventStream events, String uuid, GtidSet executed) {}
 
   private final MysqlShard shard;
   private final List<Waiter> waiters = new ArrayList<>();
@@ -160,7 +161,7 @@ public final class DdlTail implements DdlLog {
     source = null;
     if (former != null) {
       // The driver may block while it closes a socket that is being read.
-      Thread.startVirtualThread(former.session::abort);
+      Thread.startVirtualThread(former.events::close);
     }
     notifyAll();
   }
@@ -204,21 +205,27 @@ public final class DdlTail implements DdlLog {
     ServerFacts facts = new ServerFacts(connector);
     MysqlSession session = new MysqlSession(connector);
     try {
-      Source opened =
-          new Source(
-              session, session.queryValue("SELECT @@server_uuid"), session.queryExecutedSet());
+      String uuid = session.queryValue("SELECT @@server_uuid");
+      GtidSet executed = session.queryExecutedSet();
       GtidSet excluded;
       synchronized (this) {
         if (isClosed || !address.equals(primary)) {
           return;
         }
         // A restored server gives the numbers of its lost transactions to others.
-        excluded = requireNonNull(state).read().intersect(opened.executed);
+        excluded = requireNonNull(state).read().intersect(executed);
         state = state.withReadSet(excluded);
-        source = opened;
       }
-      startedGtid = null;
-      DumpScanner.followEvents(session, excluded, event -> acceptEvent(event, facts));
+      try (EventStream events = EventStream.createOpener(shard, address).open(session, excluded)) {
+        synchronized (this) {
+          if (isClosed || !address.equals(primary)) {
+            return;
+          }
+          source = new Source(events, uuid, executed);
+        }
+        startedGtid = null;
+        DumpScanner.visitEvents(events, event -> acceptEvent(event, facts));
+      }
     } finally {
       source = null;
       session.abort();

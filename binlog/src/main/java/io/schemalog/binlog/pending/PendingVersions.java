@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class PendingVersions implements VersionResolver {
   private static final Duration RESOLUTION_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
   private final EventLoop loop;
   private final MysqlShard shard;
@@ -125,11 +124,7 @@ public final class PendingVersions implements VersionResolver {
   }
 
   private ServerWatcher startWatcher(Address address) {
-    ServerWatcher watcher =
-        new ServerWatcher(
-            shard.getDatabase(),
-            () -> shard.readLogin().createConnector(address, SILENCE_TIMEOUT).connect(),
-            saved);
+    ServerWatcher watcher = new ServerWatcher(shard, address, saved);
     watcher.start();
     return watcher;
   }

@@ -1,5 +1,8 @@
 package io.schemalog.binlog.pending;
 
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.SharedSession;
 import io.schemalog.binlog.schema.PendingSchema;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
@@ -21,22 +24,23 @@ import org.slf4j.LoggerFactory;
 final class ServerWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(ServerWatcher.class);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(5);
 
   /** A request, which is skipped if {@code result} is already complete. */
   record Request(
       String table, GtidSet executed, CompletableFuture<@Nullable ResolvedVersion> result) {}
 
-  private final String database;
-  private final MysqlConnector connector;
+  private final MysqlShard shard;
+  private final Address address;
   private final Supplier<SavedSchema> saved;
   private final BlockingQueue<Request> requests = new LinkedBlockingQueue<>();
   private final Thread thread = Thread.ofVirtual().name("pending-ddl").unstarted(this::run);
   private volatile @Nullable String serverUuid;
   private volatile boolean isClosed;
 
-  ServerWatcher(String database, MysqlConnector connector, Supplier<SavedSchema> saved) {
-    this.database = database;
-    this.connector = connector;
+  ServerWatcher(MysqlShard shard, Address address, Supplier<SavedSchema> saved) {
+    this.shard = shard;
+    this.address = address;
     this.saved = saved;
   }
 
@@ -62,8 +66,8 @@ final class ServerWatcher {
   private void run() {
     try {
       while (!isClosed) {
-        try (MysqlSession session = new MysqlSession(connector)) {
-          serveRequests(session);
+        try {
+          SharedSession.runTask(shard, address, this::serveRequests);
         } catch (SQLException | IOException | RuntimeException failure) {
           LOG.debug("cannot read the unsaved DDL of MySQL server {}", serverUuid, failure);
         }
@@ -77,7 +81,7 @@ final class ServerWatcher {
 
   private void serveRequests(MysqlSession session)
       throws SQLException, IOException, InterruptedException {
-    UnsavedDdl log = new UnsavedDdl(database, connector);
+    UnsavedDdl log = new UnsavedDdl(shard.getDatabase(), shard.getConnector(address, SILENCE_TIMEOUT));
     serverUuid = session.queryValue("SELECT @@server_uuid");
     while (!isClosed) {
       log.addCheckpoint(session, saved.get().getTransactions());

@@ -83,6 +83,14 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return new GtidSet(Collections.unmodifiableSortedMap(result));
   }
 
+  /** Adds {@code last}, and the {@code precedingCount} numbers before it. */
+  public GtidSet addRange(Gtid last, long precedingCount) {
+    Interval range = new Interval(last.number() - precedingCount, last.number());
+    return precedingCount == 0
+        ? add(last)
+        : addAll(new GtidSet(new TreeMap<>(Map.of(last.source(), List.of(range)))));
+  }
+
   public GtidSet addAll(GtidSet other) {
     SortedMap<String, List<Interval>> result = new TreeMap<>(intervals);
     other.intervals.forEach((source, added) -> {

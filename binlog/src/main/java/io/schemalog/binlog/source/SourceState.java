@@ -32,7 +32,7 @@ public record SourceState(
   public SourceState advance(SourceRecord record) {
     ByteReader changed = new ByteReader(record.context());
     return new SourceState(
-        record.isLast() ? executed.add(record.gtid()) : executed,
+        record.isLast() ? executed.addRange(record.gtid(), record.precedingCount()) : executed,
         record.gtid(),
         record.commitMicros(),
         record.isLast() ? 0 : record.firstRowNumber() + record.countRows(),

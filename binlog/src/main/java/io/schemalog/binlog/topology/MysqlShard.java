@@ -49,6 +49,11 @@ public final class MysqlShard {
     return getSources().shards().get(shard).servers();
   }
 
+  /** Returns whether other shards have their databases on the same servers. */
+  public boolean sharesServers() {
+    return getSources().listShardsOn(getListedServers().getFirst()).size() > 1;
+  }
+
   /** Returns how many numbers have been assigned. */
   public int countServers() {
     return addresses.size();

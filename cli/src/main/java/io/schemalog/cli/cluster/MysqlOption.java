@@ -90,10 +90,6 @@ public final class MysqlOption {
   /** Returns what must change, each after its server's address and ": ". */
   public static List<String> listErrors(MysqlFile.Content mysql, boolean requiresAllServers) {
     List<String> errors = new ArrayList<>();
-    if (mysql.sources().shards().stream()
-        .anyMatch(shard -> !shard.database().equals(mysql.sources().database()))) {
-      errors.add("a shard with a database of its own name is not supported");
-    }
     Map<String, Address> addressesByUuid = new HashMap<>();
     List<Check> checks =
         Futures.mapConcurrently(
