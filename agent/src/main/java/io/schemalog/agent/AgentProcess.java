@@ -1,5 +1,7 @@
 package io.schemalog.agent;
 
+import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
@@ -45,6 +47,14 @@ public final class AgentProcess {
     Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitStop(stop.get()), "shutdown"));
     // The other threads are daemons.
     new CountDownLatch(1).await();
+  }
+
+  /** Returns the most event loops that a process of {@code serverCount} servers has on any machine. */
+  public static int getMaxLoopCount(ClusterConfig config, int serverCount) {
+    return config
+        .settings()
+        .get(Settings.SERVER_THREADS)
+        .orElse(Math.ceilDiv(serverCount, PackedProcess.SERVERS_PER_LOOP));
   }
 
   private static ShardMember startServer(

@@ -17,7 +17,7 @@ import java.util.function.Function;
 /** The servers of a packed process, spread over a few event loops. */
 final class PackedProcess {
   /** Every further loop costs wake-ups; see journal/packed-servers.md. */
-  private static final int SERVERS_PER_LOOP = 16;
+  static final int SERVERS_PER_LOOP = 16;
 
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<PackedServer> servers = new ArrayList<>();

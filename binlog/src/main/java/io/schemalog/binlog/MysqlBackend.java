@@ -73,7 +73,7 @@ final class MysqlBackend implements ShardBackend {
     this.history = context.state().getHistory();
     this.records = context.state().getSystemRecords();
     this.savedSchema = captureSavedSchema();
-    this.queries = new RoutedQueries(context, environment, shard, () -> savedSchema);
+    this.queries = new RoutedQueries(context, shard, () -> savedSchema);
     this.takeover = new LeaderTakeover(context, shard, environment.name());
     this.snapshotState = captureSnapshotState();
     this.snapshots =

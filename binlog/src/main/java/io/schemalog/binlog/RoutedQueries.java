@@ -1,5 +1,11 @@
 package io.schemalog.binlog;
 
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.agent.AgentProcess;
+import java.util.List;
+import static java.util.stream.Collectors.groupingBy;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.query.QueryService;
@@ -28,7 +34,6 @@ final class RoutedQueries {
 
   RoutedQueries(
       AgentContext context,
-      ShardBackend.Environment environment,
       MysqlShard shard,
       Supplier<SavedSchema> saved) {
     this.ddlLog = new DdlTail(shard);
@@ -38,14 +43,7 @@ final class RoutedQueries {
         new MysqlExecutor(
             ExecutorHost.create(
                 (NettyEventLoop) context.loop(),
-                environment.worker(),
-                context.memory(),
-                // Routers prefer one member of a shard.
-                new ServerPool.Share(
-                    1,
-                    NodeName.MEMBER_COUNT,
-                    context.memory().getLimits().workingBytes() / shard.countServers(),
-                    new ReservationBudget(1))),
+                context.memory(), computeShare(shard, context.memory().getLimits().workingBytes())),
             shard.shard(),
             versions,
             ddlLog,
@@ -57,6 +55,30 @@ final class RoutedQueries {
             shard.directory().config().settings().get(Settings.QUERY_TIMEOUT),
             () -> 0,
             executor);
+  }
+
+  /** Each event loop with a member of a shard on the same MySQL servers has one pool for them. */
+  private static ServerPool.Share computeShare(MysqlShard shard, long workingBytes) {
+    ClusterConfig config = shard.directory().config();
+    List<Address> servers = shard.getListedServers();
+    List<NodeName> members =
+        config.servers().stream()
+            .map(NodeConfig::name)
+            .filter(member ->
+                shard.getSources().shards().get(member.shard()).servers().contains(servers.getFirst()))
+            .toList();
+    int poolCount = 0;
+    for (List<NodeName> sharers :
+        members.stream().collect(groupingBy(config.getProcesses()::getFirstNode)).values()) {
+      int serverCount = config.getProcesses().getNodesOfProcess(sharers.getFirst()).size();
+      poolCount += Math.min(sharers.size(), AgentProcess.getMaxLoopCount(config, serverCount));
+    }
+    return new ServerPool.Share(
+        // Routers prefer one member of a shard.
+        Math.min(poolCount, members.size() / NodeName.MEMBER_COUNT),
+        poolCount,
+        workingBytes * members.size() / poolCount / servers.size(),
+        new ReservationBudget(1));
   }
 
   void register(ServiceRegistry services, DatagramEndpoint datagrams, MetricRegistry metrics) {

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import java.util.concurrent.Executors;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -19,27 +20,36 @@ import java.util.concurrent.Executor;
 /**
  * What a server or a router gives the executors of one event loop.
  *
+ * @param sharedLoop has the same thread as {@code loop}, and does not stop with one server
  * @param cutOffShards those whose executors report {@link ShardMonitor#isCutOff}
  */
 public record ExecutorHost(
     EventLoop loop,
+    NettyEventLoop sharedLoop,
     MysqlDialer dialer,
     ClusterDirectory directory,
     MemoryBudget memory,
     ServerPool.Share share,
     String hostName,
     BitSet cutOffShards) {
-  /** {@code worker} reads the credentials. */
+  private static final Executor CREDENTIAL_READER =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("mysql-login").daemon().factory());
+
   public static ExecutorHost create(
-      NettyEventLoop loop, Executor worker, MemoryBudget memory, ServerPool.Share share) {
+      NettyEventLoop loop, MemoryBudget memory, ServerPool.Share share) {
     return new ExecutorHost(
         loop,
-        new MysqlDialer(loop.getThread(), worker, loop.getDirectory()),
+        loop.getRoot(),
+        new MysqlDialer(loop.getThread(), CREDENTIAL_READER, loop.getDirectory()),
         loop.getDirectory(),
         memory,
         share,
         loop.getDirectory().config().getNode(NodeName.parse(loop.getLocalName())).address().host(),
         new BitSet());
+  }
+
+  ServerSet.Registry serverSets() {
+    return sharedLoop.getAttachment(ServerSet.Registry.class, ServerSet.Registry::new);
   }
 
   boolean sharesZone(Address server) {

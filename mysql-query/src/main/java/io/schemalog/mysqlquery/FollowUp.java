@@ -58,7 +58,7 @@ final class FollowUp {
   boolean tryStart(boolean isWrite) {
     boolean hasFailed = reply.findFailure() != null;
     if (hasFailed || reply.getWarningCount() > 0 || reply.hasChangedState()) {
-      warnings = sendQuery(WARNINGS_QUERY);
+      warnings = sendQuery(WARNINGS_QUERY).translateRows();
     }
     if (!variables.isEmpty()) {
       values = sendQuery(VariableSql.formatQuery(variables));

@@ -124,7 +124,7 @@ public final class MysqlExecutor implements StatementExecutor {
 
   /** With one shard, no name decides where a statement runs. */
   private void refreshDdlLog() {
-    ShardMonitor.Server primary = servers.monitor.findPrimary();
+    ShardMonitor.Server primary = servers.getMonitor().findPrimary();
     if (primary == null || host.getSources().shards().size() == 1) {
       return;
     }

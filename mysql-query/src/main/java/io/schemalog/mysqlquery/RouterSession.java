@@ -82,7 +82,7 @@ final class RouterSession implements StatementExecutor.Session {
     }
     awaitedCommits.add(correlationId);
     new CommitRun(
-            executor.servers.monitor,
+            executor.servers.getMonitor(),
             transaction,
             () -> awaitedCommits.contains(correlationId) && hasCommitLease(),
             failure -> {

@@ -76,7 +76,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       BooleanSupplier hasCommitLease,
       BiConsumer<QueryResponse, @Nullable Transaction> onFinished) {
     this.executor = executor;
-    this.monitor = executor.servers.monitor;
+    this.monitor = executor.servers.getMonitor();
     this.router = router;
     this.request = request;
     this.exchange = SessionExchange.decode(request.session());
@@ -157,6 +157,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     } else {
       pool = executor.servers.getPool(primary.address());
       pool.borrow(
+          executor.servers.database,
           ConnectionSettings.decode(request.plan()),
           tableNames,
           Pin.Purpose.of(StatementPayload.decode(request.parameters()).kind()),

@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.mysqlquery.pool.ShardDatabase;
+import static java.util.Objects.requireNonNull;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -14,100 +16,54 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The MySQL servers of one shard, each with its pool. Owned by the event loop. */
+/** One shard's database and its MySQL servers. Owned by the event loop. */
 final class ShardServers {
-  /** Replicas may notice a primary's exit a little later than its own probe does. */
-  private static final int CUT_OFF_REFRESH_COUNT = 3;
-
-  final ShardMonitor monitor;
+  final int shard;
+  final ShardDatabase database;
   private final ExecutorHost host;
-  private final int shard;
-  private final Function<String, @Nullable TableDefinition> history;
-  private final Duration timeout;
-  private final Map<Address, ServerPool> pools = new HashMap<>();
-  private ShardMonitor.@Nullable Server latestPrimary;
-  private long cutOffCount;
+
+  /** Null before the first {@link #refresh}. */
+  private @Nullable ServerSet servers;
 
   ShardServers(ExecutorHost host, int shard, Function<String, @Nullable TableDefinition> history) {
     this.host = host;
-    this.history = history;
     this.shard = shard;
-    this.timeout = host.getSettings().get(Settings.QUERY_TIMEOUT);
-    this.monitor =
-        new ShardMonitor(
-            host.loop(),
-            host.dialer(),
-            timeout,
-            host.getSettings().get(Settings.MAX_REPLICA_LAG),
-            this::disconnect);
+    this.database = new ShardDatabase(host.getSources(), shard, history);
+  }
+
+  ShardMonitor getMonitor() {
+    return requireNonNull(servers).monitor;
   }
 
   ServerPool getPool(Address address) {
-    ServerPool pool = pools.get(address);
-    if (pool == null) {
-      pool =
-          new ServerPool(
-              address,
-              host.getSources(),
-              host.loop(),
-              host.dialer(),
-              timeout,
-              host.share(),
-              history);
-      pools.put(address, pool);
-    }
-    return pool;
+    return requireNonNull(servers).getPool(address);
   }
 
-  /** Follows the cluster file, polls the servers and enforces timeouts. Called periodically. */
+  /** Called periodically. */
   void refresh() {
-    monitor.refresh(host.getSources(), shard);
-    for (Address address : List.copyOf(pools.keySet())) {
-      if (monitor.hasServer(address)) {
-        getPool(address).refresh();
-      } else {
-        getPool(address).close();
-        pools.remove(address);
-      }
+    ServerSet current = servers;
+    if (current == null || !current.hasServersOf(shard)) {
+      close();
+      current = ServerSet.acquire(host, shard);
+      servers = current;
     }
-    ShardMonitor.Server primary = monitor.findPrimary();
-    if (primary != null) {
-      // A commit on the former primary may wait for a semi-synchronous replica for ever.
-      if (latestPrimary != null
-          && !latestPrimary.equals(primary)
-          && monitor.hasServer(latestPrimary.address())) {
-        disconnect(
-            latestPrimary.address(), new IOException(primary.address() + " became the primary"));
-      }
-      latestPrimary = primary;
-    }
-    updateCutOffState();
+    database.updateSources(host.getSources());
+    current.refresh(shard);
+    host.cutOffShards().set(shard, current.isCutOff());
   }
 
   /** Like {@link ShardMonitor#listReplicas}, but those in this node's zone come first. */
   List<ShardMonitor.Server> listReplicas(long schemaIndex) {
-    List<ShardMonitor.Server> replicas = monitor.listReplicas(schemaIndex);
+    List<ShardMonitor.Server> replicas = getMonitor().listReplicas(shard, schemaIndex);
     replicas.sort(Comparator.comparing(replica -> !host.sharesZone(replica.address())));
     return replicas;
   }
 
-  private void updateCutOffState() {
-    cutOffCount = monitor.isCutOff() ? cutOffCount + 1 : 0;
-    host.cutOffShards().set(shard, cutOffCount >= CUT_OFF_REFRESH_COUNT);
-    if (cutOffCount == CUT_OFF_REFRESH_COUNT && latestPrimary != null) {
-      ServerPool pool = pools.get(latestPrimary.address());
-      if (pool != null) {
-        pool.abandonRecentStatements(new IOException(latestPrimary.address() + " is unreachable"));
-      }
-    }
-  }
-
   void close() {
-    monitor.close();
-    pools.values().forEach(ServerPool::close);
-  }
-
-  private void disconnect(Address address, IOException cause) {
-    getPool(address).disconnect(cause);
+    if (servers != null) {
+      IOException cause = new IOException("shard " + shard + " no longer uses the server");
+      List.copyOf(servers.getPools()).forEach(pool -> pool.closeDatabase(database, cause));
+      servers.release(shard);
+    }
   }
 }

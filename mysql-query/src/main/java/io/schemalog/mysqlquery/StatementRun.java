@@ -82,7 +82,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       BooleanSupplier hasCommitLease,
       BiConsumer<QueryResponse, @Nullable Transaction> onFinished) {
     this.executor = executor;
-    this.monitor = executor.servers.monitor;
+    this.monitor = executor.servers.getMonitor();
     this.router = router;
     this.request = request;
     this.hasCommitLease = hasCommitLease;
@@ -100,7 +100,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       for (PlannedTable table : request.tables()) {
         schemaIndex = Math.max(schemaIndex, table.minimumSchemaIndex());
       }
-      monitor.recordChange(schemaIndex);
+      monitor.recordChange(executor.servers.shard, schemaIndex);
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
         replicas.addAll(executor.servers.listReplicas(schemaIndex));
         replicas.removeIf(replica -> executor.expectsMismatch(replica.uuid(), request.tables()));
@@ -207,7 +207,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       onFinished.accept(new QueryResponse.Unavailable(getId(), monitor.describeServers()), null);
     } else {
       pool = executor.servers.getPool(server.address());
-      pool.borrow(settings, tableNames, Pin.Purpose.of(statement.kind()), startNanos, this);
+      pool.borrow(executor.servers.database, settings, tableNames, Pin.Purpose.of(statement.kind()), startNanos, this);
     }
   }
 
@@ -231,13 +231,20 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   }
 
   private void startAttempt() {
+    StatementPayload translated;
+    try {
+      translated = requireNonNull(connection).translateNames(statement);
+    } catch (SqlException refusal) {
+      onOutcome(new Failed(refusal));
+      return;
+    }
     attempt =
         new StatementAttempt(
             requireNonNull(connection),
             transaction,
             request,
             executor,
-            statement,
+            translated,
             this::forwardRows,
             this::onOutcome);
     if (isCancelled) {

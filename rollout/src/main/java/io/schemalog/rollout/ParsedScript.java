@@ -1,5 +1,7 @@
 package io.schemalog.rollout;
 
+import io.schemalog.sql.parser.DatabaseReferences;
+import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -77,6 +79,24 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
       }
     }
     return groupSteps(steps, 0);
+  }
+
+  /** Each MySQL shard runs them in its own database, which can have another name than {@code database}. */
+  static List<RolloutSpec.Statement> removeQualifiers(
+      List<RolloutSpec.Statement> statements, @Nullable String database) {
+    List<RolloutSpec.Statement> unqualified = new ArrayList<>();
+    for (RolloutSpec.Statement statement : statements) {
+      try {
+        unqualified.add(
+            database == null || !statement.sql().contains(".")
+                ? statement
+                : new RolloutSpec.Statement(
+                    statement.line(), DatabaseReferences.removeQualifiers(statement.sql(), database)));
+      } catch (SqlException e) {
+        throw addLine(statement, e);
+      }
+    }
+    return unqualified;
   }
 
   /** Returns this script preceded by the steps that add or remove {@code aliases}. */

@@ -34,7 +34,7 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
    */
   static RolloutPlan create(
       RolloutSpec.Origin origin,
-      List<RolloutSpec.Statement> statements,
+      List<RolloutSpec.Statement> givenStatements,
       List<Map<String, String>> assignments,
       List<Integer> selectedShards,
       RolloutPace pace,
@@ -43,6 +43,8 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
       boolean keepOldNames,
       RolloutContext context) {
     DdlRules rules = context.createRules(Collation.SERVER_DEFAULT);
+    List<RolloutSpec.Statement> statements =
+        ParsedScript.removeQualifiers(givenStatements, context.mysqlDatabase());
     ParsedScript ddl = ParsedScript.parse(statements, rules);
     List<Integer> shards =
         selectedShards.isEmpty()

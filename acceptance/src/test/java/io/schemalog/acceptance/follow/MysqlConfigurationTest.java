@@ -70,7 +70,11 @@ final class MysqlConfigurationTest extends FollowedShardFixture {
     shard.startCluster();
     Path file = ClusterDirectory.getClusterFile(shard.cluster);
     String text = Files.readString(file);
-    replaceFile(file, text.replace(":" + primary.getPort(), ":" + FreePorts.reservePorts(1)));
+    // The leader must not discover the primary either.
+    replaceFile(
+        file,
+        text.replace(":" + primary.getPort(), ":" + FreePorts.reservePorts(1))
+            .replace("\nmysql:\n", "\nmysql:\n  ignored_servers: ['127.0.0.1:" + primary.getPort() + "']\n"));
     shard.waitForStatus(status -> status.state() == SourceStatus.State.WAITING);
     // The modification time stays, so the leader keeps the wrong address.
     replaceFile(file, text);

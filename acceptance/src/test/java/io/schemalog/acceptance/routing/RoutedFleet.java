@@ -31,6 +31,7 @@ final class RoutedFleet implements AutoCloseable {
   final List<ReplicaSet> shards;
   private final Path directory;
   private final Path cluster;
+  private List<String> databases = List.of("orders");
   private List<String> placementRules = List.of();
   private List<String> clusterOptions = List.of();
 
@@ -51,6 +52,12 @@ final class RoutedFleet implements AutoCloseable {
     return this;
   }
 
+  /** Gives each replica set a shard for each of {@code names}, the first of which is {@code orders}. */
+  RoutedFleet withDatabases(String... names) {
+    databases = List.of(names);
+    return this;
+  }
+
   /** Adds {@code options} to {@code cluster up}. */
   RoutedFleet withOptions(String... options) {
     clusterOptions = List.of(options);
@@ -68,6 +75,15 @@ final class RoutedFleet implements AutoCloseable {
               "GRANT SELECT, INSERT, UPDATE, DELETE ON orders.* TO shop",
               "CREATE USER owner IDENTIFIED BY '" + PASSWORD + "'",
               "GRANT ALL ON orders.* TO owner");
+      for (String database : databases.subList(1, databases.size())) {
+        shard
+            .getPrimary()
+            .execute(
+                "CREATE DATABASE " + database,
+                "GRANT SELECT, LOCK TABLES ON %s.* TO schemalog".formatted(database),
+                "GRANT SELECT, INSERT, UPDATE, DELETE ON %s.* TO shop".formatted(database),
+                "GRANT ALL ON %s.* TO owner".formatted(database));
+      }
     }
     executeDirectly(statements);
     for (ReplicaSet shard : shards) {
@@ -92,7 +108,7 @@ final class RoutedFleet implements AutoCloseable {
               - {name: owner, password_file: shop.secret}
             """
                 .formatted(
-                    shards.stream().map(ReplicaSet::getAddresses).toList(),
+                    shards.stream().flatMap(shard -> databases.stream().map(name -> "{servers: %s, database: %s}".formatted(shard.getAddresses(), name))).toList(),
                     placementRules.stream()
                         .map(rule -> "\n  - " + rule)
                         .collect(Collectors.joining())));
@@ -103,7 +119,7 @@ final class RoutedFleet implements AutoCloseable {
                 "up",
                 "--mysql=" + file,
                 "--routers=1",
-                "--base-port=" + FreePorts.reservePorts(3 + 6 * shards.size())));
+                "--base-port=" + FreePorts.reservePorts(3 + 6 * shards.size() * databases.size())));
     arguments.addAll(clusterOptions);
     runCommand(arguments.toArray(String[]::new)).requireSuccess();
   }
@@ -116,7 +132,7 @@ final class RoutedFleet implements AutoCloseable {
 
   /** Runs {@code statements} on each primary, past the router. */
   void executeDirectly(String... statements) throws SQLException {
-    for (int shard = 0; shard < shards.size(); shard++) {
+    for (int shard = 0; shard < shards.size() * databases.size(); shard++) {
       executeOnShard(shard, statements);
     }
   }
@@ -130,15 +146,15 @@ final class RoutedFleet implements AutoCloseable {
 
   void executeOnShard(int shard, String... statements) throws SQLException {
     shards
-        .get(shard)
+        .get(shard / databases.size())
         .getPrimary()
         .execute(
-            Stream.concat(Stream.of("USE orders"), Stream.of(statements)).toArray(String[]::new));
+            Stream.concat(Stream.of("USE " + databases.get(shard % databases.size())), Stream.of(statements)).toArray(String[]::new));
   }
 
   Connection connectDirectly(int shard) throws SQLException {
-    Connection connection = shards.get(shard).getPrimary().connect();
-    connection.setCatalog("orders");
+    Connection connection = shards.get(shard / databases.size()).getPrimary().connect();
+    connection.setCatalog(databases.get(shard % databases.size()));
     return connection;
   }
 

@@ -51,6 +51,11 @@ public record MysqlSources(
     return shards.stream().flatMap(shard -> shard.servers().stream()).distinct().toList();
   }
 
+  /** Returns whether a replica set has several shards. */
+  public boolean sharesServers() {
+    return listServers().size() < shards.stream().mapToInt(shard -> shard.servers().size()).sum();
+  }
+
   /** Returns the shards that list {@code server}. */
   public List<Shard> listShardsOn(Address server) {
     return shards.stream().filter(shard -> shard.servers().contains(server)).toList();

@@ -20,7 +20,7 @@ final class MysqlFileTest {
       password_file: mysql.secret
       shards:
         - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]
-        - {servers: [127.0.0.1:3320, 127.0.0.1:3321, 127.0.0.1:3322], database: "it's 1"}
+        - [127.0.0.1:3320, 127.0.0.1:3321, 127.0.0.1:3322]
       placement:
         - {tables: [currency, "it's"], reference: true}
         - {tables: ["django_*"], shard: 1}
@@ -41,9 +41,6 @@ final class MysqlFileTest {
     MysqlFile.Content content = read(VALID);
     assertThat(content.password()).isEqualTo(" two words ");
     assertThat(content.sources().database()).isEqualTo("shop's #1");
-    assertThat(content.sources().shards())
-        .extracting(MysqlSources.Shard::database)
-        .containsExactly("shop's #1", "it's 1");
     assertThat(content.accountPasswords()).containsExactly(Map.entry("shop", " two words "));
     assertThat(content.sources().confirmationCount()).isEqualTo(2);
     assertThat(content.sources().zones().findZone("::1")).isEqualTo("west");
@@ -69,20 +66,41 @@ final class MysqlFileTest {
     assertRefused("app1", "db1:3306", "'db1:3306' in zone east is not a host");
     assertRefused("mysql.secret", "other.secret", "cannot read the password_file");
     assertRefused(
-        "  - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]\n  - {",
-        "  {",
+        "  - [127.0.0.1:3310, 127.0.0.1:3311, 127.0.0.1:3312]\n  - [",
+        "  [",
         "line 5: expected a list");
   }
 
   @Test
   void shardsOnOneReplicaSetListItsServersAndDifferInTheirDatabases() throws IOException {
-    String shared = VALID.replace(":332", ":331");
-    assertThat(read(shared).sources().listServers()).hasSize(3);
-    assertThatThrownBy(() -> read(shared.replace("it's 1", "SHOP's #1")))
-        .hasMessageContaining("line 6: 127.0.0.1:3310 appears twice with database");
-    assertRefused(":3320", ":3310", "line 6: shards 0 and 1 share 127.0.0.1:3310, so they must");
-    assertRefused("{servers:", "{hosts:", "line 6: a shard is a list of servers, or has the key");
-    assertRefused("it's 1", "", "line 6: the database of shard 1 is empty");
+    String shared =
+        """
+        database: shop
+        user: schemalog
+        password_file: mysql.secret
+        ignored_servers: [d:1]
+        shards:
+          - [a:1, b:1, c:1]
+          - {servers: [c:1, b:1, a:1], database: shop_1}
+        """;
+    MysqlSources sources = read(shared).sources();
+    assertThat(sources.listServers()).hasSize(3);
+    assertThat(sources.shards()).extracting(MysqlSources.Shard::database).containsExactly("shop", "shop_1");
+    assertThat(
+            new YamlDocument("cluster.yaml")
+                .<MysqlSources>parse(
+                    MysqlFile.formatSection(sources).replace("mysql:", "").getBytes(UTF_8),
+                    new MysqlFile(new YamlDocument("cluster.yaml"))::parseSection))
+        .isEqualTo(sources);
+    Map<String, String> mistakes =
+        Map.of(
+            shared.replace("shop_1", "SHOP"), "line 7: c:1 appears twice with database",
+            shared.replace("b:1, a:1", "e:1"), "line 7: shards 0 and 1 share c:1, so they must",
+            shared.replace("{servers:", "{hosts:"), "line 7: a shard is a list of servers, or has",
+            shared.replace("shop_1", "''"), "line 7: the database of shard 1 is empty",
+            shared.replace("shop_1", "a.b"), "both names may only have ASCII letters",
+            shared.replace("d:1", "a:1"), "a:1 is in both shards and ignored_servers");
+    mistakes.forEach((text, expected) -> assertThatThrownBy(() -> read(text)).hasMessageContaining(expected));
   }
 
   @Test

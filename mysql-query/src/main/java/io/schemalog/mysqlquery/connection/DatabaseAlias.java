@@ -27,7 +27,7 @@ public final class DatabaseAlias {
     String quoted = Pattern.quote(name);
     this.mention =
         Pattern.compile(
-            "(?i)(?<![\\w$-])%1$s(?=[`'\"]?\\.)|(?<=database |database ['`\"]|\\*/ `|^Tables_in_)%1$s(?![\\w$-])"
+            "(?i)(?<![\\w$-])%1$s(?=[`'\"]?\\.)|(?<=database |database ['`\"]|^Tables_in_)%1$s(?![\\w$-])"
                 .formatted(quoted));
     this.replacedCall = Pattern.compile(Pattern.quote(formatCallPrefix()) + "([^)]*\\))\\)");
   }

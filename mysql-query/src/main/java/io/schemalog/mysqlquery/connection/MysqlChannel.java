@@ -34,6 +34,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
   private @Nullable Channel channel;
   private @Nullable IOException closeCause;
   private Runnable closeListener = () -> {};
+  private @Nullable DatabaseAlias alias;
 
   /** The bytes of the current frame of a row that have not arrived. */
   private int unreadFrameLength;
@@ -59,6 +60,11 @@ public final class MysqlChannel extends ByteToMessageDecoder {
   /** Calls {@code listener} once the connection has closed, before its replies fail. */
   public void setCloseListener(Runnable listener) {
     closeListener = listener;
+  }
+
+  /** Applies {@code newAlias} to the replies of later commands. */
+  public void setAlias(@Nullable DatabaseAlias newAlias) {
+    alias = newAlias;
   }
 
   public Reply sendQuery(String sql, Consumer<Reply> onReply) {
@@ -258,7 +264,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
   }
 
   private Reply expectReply(boolean isForPrepare, Consumer<Reply> onReply) {
-    Reply reply = new Reply(isForPrepare, onReply);
+    Reply reply = new Reply(isForPrepare, alias, onReply);
     replies.add(reply);
     if (!isOpen()) {
       requireNonNull(channel).eventLoop().execute(this::failReplies);

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.connection;
 
+import java.util.function.UnaryOperator;
 import io.netty.buffer.ByteBuf;
 import io.schemalog.mysql.query.ProgramState.Setting;
 import io.schemalog.mysql.server.ResultPackets;
@@ -46,7 +47,15 @@ public final class Reply {
   private int parameterCount;
   private @Nullable String gtid;
 
-  Reply(boolean isForPrepare, Consumer<Reply> onComplete) {
+  private final @Nullable DatabaseAlias alias;
+
+  /** Counted only if there is an {@link #alias}. */
+  private long unreadDefinitionCount;
+
+  private boolean translatesRows;
+
+  Reply(boolean isForPrepare, @Nullable DatabaseAlias alias, Consumer<Reply> onComplete) {
+    this.alias = alias;
     this.isForPrepare = isForPrepare;
     this.onComplete = onComplete;
   }
@@ -54,6 +63,12 @@ public final class Reply {
   /** Calls {@code listener} whenever the incomplete reply has grown. */
   public void setProgressListener(Runnable listener) {
     onProgress = listener;
+  }
+
+  /** Makes the rows of a small text result, which is MySQL's own text, use the database's alias. */
+  public Reply translateRows() {
+    translatesRows = alias != null;
+    return this;
   }
 
   /** Returns MySQL's error, the cause of the connection's end, or null after a success. */
@@ -194,6 +209,8 @@ public final class Reply {
   boolean isControlPacket(int marker, int length) {
     return isForPrepare
         || packetCount == 0
+        || unreadDefinitionCount > 0
+        || translatesRows
         || marker == Marker.ERROR
         || (marker == Marker.EOF && length < MAX_FRAME_PAYLOAD);
   }
@@ -210,12 +227,21 @@ public final class Reply {
   /** Consumes one packet with its header, and returns whether it ends the reply. */
   boolean readControlPacket(ByteBuf input, int length) {
     appendBytes(input, HEADER_LENGTH + length);
-    PacketReader packet = readPacketAt(size - length - HEADER_LENGTH);
+    int offset = size - length;
+    PacketReader packet = readPacketAt(offset - HEADER_LENGTH);
     int marker = packet.readInt1();
     packetCount++;
     if (marker == Marker.ERROR) {
-      failure = MysqlException.decode(Arrays.copyOfRange(content, size - length, size));
+      if (alias != null) {
+        replaceLastPayload(offset, alias::translateError);
+      }
+      failure = MysqlException.decode(Arrays.copyOfRange(content, offset, size));
       return true;
+    }
+    if (alias != null && packetCount > 1 && marker != Marker.EOF) {
+      boolean isDefinition = isForPrepare || unreadDefinitionCount-- > 0;
+      replaceLastPayload(offset, isDefinition ? alias::translateDefinition : alias::translateTextRow);
+      return packetCount == expectedPacketCount;
     }
     if (isForPrepare) {
       if (packetCount == 1) {
@@ -227,7 +253,9 @@ public final class Reply {
       return packetCount == expectedPacketCount;
     }
     boolean isColumnCount = packetCount == 1 && marker != Marker.OK;
-    if (!isColumnCount) {
+    if (isColumnCount && alias != null) {
+      unreadDefinitionCount = readPacketAt(offset - HEADER_LENGTH).readLengthEncodedInteger();
+    } else if (!isColumnCount) {
       readStatus(packet);
       if ((statusFlags & StatusFlag.MORE_RESULTS) != 0) {
         // The results of one CALL are one reply.
@@ -236,6 +264,16 @@ public final class Reply {
       }
     }
     return !isColumnCount;
+  }
+
+  private void replaceLastPayload(int offset, UnaryOperator<byte[]> translator) {
+    byte[] payload = translator.apply(Arrays.copyOfRange(content, offset, size));
+    size = offset + payload.length;
+    content = size <= content.length ? content : Arrays.copyOf(content, size * 2);
+    System.arraycopy(payload, 0, content, offset, payload.length);
+    for (int index = 0; index < HEADER_LENGTH - 1; index++) {
+      content[offset - HEADER_LENGTH + index] = (byte) (payload.length >> (Byte.SIZE * index));
+    }
   }
 
   private void readStatus(PacketReader packet) {

@@ -39,6 +39,14 @@ final class NameTranslator {
         FROM information_schema.routines WHERE routine_type = '%s') AS routines %s ORDER BY 1, 2\
       """;
 
+  private static final String DATABASE_CREATION =
+      """
+      SELECT '%1$s' AS `Database`, CONCAT('CREATE DATABASE %2$s`%1$s` /*!40100 DEFAULT CHARACTER SET ',
+        default_character_set_name, ' COLLATE ', default_collation_name,
+        ' */ /*!80016 DEFAULT ENCRYPTION=''', LEFT(default_encryption, 1), ''' */') AS `Create Database`
+      FROM information_schema.schemata WHERE schema_name = '%3$s' LIMIT 1\
+      """;
+
   private record Edit(int end, String replacement) {}
 
   private final ShardDatabase database;
@@ -85,6 +93,10 @@ final class NameTranslator {
               tokens.get(1).value().toUpperCase(Locale.ROOT),
               matches(3, "LIKE") ? "WHERE Name" + filter : filter);
       return new NameTranslator(query, dialect, database, systemTables).translateText();
+    }
+    if (matches(0, "SHOW") && matches(1, "CREATE") && (matches(2, "DATABASE") || matches(2, "SCHEMA"))
+        && tokens.getLast().value().equalsIgnoreCase(database.clientName)) {
+      return DATABASE_CREATION.formatted(database.clientName, matches(3, "IF") ? "/*!32312 IF NOT EXISTS*/ " : "", database.name);
     }
     boolean readsUntranslatedTable = false;
     for (Reference reference : DatabaseReferences.find(tokens)) {

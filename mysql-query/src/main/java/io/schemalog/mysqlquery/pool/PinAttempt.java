@@ -100,7 +100,7 @@ record PinAttempt(
   /** A new trigger invalidates the sentinel, so the result holds for as long as the pin. */
   private void readTriggers(TableDefinition definition) {
     connection.pool.sideEffects.readTriggers(
-        key.table(), effects -> addEffects(effects, definition), this::discardPin);
+ connection.getDatabase(),        key.table(), effects -> addEffects(effects, definition), this::discardPin);
   }
 
   private void addEffects(SideEffects effects, TableDefinition definition) {
@@ -124,7 +124,7 @@ record PinAttempt(
    */
   private void checkSideEffects(List<String> pinnedTables, TableDefinition definition) {
     connection.pool.sideEffects.checkSideEffects(
-        key.table(),
+ connection.getDatabase(),        key.table(),
         effects -> {
           if (pinnedTables.containsAll(effects.reachedTables())) {
             addEffects(effects, definition);

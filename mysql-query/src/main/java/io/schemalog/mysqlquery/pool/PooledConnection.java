@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
@@ -45,13 +46,14 @@ public final class PooledConnection {
   PooledConnection(
       ServerPool pool,
       MysqlChannel channel,
+      ShardDatabase database,
       ConnectionSettings settings,
       SessionSetup.Facts facts,
       boolean hasPassedSelfTest) {
     this.hasPassedSelfTest = hasPassedSelfTest;
     this.pool = pool;
     this.channel = channel;
-    this.statements = new StatementCache(pool.statements, channel);
+    this.statements = new StatementCache(pool.statements, channel, database);
     this.settings = settings;
     this.facts = facts;
   }
@@ -62,6 +64,19 @@ public final class PooledConnection {
 
   public String getServerUuid() {
     return facts.serverUuid();
+  }
+
+  ShardDatabase getDatabase() {
+    return statements.database;
+  }
+
+  /** Returns a client's {@code statement} for this connection's database, or throws error 1235. */
+  public StatementPayload translateNames(StatementPayload statement) {
+    return getDatabase().isPlain()
+        ? statement
+        : statement.withSql(
+            NameTranslator.translate(
+                statement.sql(), settings.syntaxModes(), getDatabase(), pool.systemTables));
   }
 
   public ConnectionSettings getSettings() {
@@ -91,7 +106,7 @@ public final class PooledConnection {
       boolean isWrite,
       Consumer<StoredPrograms> onFound,
       Consumer<Exception> onFailure) {
-    pool.programs.findPrograms(objectNames, isWrite, onFound, onFailure);
+    pool.programs.findPrograms(getDatabase(), objectNames, isWrite, onFound, onFailure);
   }
 
   /** Returns the user variables that statements have created, which no statement can remove. */
@@ -209,7 +224,7 @@ public final class PooledConnection {
 
   /** Returns whether the history has changed a table on which {@code pin} depends. */
   public boolean isOutdated(Pin pin) {
-    return !pool.sideEffects.isCurrent(pin.sideEffects());
+    return !pin.sideEffects().isCurrent(getDatabase().history);
   }
 
   public void discardPin(Pin.Key key) {

@@ -22,7 +22,7 @@ final class ProgramInspector {
   private static final int MAX_CACHED_LENGTH = 4 << 20;
   private static final int NAME_BYTES = 256;
 
-  private record Key(List<String> objectNames, boolean isWrite) {}
+  private record Key(ShardDatabase database, List<String> objectNames, boolean isWrite) {}
 
   private record Request(Consumer<StoredPrograms> onFound, Consumer<Exception> onFailure) {}
 
@@ -35,7 +35,6 @@ final class ProgramInspector {
   }
 
   private final SideEffectInspector inspector;
-  private final String database;
   private final String account;
 
   /** For each key with a running query, the requests that need the next one. */
@@ -49,19 +48,19 @@ final class ProgramInspector {
           .build();
 
   /** {@code account} is the one with which {@code inspector} connects. */
-  ProgramInspector(SideEffectInspector inspector, String database, String account) {
+  ProgramInspector(SideEffectInspector inspector, String account) {
     this.inspector = inspector;
-    this.database = database;
     this.account = account;
   }
 
   /** Either call is a later task. A refusal is error 1235. */
   void findPrograms(
+      ShardDatabase database,
       List<String> objectNames,
       boolean isWrite,
       Consumer<StoredPrograms> onFound,
       Consumer<Exception> onFailure) {
-    Key key = new Key(objectNames, isWrite);
+    Key key = new Key(database, objectNames, isWrite);
     boolean isRunning = waitingRequests.containsKey(key);
     waitingRequests
         .computeIfAbsent(key, _ -> new ArrayList<>())
@@ -113,7 +112,7 @@ final class ProgramInspector {
   private ProgramWalk getWalk(Key key, List<Map<String, String>> rows) {
     Result result = results.getIfPresent(key);
     if (result == null || !result.rows.equals(rows)) {
-      result = new Result(rows, new ProgramWalk(listRoots(key), key.isWrite, rows, account));
+      result = new Result(rows, new ProgramWalk(key.database, listRoots(key), key.isWrite, rows, account));
       results.put(key, result);
     }
     return result.walk;
@@ -124,7 +123,7 @@ final class ProgramInspector {
         .flatMap(name -> {
           // Only a routine can be in another database, and its name may also just have a dot.
           int dot = name.indexOf('.');
-          Name own = new Name(database, name);
+          Name own = new Name(key.database.name, name);
           return dot < 0
               ? Stream.of(own)
               : Stream.of(own, new Name(name.substring(0, dot), name.substring(dot + 1)));

@@ -84,6 +84,7 @@ final class ProgramWalk {
   final Set<Name> names = new LinkedHashSet<>();
 
   private final Map<Name, List<Map<String, String>>> rowsByName;
+  private final ShardDatabase shard;
   private final String account;
   private final Set<Visit> visits = new HashSet<>();
   private final Queue<Visit> queue = new ArrayDeque<>();
@@ -95,7 +96,8 @@ final class ProgramWalk {
   private boolean hasProgram;
 
   /** {@code rows} answer {@link #formatQuery} for {@code account}. */
-  ProgramWalk(List<Name> roots, boolean isWrite, List<Map<String, String>> rows, String account) {
+  ProgramWalk(ShardDatabase shard, List<Name> roots, boolean isWrite, List<Map<String, String>> rows, String account) {
+    this.shard = shard;
     this.account = account;
     this.rowsByName =
         rows.stream()
@@ -167,10 +169,23 @@ final class ProgramWalk {
       if (!ReservedWords.isReserved(reference.group(1))) {
         addVisit(new Name(database, first), isWritten);
       }
-      if (reference.group(2) != null && !SYSTEM_DATABASES.contains(first)) {
+      if (reference.group(2) != null
+          && shard.isOtherShard(first)
+          && !isColumnReference(body, reference)) {
+        refusal =
+            "A trigger, view or routine of the statement uses %s.%s, which is in another shard's database"
+                .formatted(first, unquote(reference.group(2)));
+      } else if (reference.group(2) != null && !SYSTEM_DATABASES.contains(first)) {
         addVisit(new Name(first, unquote(reference.group(2))), isWritten);
       }
     }
+  }
+
+  /** A table can have the name of another shard's database, as that which clients use. */
+  private boolean isColumnReference(String body, MatchResult reference) {
+    return (reference.start() > 0 && body.charAt(reference.start() - 1) == '.')
+        || (shard.history.apply(unquote(reference.group(1))) != null
+            && shard.history.apply(unquote(reference.group(2))) == null);
   }
 
   private void addVariables(String body, boolean isProcedure) {

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -33,7 +34,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One executor's connections to one MySQL server, for all accounts. Statements that wait for
+ * One event loop's connections to one MySQL server, for all accounts and shards. Statements that wait for
  * metadata locks cannot keep it full; see journal/blocked-tables.md. Owned by the event loop.
  */
 public final class ServerPool {
@@ -90,9 +91,9 @@ public final class ServerPool {
 
   final SideEffectInspector sideEffects;
   final ProgramInspector programs;
+  final SystemTables systemTables = new SystemTables();
   final StatementBudget statements = new StatementBudget(this::listIdleCaches);
   private final Address address;
-  private final String database;
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private final Duration timeout;
@@ -131,12 +132,10 @@ public final class ServerPool {
       EventLoop loop,
       MysqlDialer dialer,
       Duration timeout,
-      Share share,
-      Function<String, @Nullable TableDefinition> history) {
+      Share share) {
     this.address = address;
-    this.database = sources.database();
-    this.sideEffects = new SideEffectInspector(address, sources, loop, dialer, history);
-    this.programs = new ProgramInspector(sideEffects, database, sources.user());
+    this.sideEffects = new SideEffectInspector(address, sources, loop, dialer);
+    this.programs = new ProgramInspector(sideEffects, sources.user());
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -154,6 +153,7 @@ public final class ServerPool {
    * @param startNanos when the statement has arrived
    */
   public void borrow(
+      ShardDatabase database,
       ConnectionSettings settings,
       List<String> tables,
       Pin.Purpose purpose,
@@ -161,7 +161,7 @@ public final class ServerPool {
       Borrower borrower) {
     StatementQueue queue =
         queues.computeIfAbsent(
-            new StatementQueue.Key(settings, tables, purpose), StatementQueue::new);
+            new StatementQueue.Key(database, settings, tables, purpose), StatementQueue::new);
     Ticket ticket = new Ticket(queue, startNanos, borrower);
     PooledConnection connection =
         isDispatchScheduled || !queue.waiters.isEmpty() || !mayRun(queue)
@@ -173,8 +173,43 @@ public final class ServerPool {
       scheduleDispatch();
     } else {
       startStatement(connection, ticket);
-      borrower.onConnection(connection);
+      lendConnection(connection, ticket);
     }
+  }
+
+  /** No statement is pipelined behind USE, whose failure would leave it in another shard. */
+  private void lendConnection(PooledConnection connection, Ticket ticket) {
+    ShardDatabase database = ticket.queue().key.database();
+    if (database.equals(connection.getDatabase())) {
+      ticket.borrower().onConnection(connection);
+      return;
+    }
+    MysqlChannel channel = connection.getChannel();
+    connection.statements.database = database;
+    systemTables.loadIfNeeded(channel, database);
+    channel.setAlias(database.alias);
+    channel.sendQuery(
+        "USE " + SqlText.quoteIdentifier(database.name),
+        reply -> {
+          IOException failure = reply.findFailure();
+          if (failure == null) {
+            ticket.borrower().onConnection(connection);
+          } else {
+            channel.quit();
+            connection.finishStatement();
+            ticket.borrower().onFailure(failure);
+          }
+        });
+    channel.flush();
+  }
+
+  /** Closes the connections of {@code database}, whose executor has ended. */
+  public void closeDatabase(ShardDatabase database, IOException cause) {
+    connections.stream()
+        .filter(connection -> connection.getDatabase().equals(database))
+        .forEach(connection -> connection.getChannel().close(cause));
+    removeWaiters(ticket -> ticket.queue().key.database().equals(database))
+        .forEach(ticket -> ticket.borrower().onFailure(cause));
   }
 
   /** Returns whether {@code borrower} was waiting, in which case it gets no call. */
@@ -314,7 +349,7 @@ public final class ServerPool {
           PooledConnection connection = idle;
           Ticket ticket = queue.waiters.remove();
           startStatement(connection, ticket);
-          grants.add(() -> ticket.borrower().onConnection(connection));
+          grants.add(() -> lendConnection(connection, ticket));
         }
         if (grants.size() > formerGrantCount) {
           servedQueues.add(queue);
@@ -328,7 +363,7 @@ public final class ServerPool {
                 : 0;
         while (unservedCount > openingCount
             && mayRun(queue)
-            && tryOpenConnection(queue.key.settings())) {
+            && tryOpenConnection(queue.key)) {
           // Each call begins a login.
         }
         if (unservedCount > openingCount && idleConnections.isEmpty()) {
@@ -456,8 +491,15 @@ public final class ServerPool {
   /** Prefers a connection that has pinned the first table, and then the most recently used. */
   private @Nullable PooledConnection takeIdleConnection(StatementQueue queue) {
     int bestIndex = -1;
+    int otherDatabaseIndex = -1;
     for (int index = idleConnections.size() - 1; index >= 0; index--) {
       PooledConnection connection = idleConnections.get(index);
+      if (!connection.getDatabase().equals(queue.key.database())) {
+        boolean fits =
+            connection.isReusable() && connection.getSettings().equals(queue.key.settings());
+        otherDatabaseIndex = fits ? index : otherDatabaseIndex;
+        continue;
+      }
       boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.pinKey);
       if ((isPinned || bestIndex < 0)
           && connection.isReusable()
@@ -468,6 +510,12 @@ public final class ServerPool {
         }
       }
     }
+    // Changing the database costs a round trip, so at first each shard gets connections of its own.
+    if (bestIndex < 0
+        && (connections.size() + openingCount >= getCapacity() / 2
+            || loop.nanoTime() - nextOpeningNanos < 0)) {
+      bestIndex = otherDatabaseIndex;
+    }
     return bestIndex < 0 ? null : idleConnections.remove(bestIndex);
   }
 
@@ -477,7 +525,7 @@ public final class ServerPool {
     oldest.getChannel().quit();
   }
 
-  private boolean tryOpenConnection(ConnectionSettings settings) {
+  private boolean tryOpenConnection(StatementQueue.Key key) {
     if (openingCount == MAX_OPENING_COUNT) {
       return false;
     }
@@ -491,12 +539,12 @@ public final class ServerPool {
     }
     openingCount++;
     connect(
-        settings, channel -> setUp(channel, settings), failure -> failOpening(settings, failure));
+        key.database(), key.settings(), channel -> setUp(channel, key), failure -> failOpening(key, failure));
     return true;
   }
 
   void connect(
-      ConnectionSettings settings, Consumer<MysqlChannel> onOpen, Consumer<IOException> onFailure) {
+ ShardDatabase database, ConnectionSettings settings, Consumer<MysqlChannel> onOpen, Consumer<IOException> onFailure) {
     int capabilities =
         Capability.SESSION_TRACK
             | Capability.MULTI_RESULTS
@@ -509,19 +557,25 @@ public final class ServerPool {
             new ClientLogin.Options(
                 access.user(),
                 access.password(),
-                database,
+                database.name,
                 capabilities,
                 Map.of("program_name", "schemalog")),
         onOpen,
         onFailure);
   }
 
-  private void setUp(MysqlChannel channel, ConnectionSettings settings) {
+  private void setUp(MysqlChannel channel, StatementQueue.Key key) {
+    ConnectionSettings settings = key.settings();
     Consumer<Exception> abandon =
         failure -> {
           channel.quit();
-          failOpening(settings, failure);
+          failOpening(key, failure);
         };
+    if (connections.isEmpty()) {
+      systemTables.markOutdated();
+    }
+    systemTables.loadIfNeeded(channel, key.database());
+    channel.setAlias(key.database().alias);
     Reply selfTest = SessionSetup.sendInitialSettings(channel);
     SessionSetup.applySettings(
         channel,
@@ -533,6 +587,7 @@ public final class ServerPool {
                 new PooledConnection(
                     this,
                     channel,
+ key.database(),
                     settings,
                     facts,
                     selfTest.hasError(MysqlException.SYNTAX_ERROR)));
@@ -573,7 +628,7 @@ public final class ServerPool {
   }
 
   /** While the server is full, the waiters share the open connections. */
-  private void failOpening(ConnectionSettings settings, Exception failure) {
+  private void failOpening(StatementQueue.Key key, Exception failure) {
     openingCount--;
     if (failure instanceof MysqlException error
         && error.getNumber() == MysqlException.TOO_MANY_CONNECTIONS) {
@@ -584,7 +639,7 @@ public final class ServerPool {
         removeWaiters(_ -> true).forEach(ticket -> ticket.borrower().onFailure(cause));
       }
     } else {
-      removeWaiters(ticket -> ticket.queue().key.settings().equals(settings))
+      removeWaiters(ticket -> ticket.queue().key.settings().equals(key.settings()) && ticket.queue().key.database().equals(key.database()))
           .forEach(ticket -> ticket.borrower().onFailure(failure));
     }
     scheduleDispatch();

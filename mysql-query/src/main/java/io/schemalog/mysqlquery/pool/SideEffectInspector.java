@@ -53,6 +53,7 @@ final class SideEffectInspector {
   private static final Duration HISTORY_POLL_INTERVAL = Duration.ofMillis(50);
 
   private record Check(
+      ShardDatabase database,
       String table,
       long deadlineNanos,
       Consumer<SideEffects> onChecked,
@@ -64,7 +65,6 @@ final class SideEffectInspector {
   private final MysqlSources sources;
   private final EventLoop loop;
   private final MysqlDialer dialer;
-  private final Function<String, @Nullable TableDefinition> history;
   private final List<Request> waitingRequests = new ArrayList<>();
   private @Nullable MysqlChannel channel;
   private @Nullable Integer presenceStatementId;
@@ -73,13 +73,11 @@ final class SideEffectInspector {
       Address address,
       MysqlSources sources,
       EventLoop loop,
-      MysqlDialer dialer,
-      Function<String, @Nullable TableDefinition> history) {
+      MysqlDialer dialer) {
     this.address = address;
     this.sources = sources;
     this.loop = loop;
     this.dialer = dialer;
-    this.history = history;
   }
 
   /**
@@ -87,20 +85,16 @@ final class SideEffectInspector {
    * task.
    */
   void checkSideEffects(
-      String table, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
-    start(new Check(table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onChecked, onFailure));
+ ShardDatabase database, String table, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
+    start(new Check(database, table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onChecked, onFailure));
   }
 
   /** As {@link #checkSideEffects}, for a write whose shard the session has named. */
-  void readTriggers(String table, Consumer<SideEffects> onRead, Consumer<Exception> onFailure) {
+  void readTriggers(ShardDatabase database, String table, Consumer<SideEffects> onRead, Consumer<Exception> onFailure) {
     readObjects(
-        SideEffectWalk.formatTriggerQuery(sources.database(), table),
+        SideEffectWalk.formatTriggerQuery(database.name, table),
         triggers -> onRead.accept(SideEffectWalk.summarizeTriggers(triggers)),
         onFailure);
-  }
-
-  boolean isCurrent(SideEffects effects) {
-    return effects.isCurrent(history);
   }
 
   void disconnect(IOException cause) {
@@ -197,7 +191,7 @@ final class SideEffectInspector {
       startWalk(open, check, grants);
       return;
     }
-    List<String> names = List.of(sources.database(), check.table, sources.database(), check.table);
+    List<String> names = List.of(check.database.name, check.table, check.database.name, check.table);
     // No argument is NULL, and their types follow.
     PacketWriter arguments = new PacketWriter().writeInt1(0).writeInt1(1);
     names.forEach(_ -> arguments.writeInt2(FieldType.VAR_STRING));
@@ -219,7 +213,7 @@ final class SideEffectInspector {
   }
 
   private void startWalk(MysqlChannel open, Check check, Reply grants) {
-    new SideEffectWalk(sources, sources.database(), history)
+    new SideEffectWalk(sources, check.database.name, check.database.history)
         .start(
             open,
             check.table,

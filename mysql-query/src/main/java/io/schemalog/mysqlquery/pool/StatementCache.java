@@ -29,21 +29,32 @@ final class StatementCache {
     }
   }
 
+  /**
+   * MySQL runs a prepared statement in the database in which it was prepared.
+   *
+   * @param name a {@link Pin.Key}, or a statement's bytes as characters
+   */
+  private record Key(ShardDatabase database, Object name) {}
+
+  /** The connection's current one, to which all names refer. */
+  ShardDatabase database;
+
   private final StatementBudget budget;
   private final MysqlChannel channel;
 
-  /** By {@link Pin.Key}, or by a statement's bytes as characters. The most recently used last. */
-  private final SequencedMap<Object, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+  /** The most recently used last. */
+  private final SequencedMap<Key, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   private int textBytes;
 
-  StatementCache(StatementBudget budget, MysqlChannel channel) {
+  StatementCache(StatementBudget budget, MysqlChannel channel, ShardDatabase database) {
+    this.database = database;
     this.budget = budget;
     this.channel = channel;
   }
 
   boolean hasPin(Pin.Key key) {
-    return entries.containsKey(key);
+    return entries.containsKey(new Key(database, key));
   }
 
   @Nullable Pin findPin(Pin.Key key) {
@@ -56,7 +67,7 @@ final class StatementCache {
 
   /** Adds {@code pin}, or updates the pin of the same statement. */
   void putPin(Pin.Key key, Pin pin) {
-    Entry entry = entries.get(key);
+    Entry entry = entries.get(new Key(database, key));
     if (entry == null) {
       add(key, new Entry(pin.statementId(), pin));
     } else {
@@ -75,9 +86,13 @@ final class StatementCache {
 
   /** Closes the statement of {@code key}, if there is one, without a flush. */
   void remove(Object key) {
+    removeEntry(new Key(database, key));
+  }
+
+  private void removeEntry(Key key) {
     Entry entry = entries.remove(key);
     if (entry != null) {
-      textBytes -= key instanceof String text ? text.length() : 0;
+      textBytes -= key.name instanceof String text ? text.length() : 0;
       budget.addCount(-1);
       channel.sendCloseStatement(entry.statementId);
     }
@@ -92,7 +107,7 @@ final class StatementCache {
   }
 
   void removeOldest() {
-    remove(entries.firstEntry().getKey());
+    removeEntry(entries.firstEntry().getKey());
   }
 
   void flush() {
@@ -110,9 +125,9 @@ final class StatementCache {
   /** Closes the statements that exceed the heap's bound, which a long one does by itself. */
   void trimTexts() {
     if (textBytes > MAX_TEXT_BYTES) {
-      for (Object key : List.copyOf(entries.keySet())) {
-        if (key instanceof String && textBytes > MAX_TEXT_BYTES / 4 * 3) {
-          remove(key);
+      for (Key key : List.copyOf(entries.keySet())) {
+        if (key.name instanceof String && textBytes > MAX_TEXT_BYTES / 4 * 3) {
+          removeEntry(key);
         }
       }
     }
@@ -126,7 +141,7 @@ final class StatementCache {
   }
 
   private @Nullable Object find(Object key) {
-    Entry entry = entries.get(key);
+    Entry entry = entries.get(new Key(database, key));
     if (entry == null) {
       return null;
     }
@@ -136,7 +151,7 @@ final class StatementCache {
 
   private void add(Object key, Entry entry) {
     entry.useNumber = budget.createUseNumber();
-    entries.put(key, entry);
+    entries.put(new Key(database, key), entry);
     budget.addCount(1);
   }
 }

@@ -22,10 +22,11 @@ final class SystemTables {
       """;
 
   private Map<String, List<String>> columnsByTable = Map.of();
+  private boolean isOutdated = true;
 
   /** Reads the columns, which differ between releases, before any later reply of {@code channel}. */
   void loadIfNeeded(MysqlChannel channel, ShardDatabase database) {
-    if (!columnsByTable.isEmpty() || database.isPlain()) {
+    if (!isOutdated || database.isPlain()) {
       return;
     }
     channel.sendQuery(
@@ -35,6 +36,7 @@ final class SystemTables {
             channel.close(reply.findFailure());
             return;
           }
+          isOutdated = false;
           columnsByTable = new HashMap<>();
           for (Map<String, String> row : reply.decodeRows()) {
             columnsByTable
@@ -46,7 +48,7 @@ final class SystemTables {
 
   /** Called when the server may have restarted. */
   void markOutdated() {
-    columnsByTable = Map.of();
+    isOutdated = true;
   }
 
   /** Returns the derived table that replaces {@code table}, or null if that names no database. */

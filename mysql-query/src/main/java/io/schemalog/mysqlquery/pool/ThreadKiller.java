@@ -99,6 +99,7 @@ record ThreadKiller(ServerPool pool) {
   private void connect(
       PooledConnection victim, Consumer<MysqlChannel> onOpen, Consumer<IOException> onFailure) {
     pool.connect(
+        victim.getDatabase(),
         victim.getSettings(),
         channel -> {
           channel.sendQuery(

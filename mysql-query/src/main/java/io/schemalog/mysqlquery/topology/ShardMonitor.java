@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.topology;
 
+import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.mysqlquery.connection.MysqlDialer;
@@ -22,7 +23,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes the MySQL servers of one shard. The observations only choose a server; what makes its
+ * Observes the MySQL servers of one or more shards. The observations only choose a server; what makes its
  * answer valid is a confirmation by the replicas. Owned by the event loop.
  */
 public final class ShardMonitor {
@@ -52,7 +53,7 @@ public final class ShardMonitor {
   private final BiConsumer<Address, IOException> onServerSilent;
   private final Duration maxReplicaLag;
   private final Confirmations confirmations;
-  private final SchemaBarriers barriers;
+  private final Map<Integer, SchemaBarriers> barriersByShard = new HashMap<>();
 
   /** Within the last {@code maxReplicaLag}, oldest first. */
   private final Deque<Progress> primaryProgress = new ArrayDeque<>();
@@ -84,7 +85,6 @@ public final class ShardMonitor {
     this.onServerSilent = onServerSilent;
     this.discovery = new DiscoveryClient(loop, this::addDiscoveredServer);
     this.confirmations = new Confirmations(loop, timeout);
-    this.barriers = new SchemaBarriers(confirmations::createNumber);
   }
 
   /**
@@ -132,8 +132,8 @@ public final class ShardMonitor {
   }
 
   /** Records a saved change. The earlier that is, the sooner a replica is known to have it. */
-  public void recordChange(long schemaIndex) {
-    if (barriers.recordChange(schemaIndex)) {
+  public void recordChange(int shard, long schemaIndex) {
+    if (getBarriers(shard).recordChange(schemaIndex)) {
       expectChange();
     }
   }
@@ -147,9 +147,9 @@ public final class ShardMonitor {
    * Returns the replicas that may serve reads and have executed the saved changes through {@code
    * schemaIndex}, beginning with another each time.
    */
-  public List<Server> listReplicas(long schemaIndex) {
+  public List<Server> listReplicas(int shard, long schemaIndex) {
     List<Server> rotated = new ArrayList<>(replicas);
-    rotated.removeIf(replica -> !barriers.hasExecuted(replica.uuid(), schemaIndex));
+    rotated.removeIf(replica -> !getBarriers(shard).hasExecuted(replica.uuid(), schemaIndex));
     Collections.rotate(rotated, replicaRotation++);
     return rotated;
   }
@@ -380,12 +380,16 @@ public final class ShardMonitor {
       ServerReport report = probe.findFreshReport();
       Server server = report == null ? null : new Server(probe.address, report.getUuid());
       if (report != null && Objects.equals(server, primary)) {
-        barriers.recordPrimary(report, probe.getVariablesNumber());
+        barriersByShard.values().forEach(barriers -> barriers.recordPrimary(report, probe.getVariablesNumber()));
       } else if (report != null && replicas.contains(server)) {
         reports.add(report);
       }
     }
-    barriers.recordReplicas(reports);
+    barriersByShard.values().forEach(barriers -> barriers.recordReplicas(reports));
+  }
+
+  private SchemaBarriers getBarriers(int shard) {
+    return barriersByShard.computeIfAbsent(shard, _ -> new SchemaBarriers(confirmations::createNumber));
   }
 
   private static String describeServer(ServerProbe probe) {

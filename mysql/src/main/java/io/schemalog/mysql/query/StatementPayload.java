@@ -50,6 +50,10 @@ public record StatementPayload(
     this(kind, sql, arguments, List.of(), ProgramUse.NONE, /* lacksGapLocks= */ false);
   }
 
+  public StatementPayload withSql(byte[] text) {
+    return new StatementPayload(kind, text, arguments, argumentVariables, programs, lacksGapLocks);
+  }
+
   public StatementPayload withoutGapLocks() {
     return new StatementPayload(
         kind, sql, arguments, argumentVariables, programs, /* lacksGapLocks= */ true);

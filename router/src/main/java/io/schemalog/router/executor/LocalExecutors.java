@@ -33,8 +33,6 @@ public final class LocalExecutors {
   /** With more, each would get too few of a MySQL server's prepared statements for its pins. */
   private static final int MAX_AUTOMATIC_LOOP_COUNT = 4;
 
-  private static final Executor CREDENTIAL_READER =
-      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("mysql-login").daemon().factory());
 
   private final ExecutorHost host;
   private final LoopbackQueue queue;
@@ -76,7 +74,7 @@ public final class LocalExecutors {
     if (!isEnabled || sources == null) {
       return null;
     }
-    int serverCount = sources.shards().stream().mapToInt(shard -> shard.servers().size()).sum();
+    int serverCount = sources.listServers().size();
     MemoryLimits limits = MemoryLimits.forHeap(Runtime.getRuntime().maxMemory());
     MemoryBudget memory =
         new MemoryBudget(
@@ -85,7 +83,6 @@ public final class LocalExecutors {
     return new LocalExecutors(
         ExecutorHost.create(
             loop,
-            CREDENTIAL_READER,
             memory,
             new ServerPool.Share(
                 loopCount,
