@@ -1,11 +1,11 @@
 package io.schemalog.agent;
 
-import io.schemalog.protocol.cluster.Settings;
-import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.agent.backend.ShardBackend;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Path;
@@ -49,7 +49,9 @@ public final class AgentProcess {
     new CountDownLatch(1).await();
   }
 
-  /** Returns the most event loops that a process of {@code serverCount} servers has on any machine. */
+  /**
+   * Returns the most event loops that a process of {@code serverCount} servers has on any machine.
+   */
   public static int getMaxLoopCount(ClusterConfig config, int serverCount) {
     return config
         .settings()

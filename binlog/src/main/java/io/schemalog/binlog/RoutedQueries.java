@@ -1,12 +1,8 @@
 package io.schemalog.binlog;
 
-import io.schemalog.protocol.cluster.NodeConfig;
-import io.schemalog.protocol.cluster.ClusterConfig;
-import io.schemalog.protocol.cluster.Address;
-import io.schemalog.agent.AgentProcess;
-import java.util.List;
 import static java.util.stream.Collectors.groupingBy;
-import io.schemalog.agent.backend.ShardBackend;
+
+import io.schemalog.agent.AgentProcess;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.query.QueryService;
 import io.schemalog.binlog.pending.DdlTail;
@@ -18,11 +14,15 @@ import io.schemalog.mysqlquery.ExecutorHost;
 import io.schemalog.mysqlquery.MysqlExecutor;
 import io.schemalog.mysqlquery.pool.ReservationBudget;
 import io.schemalog.mysqlquery.pool.ServerPool;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** Hosts the executor of routers' statements in a member, whether that leads or not. */
@@ -32,10 +32,7 @@ final class RoutedQueries {
   private final DdlTail ddlLog;
   private final QueryService service;
 
-  RoutedQueries(
-      AgentContext context,
-      MysqlShard shard,
-      Supplier<SavedSchema> saved) {
+  RoutedQueries(AgentContext context, MysqlShard shard, Supplier<SavedSchema> saved) {
     this.ddlLog = new DdlTail(shard);
     this.versions =
         new PendingVersions(context.loop(), shard, saved, () -> context.state().getSystemRecords());
@@ -43,7 +40,8 @@ final class RoutedQueries {
         new MysqlExecutor(
             ExecutorHost.create(
                 (NettyEventLoop) context.loop(),
-                context.memory(), computeShare(shard, context.memory().getLimits().workingBytes())),
+                context.memory(),
+                computeShare(shard, context.memory().getLimits().workingBytes())),
             shard.shard(),
             versions,
             ddlLog,
@@ -65,7 +63,12 @@ final class RoutedQueries {
         config.servers().stream()
             .map(NodeConfig::name)
             .filter(member ->
-                shard.getSources().shards().get(member.shard()).servers().contains(servers.getFirst()))
+                shard
+                    .getSources()
+                    .shards()
+                    .get(member.shard())
+                    .servers()
+                    .contains(servers.getFirst()))
             .toList();
     int poolCount = 0;
     for (List<NodeName> sharers :

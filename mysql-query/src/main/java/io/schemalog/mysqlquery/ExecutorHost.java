@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery;
 
-import java.util.concurrent.Executors;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -16,6 +15,7 @@ import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.util.BitSet;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 
 /**
  * What a server or a router gives the executors of one event loop.

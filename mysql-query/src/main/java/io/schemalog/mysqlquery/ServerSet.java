@@ -53,8 +53,7 @@ final class ServerSet {
   /** The caller calls {@link #refresh} periodically, and {@link #release} once. */
   static ServerSet acquire(ExecutorHost host, int shard) {
     List<ServerSet> sets = host.serverSets().sets;
-    ServerSet set =
-        sets.stream().filter(open -> open.hasServersOf(shard)).findFirst().orElse(null);
+    ServerSet set = sets.stream().filter(open -> open.hasServersOf(shard)).findFirst().orElse(null);
     if (set == null) {
       set = new ServerSet(host);
       sets.add(set);
@@ -99,7 +98,10 @@ final class ServerSet {
     return cutOffCount >= CUT_OFF_REFRESH_COUNT;
   }
 
-  /** Follows the cluster file, polls the servers and enforces timeouts, if {@code shard} is the first. */
+  /**
+   * Follows the cluster file, polls the servers and enforces timeouts, if {@code shard} is the
+   * first.
+   */
   void refresh(int shard) {
     if (shard != shards.getFirst()) {
       return;
@@ -119,7 +121,9 @@ final class ServerSet {
     if (latestPool != null && primary != null && !primary.equals(latestPrimary)) {
       // A commit on the former primary may wait for a semi-synchronous replica for ever.
       latestPool.disconnect(new IOException(primary.address() + " became the primary"));
-    } else if (latestPrimary != null && latestPool != null && cutOffCount == CUT_OFF_REFRESH_COUNT) {
+    } else if (latestPrimary != null
+        && latestPool != null
+        && cutOffCount == CUT_OFF_REFRESH_COUNT) {
       latestPool.abandonRecentStatements(
           new IOException(latestPrimary.address() + " is unreachable"));
     }

@@ -1,18 +1,15 @@
 package io.schemalog.mysqlquery;
 
-import io.schemalog.mysqlquery.pool.ShardDatabase;
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.pool.ServerPool;
+import io.schemalog.mysqlquery.pool.ShardDatabase;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.cluster.Address;
-import io.schemalog.protocol.cluster.Settings;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

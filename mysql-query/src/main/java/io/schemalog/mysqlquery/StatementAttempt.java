@@ -256,7 +256,9 @@ final class StatementAttempt implements TableGuard.Listener {
       });
       // The sentinels clear the warnings.
       Reply warnings =
-          connection.expectsWarnings() ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}).translateRows() : null;
+          connection.expectsWarnings()
+              ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}).translateRows()
+              : null;
       guard.sendSentinels(() -> finishHeldRead(reply, warnings));
     }
     channel.flush();

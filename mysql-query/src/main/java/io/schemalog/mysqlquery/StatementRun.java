@@ -207,7 +207,13 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       onFinished.accept(new QueryResponse.Unavailable(getId(), monitor.describeServers()), null);
     } else {
       pool = executor.servers.getPool(server.address());
-      pool.borrow(executor.servers.database, settings, tableNames, Pin.Purpose.of(statement.kind()), startNanos, this);
+      pool.borrow(
+          executor.servers.database,
+          settings,
+          tableNames,
+          Pin.Purpose.of(statement.kind()),
+          startNanos,
+          this);
     }
   }
 

@@ -1,7 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.sql.parser.DatabaseReferences;
-import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableChange;
@@ -14,6 +12,7 @@ import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.ddl.syntax.TableClause;
+import io.schemalog.sql.parser.DatabaseReferences;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Parsed statements, grouped into batches. A batch is a run of statements on disjoint tables, which
@@ -81,7 +81,10 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
     return groupSteps(steps, 0);
   }
 
-  /** Each MySQL shard runs them in its own database, which can have another name than {@code database}. */
+  /**
+   * Each MySQL shard runs them in its own database, which can have another name than {@code
+   * database}.
+   */
   static List<RolloutSpec.Statement> removeQualifiers(
       List<RolloutSpec.Statement> statements, @Nullable String database) {
     List<RolloutSpec.Statement> unqualified = new ArrayList<>();
@@ -91,7 +94,8 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
             database == null || !statement.sql().contains(".")
                 ? statement
                 : new RolloutSpec.Statement(
-                    statement.line(), DatabaseReferences.removeQualifiers(statement.sql(), database)));
+                    statement.line(),
+                    DatabaseReferences.removeQualifiers(statement.sql(), database)));
       } catch (SqlException e) {
         throw addLine(statement, e);
       }

@@ -74,7 +74,9 @@ final class MysqlConfigurationTest extends FollowedShardFixture {
     replaceFile(
         file,
         text.replace(":" + primary.getPort(), ":" + FreePorts.reservePorts(1))
-            .replace("\nmysql:\n", "\nmysql:\n  ignored_servers: ['127.0.0.1:" + primary.getPort() + "']\n"));
+            .replace(
+                "\nmysql:\n",
+                "\nmysql:\n  ignored_servers: ['127.0.0.1:" + primary.getPort() + "']\n"));
     shard.waitForStatus(status -> status.state() == SourceStatus.State.WAITING);
     // The modification time stays, so the leader keeps the wrong address.
     replaceFile(file, text);

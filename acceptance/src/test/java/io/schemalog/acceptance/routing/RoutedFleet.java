@@ -52,7 +52,9 @@ final class RoutedFleet implements AutoCloseable {
     return this;
   }
 
-  /** Gives each replica set a shard for each of {@code names}, the first of which is {@code orders}. */
+  /**
+   * Gives each replica set a shard for each of {@code names}, the first of which is {@code orders}.
+   */
   RoutedFleet withDatabases(String... names) {
     databases = List.of(names);
     return this;
@@ -108,7 +110,13 @@ final class RoutedFleet implements AutoCloseable {
               - {name: owner, password_file: shop.secret}
             """
                 .formatted(
-                    shards.stream().flatMap(shard -> databases.stream().map(name -> "{servers: %s, database: %s}".formatted(shard.getAddresses(), name))).toList(),
+                    shards.stream()
+                        .flatMap(shard ->
+                            databases.stream()
+                                .map(name ->
+                                    "{servers: %s, database: %s}"
+                                        .formatted(shard.getAddresses(), name)))
+                        .toList(),
                     placementRules.stream()
                         .map(rule -> "\n  - " + rule)
                         .collect(Collectors.joining())));
@@ -149,7 +157,10 @@ final class RoutedFleet implements AutoCloseable {
         .get(shard / databases.size())
         .getPrimary()
         .execute(
-            Stream.concat(Stream.of("USE " + databases.get(shard % databases.size())), Stream.of(statements)).toArray(String[]::new));
+            Stream.concat(
+                    Stream.of("USE " + databases.get(shard % databases.size())),
+                    Stream.of(statements))
+                .toArray(String[]::new));
   }
 
   Connection connectDirectly(int shard) throws SQLException {

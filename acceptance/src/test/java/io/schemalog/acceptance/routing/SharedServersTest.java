@@ -1,15 +1,15 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.acceptance.ExternalTool;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.JsonNode;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -25,8 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * Twelve shards on one replica set, whose connections do not suffice for a pool or a binary log reader each.
- * Shard 0 has the name that clients use, and so has a table.
+ * Twelve shards on one replica set, whose connections do not suffice for a pool or a binary log
+ * reader each. Shard 0 has the name that clients use, and so has a table.
  */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class SharedServersTest {
@@ -95,7 +95,10 @@ final class SharedServersTest {
         for (String sql : statements) {
           String expected = describeOutcome(direct, sql);
           assertThat(describeOutcome(reference, sql)).as(sql).isEqualTo(expected);
-          assertThat(describeOutcome(routed, sql).replace("row orders_7", "row orders").replace("row 7", "row 0"))
+          assertThat(
+                  describeOutcome(routed, sql)
+                      .replace("row orders_7", "row orders")
+                      .replace("row 7", "row 0"))
               .as(sql)
               .isEqualTo(expected);
           assertThat(describeOutcome(routed, sql).contains("row orders_7"))
@@ -109,7 +112,10 @@ final class SharedServersTest {
   @Test
   void metadataShowsNoOtherShard() throws SQLException {
     try (Connection connection = fleet.connectAs("owner", "orders:7", "useServerPrepStmts=true")) {
-      assertThat(queryRows(connection, "SELECT table_schema FROM information_schema.tables WHERE table_name = 'item'"))
+      assertThat(
+              queryRows(
+                  connection,
+                  "SELECT table_schema FROM information_schema.tables WHERE table_name = 'item'"))
           .containsExactly("orders");
       assertThat(queryRows(connection, "SHOW FUNCTION STATUS LIKE 'read\\_origin'"))
           .singleElement()
@@ -136,14 +142,19 @@ final class SharedServersTest {
               "SELECT * FROM first_items")) {
         assertError(connection, sql, 1235, "database");
       }
-      assertError(connection, "ALTER TABLE item ADD FOREIGN KEY (seller_id) REFERENCES orders_2.item (seller_id)", 1235, "another shard");
+      assertError(
+          connection,
+          "ALTER TABLE item ADD FOREIGN KEY (seller_id) REFERENCES orders_2.item (seller_id)",
+          1235,
+          "another shard");
     }
   }
 
   @Test
   void statementsOfAllShardsShareFewConnections() throws Exception {
     try (Connection connection = fleet.connect("orders", "useServerPrepStmts=true");
-        PreparedStatement query = connection.prepareStatement("SELECT origin FROM orders.item WHERE seller_id = ?")) {
+        PreparedStatement query =
+            connection.prepareStatement("SELECT origin FROM orders.item WHERE seller_id = ?")) {
       for (int count = 0; count < 20 * SHARD_COUNT; count++) {
         int shard = count % SHARD_COUNT;
         // Each time zone needs connections of its own, which fills the pool.
@@ -156,10 +167,16 @@ final class SharedServersTest {
       assertThat(queryRows(connection, "SELECT COUNT(DISTINCT origin) FROM orders.item"))
           .containsExactly("" + SHARD_COUNT);
     }
-    assertThat(fleet.queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Com_change_db'").getFirst()).doesNotEndWith(" 0");
+    assertThat(fleet.queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Com_change_db'").getFirst())
+        .doesNotEndWith(" 0");
     // One for each of the three processes of servers, and one for the router.
     waitUntil(() ->
-        fleet.queryDirectly(0, "SELECT id FROM information_schema.processlist WHERE user = 'schemalog' AND command LIKE 'Binlog%'").size() <= 4);
+        fleet
+                .queryDirectly(
+                    0,
+                    "SELECT id FROM information_schema.processlist WHERE user = 'schemalog' AND command LIKE 'Binlog%'")
+                .size()
+            <= 4);
   }
 
   @Test
@@ -168,30 +185,50 @@ final class SharedServersTest {
       execute(connection, "CREATE TABLE orders.local_log (id INT PRIMARY KEY)");
       for (int id = 0; id < 2 * SHARD_COUNT; id++) {
         if (id == SHARD_COUNT) {
-          execute(connection, "ALTER TABLE orders.entry ADD note INT, ADD FOREIGN KEY (note) REFERENCES orders.item (seller_id)");
+          execute(
+              connection,
+              "ALTER TABLE orders.entry ADD note INT, ADD FOREIGN KEY (note) REFERENCES orders.item (seller_id)");
           servers.switchOver();
         }
         // One row is larger than what a shared reader buffers.
-        execute(connection, "INSERT INTO orders.entry (seller_id, body) VALUES (%d, REPEAT('x', %d))".formatted(id, id == 3 ? 5_000_000 : id));
+        execute(
+            connection,
+            "INSERT INTO orders.entry (seller_id, body) VALUES (%d, REPEAT('x', %d))"
+                .formatted(id, id == 3 ? 5_000_000 : id));
       }
     }
     servers.waitForReplicas();
     for (String start : List.of("earliest", "snapshot")) {
       List<String> rows = new ArrayList<>();
-      for (String line : fleet.runCommand("stream", "--from=" + start, "--until=now", "--tables=entry").requireSuccess().lines().toList()) {
+      for (String line :
+          fleet
+              .runCommand("stream", "--from=" + start, "--until=now", "--tables=entry")
+              .requireSuccess()
+              .lines()
+              .toList()) {
         JsonNode event = new ObjectMapper().readTree(line);
         if (event.hasNonNull("after")) {
-          rows.add("%s:%d %d %d".formatted(event.at("/source/db").asText(), event.at("/source/shard").asInt(), event.at("/after/seller_id").asInt(), event.at("/after/body").asText().length()));
+          rows.add(
+              "%s:%d %d %d"
+                  .formatted(
+                      event.at("/source/db").asText(),
+                      event.at("/source/shard").asInt(),
+                      event.at("/after/seller_id").asInt(),
+                      event.at("/after/body").asText().length()));
         }
       }
       assertThat(rows)
           .as(start)
           .containsExactlyInAnyOrderElementsOf(
               IntStream.range(0, 2 * SHARD_COUNT)
-                  .mapToObj(id -> "orders:%d %d %d".formatted(id % SHARD_COUNT, id, id == 3 ? 5_000_000 : id))
+                  .mapToObj(id ->
+                      "orders:%d %d %d".formatted(id % SHARD_COUNT, id, id == 3 ? 5_000_000 : id))
                   .toList());
     }
-    assertThat(fleet.queryDirectly(0, "SELECT COUNT(*) FROM information_schema.referential_constraints WHERE table_name = 'entry' AND constraint_schema = unique_constraint_schema"))
+    assertThat(
+            fleet.queryDirectly(
+                0,
+                "SELECT COUNT(*) FROM information_schema.referential_constraints WHERE table_name = 'entry' AND constraint_schema = unique_constraint_schema"))
         .containsExactly("" + SHARD_COUNT);
     fleet.runCommand("schema", "diff", "--exit-code").requireSuccess();
   }
@@ -199,12 +236,17 @@ final class SharedServersTest {
   private static String describeOutcome(Connection connection, String sql) {
     List<String> lines = new ArrayList<>();
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      for (boolean hasResult = statement.execute(); hasResult; hasResult = statement.getMoreResults()) {
+      for (boolean hasResult = statement.execute();
+          hasResult;
+          hasResult = statement.getMoreResults()) {
         ResultSet result = statement.getResultSet();
         int columnCount = result.getMetaData().getColumnCount();
         for (int column = 1; column <= columnCount; column++) {
           // That of a system table differs, since a derived table replaces it.
-          String database = sql.matches("(?i).*information_schema.*") ? "" : result.getMetaData().getCatalogName(column);
+          String database =
+              sql.matches("(?i).*information_schema.*")
+                  ? ""
+                  : result.getMetaData().getCatalogName(column);
           lines.add("column " + database + " " + result.getMetaData().getColumnLabel(column));
         }
         while (result.next()) {
@@ -214,7 +256,10 @@ final class SharedServersTest {
         }
       }
     } catch (SQLException failure) {
-      lines.add(failure.getErrorCode() + " " + failure.getMessage().replaceFirst("^\\(conn=\\d+\\) ", ""));
+      lines.add(
+          failure.getErrorCode()
+              + " "
+              + failure.getMessage().replaceFirst("^\\(conn=\\d+\\) ", ""));
     }
     return String.join("\n", lines);
   }

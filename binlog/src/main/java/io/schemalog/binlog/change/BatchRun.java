@@ -269,6 +269,7 @@ final class BatchRun {
   private void checkChange(PrimarySession primary, SchemaChange change)
       throws SQLException, InterruptedException {
     ReleaseCheck.checkChange(primary.getSession().getVersion(), change);
+    shard.checkDatabases(change.ddl());
     RenameCheck.checkChange(primary.getSession(), log.getHistory(), change);
     if (request.requiresExactValues() && Revert.isUndo(change.changeId())) {
       SchemaHistory history = log.getHistory();

@@ -143,6 +143,7 @@ record ChangeValidator(
         }
         if (!change.ddl().isEmpty()) {
           ReleaseCheck.checkChange(primary.getSession().getVersion(), change);
+          shard.checkDatabases(change.ddl());
           checkRenames(primary, history, change);
           checkClientRows(primary, history, change);
         }

@@ -7,7 +7,6 @@ import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
-import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;

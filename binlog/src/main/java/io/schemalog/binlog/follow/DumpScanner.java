@@ -2,7 +2,6 @@ package io.schemalog.binlog.follow;
 
 import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.BinlogScanner;
-import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.UnfollowableException;

@@ -1,6 +1,7 @@
 package io.schemalog.binlog.follow;
 
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
@@ -35,7 +36,9 @@ final class LogFeed {
   private static final int CHUNK_BYTES = 64 << 10;
   private static final int CHUNK_OVERHEAD_BYTES = 96;
 
-  /** A reader does not join a feed that has yet to read more transactions than this before its own. */
+  /**
+   * A reader does not join a feed that has yet to read more transactions than this before its own.
+   */
   private static final int MAX_JOIN_DISTANCE = 10_000;
 
   private static final Duration MAX_DELAY = Duration.ofSeconds(1);
@@ -102,6 +105,7 @@ final class LogFeed {
     }
 
     /** Waits until {@link #chunk} has a successor. Returns the feed's failure if it never will. */
+    @SuppressWarnings("WaitNotInLoop") // The caller repeats it.
     @Nullable Exception awaitChunk(Duration timeout) throws InterruptedException {
       lock.lockInterruptibly();
       try {
@@ -117,7 +121,8 @@ final class LogFeed {
     /** Returns a cursor of an older feed that has all but {@code excluded}, or null. */
     @Nullable Cursor tryJoinOlderFeed(GtidSet excluded) {
       synchronized (FEEDS) {
-        return tryJoin(FEEDS.subList(0, Math.max(0, FEEDS.indexOf(LogFeed.this))), incarnation, excluded);
+        return tryJoin(
+            FEEDS.subList(0, Math.max(0, FEEDS.indexOf(LogFeed.this))), incarnation, excluded);
       }
     }
 
@@ -214,7 +219,11 @@ final class LogFeed {
       } finally {
         session.abort();
       }
-    } catch (IOException | SQLException | UnfollowableException | InterruptedException | RuntimeException e) {
+    } catch (IOException
+        | SQLException
+        | UnfollowableException
+        | InterruptedException
+        | RuntimeException e) {
       cause = e;
     } finally {
       synchronized (FEEDS) {
@@ -270,7 +279,8 @@ final class LogFeed {
   }
 
   private void evictChunks() throws InterruptedException {
-    for (long size; (size = newest.endOffset - evicted.endOffset) > RETAINED_BYTES && failure == null; ) {
+    for (long size;
+        (size = newest.endOffset - evicted.endOffset) > RETAINED_BYTES && failure == null; ) {
       if (slowestOffset <= evicted.endOffset && size > MAX_BYTES) {
         awaitSlowestCursor();
       } else if (slowestOffset <= evicted.endOffset) {
@@ -286,6 +296,7 @@ final class LogFeed {
   }
 
   /** Updates {@link #slowestOffset}, and waits briefly if that frees nothing. */
+  @SuppressWarnings("WaitNotInLoop") // The caller repeats it.
   private void awaitSlowestCursor() throws InterruptedException {
     slowestOffset =
         cursors.stream().mapToLong(cursor -> cursor.chunk.endOffset).min().orElse(newest.endOffset);
@@ -303,7 +314,8 @@ final class LogFeed {
         delayNanos = 0;
         // Each continues on another feed once it finds its chunk evicted.
         cursors.removeIf(cursor -> newest.endOffset - cursor.chunk.endOffset > MAX_BYTES / 2);
-        failure = cursors.isEmpty() ? new IOException("the binary log has no reader left") : failure;
+        failure =
+            cursors.isEmpty() ? new IOException("the binary log has no reader left") : failure;
       }
     }
   }

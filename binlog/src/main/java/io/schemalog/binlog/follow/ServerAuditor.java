@@ -1,6 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.binlog.topology.SharedSession;
 import io.schemalog.binlog.follow.ContinuityCheck.Continuity;
 import io.schemalog.binlog.follow.TailerProgress.VerifiedSource;
 import io.schemalog.binlog.source.GtidSet;
@@ -10,6 +9,7 @@ import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.ServerRecord;
 import io.schemalog.binlog.topology.ServerRecords;
 import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.binlog.topology.SharedSession;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.protocol.change.Gtid;
@@ -129,33 +129,33 @@ final class ServerAuditor {
   private void compareContinuously(Scope scope, MysqlSession session)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     int source = scope.source().server();
-      ContinuityCheck check = new ContinuityCheck(context, server, session);
-      if (check.getUuid().equals(scope.source().uuid())) {
+    ContinuityCheck check = new ContinuityCheck(context, server, session);
+    if (check.getUuid().equals(scope.source().uuid())) {
+      problem = null;
+      markPrimary(check, scope);
+      return;
+    }
+    check.updateRecord(
+        check.readContinuity(), /* hasWitness= */ true, context.findPurgedSet(source));
+    ServerRecord record = records.getRecord(check.getUuid());
+    GtidSet purged = session.queryPurgedSet();
+    GtidSet errant = session.queryExecutedSet();
+    try (MysqlSession primary = context.openSession(source)) {
+      errant = errant.subtract(primary.queryExecutedAndOwnedSet());
+      purged = purged.addAll(primary.queryPurgedSet());
+    }
+    deferred = errant;
+    GtidSet skipped = record.compared().addAll(record.missing()).addAll(errant).addAll(purged);
+    try (LogComparison comparison =
+        new LogComparison(context, server, source, skipped, () -> !isCurrent(scope))) {
+      do {
+        for (Deadline checkDue = Deadline.after(CHECK_INTERVAL); !checkDue.hasPassed(); ) {
+          recordResult(check.getUuid(), comparison.compareNext(), scope);
+        }
+        failureCount = 0;
         problem = null;
-        markPrimary(check, scope);
-        return;
-      }
-      check.updateRecord(
-          check.readContinuity(), /* hasWitness= */ true, context.findPurgedSet(source));
-      ServerRecord record = records.getRecord(check.getUuid());
-      GtidSet purged = session.queryPurgedSet();
-      GtidSet errant = session.queryExecutedSet();
-      try (MysqlSession primary = context.openSession(source)) {
-        errant = errant.subtract(primary.queryExecutedAndOwnedSet());
-        purged = purged.addAll(primary.queryPurgedSet());
-      }
-      deferred = errant;
-      GtidSet skipped = record.compared().addAll(record.missing()).addAll(errant).addAll(purged);
-      try (LogComparison comparison =
-          new LogComparison(context, server, source, skipped, () -> !isCurrent(scope))) {
-        do {
-          for (Deadline checkDue = Deadline.after(CHECK_INTERVAL); !checkDue.hasPassed(); ) {
-            recordResult(check.getUuid(), comparison.compareNext(), scope);
-          }
-          failureCount = 0;
-          problem = null;
-        } while (advanceMark(check, source));
-      }
+      } while (advanceMark(check, source));
+    }
   }
 
   /** After a break, the tailer connects again and decides. */

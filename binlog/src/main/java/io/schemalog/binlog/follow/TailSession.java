@@ -277,7 +277,8 @@ final class TailSession {
   }
 
   /** On a server with many shards, most transactions are those of others, and share an entry. */
-  private void appendRecord(SourceRecord record) throws UnfollowableException, InterruptedException {
+  private void appendRecord(SourceRecord record)
+      throws UnfollowableException, InterruptedException {
     SourceRecord merged = heldRecord == null ? null : heldRecord.tryMerge(record);
     if (merged == null) {
       appendHeldRecord();

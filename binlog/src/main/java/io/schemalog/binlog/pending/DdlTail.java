@@ -1,6 +1,5 @@
 package io.schemalog.binlog.pending;
 
-import io.schemalog.binlog.follow.EventStream;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +8,7 @@ import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.event.GtidEvent;
 import io.schemalog.binlog.event.QueryEvent;
 import io.schemalog.binlog.follow.DumpScanner;
+import io.schemalog.binlog.follow.EventStream;
 import io.schemalog.binlog.schema.LoggedStatement;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlConnector;

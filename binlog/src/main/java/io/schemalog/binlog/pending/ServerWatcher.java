@@ -1,12 +1,11 @@
 package io.schemalog.binlog.pending;
 
-import io.schemalog.protocol.cluster.Address;
-import io.schemalog.binlog.topology.MysqlShard;
-import io.schemalog.binlog.topology.SharedSession;
 import io.schemalog.binlog.schema.PendingSchema;
 import io.schemalog.binlog.source.GtidSet;
-import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.SharedSession;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.query.ResolvedVersion;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -81,7 +80,8 @@ final class ServerWatcher {
 
   private void serveRequests(MysqlSession session)
       throws SQLException, IOException, InterruptedException {
-    UnsavedDdl log = new UnsavedDdl(shard.getDatabase(), shard.getConnector(address, SILENCE_TIMEOUT));
+    UnsavedDdl log =
+        new UnsavedDdl(shard.getDatabase(), shard.getConnector(address, SILENCE_TIMEOUT));
     serverUuid = session.queryValue("SELECT @@server_uuid");
     while (!isClosed) {
       log.addCheckpoint(session, saved.get().getTransactions());

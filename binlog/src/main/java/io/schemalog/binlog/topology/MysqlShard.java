@@ -3,16 +3,23 @@ package io.schemalog.binlog.topology;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
+import io.schemalog.catalog.SqlError;
+import io.schemalog.catalog.SqlException;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.sql.parser.DatabaseReferences;
+import io.schemalog.sql.parser.SqlDialect;
+import io.schemalog.sql.parser.Token;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +58,21 @@ public final class MysqlShard {
 
   /** Returns whether other shards have their databases on the same servers. */
   public boolean sharesServers() {
-    return getSources().listShardsOn(getListedServers().getFirst()).size() > 1;
+    return !getSources().listOtherDatabases(shard).isEmpty();
+  }
+
+  /** Throws error 1235 if {@code ddl} names the database of another shard on the same servers. */
+  public void checkDatabases(String ddl) {
+    Set<String> others = getSources().listOtherDatabases(shard);
+    List<Token> tokens =
+        others.isEmpty() ? List.of() : DatabaseReferences.readTokens(ddl, SqlDialect.DEFAULT);
+    for (DatabaseReferences.Reference reference : DatabaseReferences.find(tokens)) {
+      String name = tokens.get(reference.index()).value();
+      if (others.contains(name.toLowerCase(Locale.ROOT))) {
+        throw new SqlException(
+            SqlError.NOT_SUPPORTED, "the database '" + name + "' is another shard's");
+      }
+    }
   }
 
   /** Returns how many numbers have been assigned. */

@@ -1,8 +1,8 @@
 package io.schemalog.binlog.topology;
 
-import java.io.IOException;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.cluster.Address;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -62,7 +62,8 @@ public final class SharedSession implements AutoCloseable {
     slot.lock.lockInterruptibly();
     try {
       if (slot.current == null) {
-        slot.current = new SharedSession(slot, new MysqlSession(shard.getConnector(server, TIMEOUT)));
+        slot.current =
+            new SharedSession(slot, new MysqlSession(shard.getConnector(server, TIMEOUT)));
       }
       slot.current.userCount++;
       return slot.current;

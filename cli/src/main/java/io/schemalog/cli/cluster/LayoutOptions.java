@@ -83,7 +83,8 @@ final class LayoutOptions {
     }
     int newShardCount = Objects.requireNonNullElse(shardCount, defaultShardCount);
     Settings defaults =
-        newShardCount <= MAX_UNPACKED_SHARD_COUNT && (mysql == null || !mysql.sources().sharesServers())
+        newShardCount <= MAX_UNPACKED_SHARD_COUNT
+                && (mysql == null || !mysql.sources().sharesServers())
             ? Settings.DEFAULTS
             : Settings.DEFAULTS.with(
                 Settings.SERVERS_PER_PROCESS.key(), Integer.toString(newShardCount));

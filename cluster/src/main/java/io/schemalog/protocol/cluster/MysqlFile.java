@@ -286,7 +286,8 @@ public final class MysqlFile {
         databaseNode == null ? defaultDatabase : getPlainText(databaseNode, "database");
     if (database.isEmpty()) {
       throw new IllegalArgumentException("the database of shard " + shards.size() + " is empty");
-    } else if (!database.equals(defaultDatabase) && !(database + defaultDatabase).matches("[\\w$-]+")) {
+    } else if (!database.equals(defaultDatabase)
+        && !(database + defaultDatabase).matches("[\\w$-]+")) {
       throw new IllegalArgumentException(
           "shard %d has the database '%s' in place of '%s', so both names may only have ASCII letters, digits, '_', '$' and '-'"
               .formatted(shards.size(), database, defaultDatabase));

@@ -2,6 +2,9 @@ package io.schemalog.protocol.cluster;
 
 import io.schemalog.catalog.placement.Placement;
 import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The MySQL servers that a cluster follows.
@@ -54,6 +57,15 @@ public record MysqlSources(
   /** Returns whether a replica set has several shards. */
   public boolean sharesServers() {
     return listServers().size() < shards.stream().mapToInt(shard -> shard.servers().size()).sum();
+  }
+
+  /** Returns the databases of the other shards on the servers of {@code shard}, in lower case. */
+  public Set<String> listOtherDatabases(int shard) {
+    Shard own = shards.get(shard);
+    return listShardsOn(own.servers().getFirst()).stream()
+        .filter(other -> !other.database().equals(own.database()))
+        .map(other -> other.database().toLowerCase(Locale.ROOT))
+        .collect(Collectors.toSet());
   }
 
   /** Returns the shards that list {@code server}. */

@@ -85,7 +85,9 @@ final class MysqlFileTest {
         """;
     MysqlSources sources = read(shared).sources();
     assertThat(sources.listServers()).hasSize(3);
-    assertThat(sources.shards()).extracting(MysqlSources.Shard::database).containsExactly("shop", "shop_1");
+    assertThat(sources.shards())
+        .extracting(MysqlSources.Shard::database)
+        .containsExactly("shop", "shop_1");
     assertThat(
             new YamlDocument("cluster.yaml")
                 .<MysqlSources>parse(
@@ -100,7 +102,8 @@ final class MysqlFileTest {
             shared.replace("shop_1", "''"), "line 7: the database of shard 1 is empty",
             shared.replace("shop_1", "a.b"), "both names may only have ASCII letters",
             shared.replace("d:1", "a:1"), "a:1 is in both shards and ignored_servers");
-    mistakes.forEach((text, expected) -> assertThatThrownBy(() -> read(text)).hasMessageContaining(expected));
+    mistakes.forEach(
+        (text, expected) -> assertThatThrownBy(() -> read(text)).hasMessageContaining(expected));
   }
 
   @Test

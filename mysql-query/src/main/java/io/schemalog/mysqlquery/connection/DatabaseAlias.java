@@ -9,8 +9,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Gives a shard's database the name that clients use, in MySQL's replies. Both names are ASCII,
- * and so are equal in every character set of a client. Immutable.
+ * Gives a shard's database the name that clients use, in MySQL's replies. Both names are ASCII, and
+ * so are equal in every character set of a client. Immutable.
  */
 public final class DatabaseAlias {
   /** The catalog, the database, the table's alias and name, and the column's label and name. */

@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery.connection;
 
-import java.util.function.UnaryOperator;
 import io.netty.buffer.ByteBuf;
 import io.schemalog.mysql.query.ProgramState.Setting;
 import io.schemalog.mysql.server.ResultPackets;
@@ -14,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -240,7 +240,8 @@ public final class Reply {
     }
     if (alias != null && packetCount > 1 && marker != Marker.EOF) {
       boolean isDefinition = isForPrepare || unreadDefinitionCount-- > 0;
-      replaceLastPayload(offset, isDefinition ? alias::translateDefinition : alias::translateTextRow);
+      replaceLastPayload(
+          offset, isDefinition ? alias::translateDefinition : alias::translateTextRow);
       return packetCount == expectedPacketCount;
     }
     if (isForPrepare) {

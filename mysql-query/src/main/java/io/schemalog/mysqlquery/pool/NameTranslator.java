@@ -28,25 +28,6 @@ final class NameTranslator {
   private static final Set<String> UNTRANSLATED_DATABASES =
       Set.of("mysql", "performance_schema", "sys");
 
-  /** {@code SHOW FUNCTION STATUS} or its like, which would list all databases. */
-  private static final String ROUTINE_STATUS =
-      """
-      SELECT * FROM (SELECT routine_schema AS Db, routine_name AS Name, routine_type AS Type,
-        definer AS Definer, last_altered AS Modified, created AS Created,
-        security_type AS Security_type, routine_comment AS Comment,
-        character_set_client AS character_set_client, collation_connection AS collation_connection,
-        database_collation AS `Database Collation`
-        FROM information_schema.routines WHERE routine_type = '%s') AS routines %s ORDER BY 1, 2\
-      """;
-
-  private static final String DATABASE_CREATION =
-      """
-      SELECT '%1$s' AS `Database`, CONCAT('CREATE DATABASE %2$s`%1$s` /*!40100 DEFAULT CHARACTER SET ',
-        default_character_set_name, ' COLLATE ', default_collation_name,
-        ' */ /*!80016 DEFAULT ENCRYPTION=''', LEFT(default_encryption, 1), ''' */') AS `Create Database`
-      FROM information_schema.schemata WHERE schema_name = '%3$s' LIMIT 1\
-      """;
-
   private record Edit(int end, String replacement) {}
 
   private final ShardDatabase database;
@@ -85,18 +66,22 @@ final class NameTranslator {
   }
 
   private String translateText() {
-    if (matches(0, "SHOW") && matches(2, "STATUS") && (matches(1, "FUNCTION") || matches(1, "PROCEDURE"))) {
+    if (matches(0, "SHOW")
+        && matches(2, "STATUS")
+        && (matches(1, "FUNCTION") || matches(1, "PROCEDURE"))) {
       int end = tokens.get(tokens.size() - (matches(tokens.size() - 1, ";") ? 2 : 1)).end();
       String filter = text.substring(tokens.get(2).end(), end);
       String query =
-          ROUTINE_STATUS.formatted(
+          SystemTables.formatRoutineStatus(
               tokens.get(1).value().toUpperCase(Locale.ROOT),
               matches(3, "LIKE") ? "WHERE Name" + filter : filter);
       return new NameTranslator(query, dialect, database, systemTables).translateText();
     }
-    if (matches(0, "SHOW") && matches(1, "CREATE") && (matches(2, "DATABASE") || matches(2, "SCHEMA"))
+    if (matches(0, "SHOW")
+        && matches(1, "CREATE")
+        && (matches(2, "DATABASE") || matches(2, "SCHEMA"))
         && tokens.getLast().value().equalsIgnoreCase(database.clientName)) {
-      return DATABASE_CREATION.formatted(database.clientName, matches(3, "IF") ? "/*!32312 IF NOT EXISTS*/ " : "", database.name);
+      return SystemTables.formatDatabaseCreation(database, matches(3, "IF"));
     }
     boolean readsUntranslatedTable = false;
     for (Reference reference : DatabaseReferences.find(tokens)) {
@@ -183,7 +168,9 @@ final class NameTranslator {
       return text;
     }
     StringBuilder edited = new StringBuilder(text);
-    editsByStart.reversed().forEach((start, edit) -> edited.replace(start, edit.end, edit.replacement));
+    editsByStart
+        .reversed()
+        .forEach((start, edit) -> edited.replace(start, edit.end, edit.replacement));
     return edited.toString();
   }
 

@@ -100,7 +100,10 @@ record PinAttempt(
   /** A new trigger invalidates the sentinel, so the result holds for as long as the pin. */
   private void readTriggers(TableDefinition definition) {
     connection.pool.sideEffects.readTriggers(
- connection.getDatabase(),        key.table(), effects -> addEffects(effects, definition), this::discardPin);
+        connection.getDatabase(),
+        key.table(),
+        effects -> addEffects(effects, definition),
+        this::discardPin);
   }
 
   private void addEffects(SideEffects effects, TableDefinition definition) {
@@ -124,7 +127,8 @@ record PinAttempt(
    */
   private void checkSideEffects(List<String> pinnedTables, TableDefinition definition) {
     connection.pool.sideEffects.checkSideEffects(
- connection.getDatabase(),        key.table(),
+        connection.getDatabase(),
+        key.table(),
         effects -> {
           if (pinnedTables.containsAll(effects.reachedTables())) {
             addEffects(effects, definition);

@@ -1,9 +1,9 @@
 package io.schemalog.mysqlquery.pool;
 
-import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;

@@ -112,7 +112,9 @@ final class ProgramInspector {
   private ProgramWalk getWalk(Key key, List<Map<String, String>> rows) {
     Result result = results.getIfPresent(key);
     if (result == null || !result.rows.equals(rows)) {
-      result = new Result(rows, new ProgramWalk(key.database, listRoots(key), key.isWrite, rows, account));
+      result =
+          new Result(
+              rows, new ProgramWalk(key.database, listRoots(key), key.isWrite, rows, account));
       results.put(key, result);
     }
     return result.walk;

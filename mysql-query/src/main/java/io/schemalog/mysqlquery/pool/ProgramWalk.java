@@ -96,7 +96,12 @@ final class ProgramWalk {
   private boolean hasProgram;
 
   /** {@code rows} answer {@link #formatQuery} for {@code account}. */
-  ProgramWalk(ShardDatabase shard, List<Name> roots, boolean isWrite, List<Map<String, String>> rows, String account) {
+  ProgramWalk(
+      ShardDatabase shard,
+      List<Name> roots,
+      boolean isWrite,
+      List<Map<String, String>> rows,
+      String account) {
     this.shard = shard;
     this.account = account;
     this.rowsByName =

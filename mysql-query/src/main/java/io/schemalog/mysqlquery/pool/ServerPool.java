@@ -1,9 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
-import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.ClientLogin;
@@ -16,6 +14,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.query.QueryRequest.CommitLease;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.sql.ddl.render.SqlText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,14 +27,14 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One event loop's connections to one MySQL server, for all accounts and shards. Statements that wait for
- * metadata locks cannot keep it full; see journal/blocked-tables.md. Owned by the event loop.
+ * One event loop's connections to one MySQL server, for all accounts and shards. Statements that
+ * wait for metadata locks cannot keep it full; see journal/blocked-tables.md. Owned by the event
+ * loop.
  */
 public final class ServerPool {
   static final int MAX_CONNECTION_COUNT = 128;
@@ -361,9 +360,7 @@ public final class ServerPool {
             mayRun(queue)
                 ? Math.min(queue.waiters.size(), getLimit(queue) - queue.runningCount)
                 : 0;
-        while (unservedCount > openingCount
-            && mayRun(queue)
-            && tryOpenConnection(queue.key)) {
+        while (unservedCount > openingCount && mayRun(queue) && tryOpenConnection(queue.key)) {
           // Each call begins a login.
         }
         if (unservedCount > openingCount && idleConnections.isEmpty()) {
@@ -539,12 +536,18 @@ public final class ServerPool {
     }
     openingCount++;
     connect(
-        key.database(), key.settings(), channel -> setUp(channel, key), failure -> failOpening(key, failure));
+        key.database(),
+        key.settings(),
+        channel -> setUp(channel, key),
+        failure -> failOpening(key, failure));
     return true;
   }
 
   void connect(
- ShardDatabase database, ConnectionSettings settings, Consumer<MysqlChannel> onOpen, Consumer<IOException> onFailure) {
+      ShardDatabase database,
+      ConnectionSettings settings,
+      Consumer<MysqlChannel> onOpen,
+      Consumer<IOException> onFailure) {
     int capabilities =
         Capability.SESSION_TRACK
             | Capability.MULTI_RESULTS
@@ -587,7 +590,7 @@ public final class ServerPool {
                 new PooledConnection(
                     this,
                     channel,
- key.database(),
+                    key.database(),
                     settings,
                     facts,
                     selfTest.hasError(MysqlException.SYNTAX_ERROR)));
@@ -639,7 +642,9 @@ public final class ServerPool {
         removeWaiters(_ -> true).forEach(ticket -> ticket.borrower().onFailure(cause));
       }
     } else {
-      removeWaiters(ticket -> ticket.queue().key.settings().equals(key.settings()) && ticket.queue().key.database().equals(key.database()))
+      removeWaiters(ticket ->
+              ticket.queue().key.settings().equals(key.settings())
+                  && ticket.queue().key.database().equals(key.database()))
           .forEach(ticket -> ticket.borrower().onFailure(failure));
     }
     scheduleDispatch();

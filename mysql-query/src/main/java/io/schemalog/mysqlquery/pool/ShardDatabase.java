@@ -6,7 +6,6 @@ import io.schemalog.protocol.cluster.MysqlSources;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's database, on servers that other shards may share. Owned by the event loop. */
@@ -39,12 +38,7 @@ public final class ShardDatabase {
   public void updateSources(MysqlSources current) {
     if (current != sources) {
       sources = current;
-      otherNames =
-          current.listShardsOn(current.shards().get(shard).servers().getFirst()).stream()
-              .map(MysqlSources.Shard::database)
-              .filter(other -> !other.equals(name))
-              .map(other -> other.toLowerCase(Locale.ROOT))
-              .collect(Collectors.toSet());
+      otherNames = current.listOtherDatabases(shard);
     }
   }
 

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toCollection;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysql.wire.FieldType;
@@ -24,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -69,11 +67,7 @@ final class SideEffectInspector {
   private @Nullable MysqlChannel channel;
   private @Nullable Integer presenceStatementId;
 
-  SideEffectInspector(
-      Address address,
-      MysqlSources sources,
-      EventLoop loop,
-      MysqlDialer dialer) {
+  SideEffectInspector(Address address, MysqlSources sources, EventLoop loop, MysqlDialer dialer) {
     this.address = address;
     this.sources = sources;
     this.loop = loop;
@@ -85,12 +79,21 @@ final class SideEffectInspector {
    * task.
    */
   void checkSideEffects(
- ShardDatabase database, String table, Consumer<SideEffects> onChecked, Consumer<Exception> onFailure) {
-    start(new Check(database, table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onChecked, onFailure));
+      ShardDatabase database,
+      String table,
+      Consumer<SideEffects> onChecked,
+      Consumer<Exception> onFailure) {
+    start(
+        new Check(
+            database, table, loop.nanoTime() + HISTORY_TIMEOUT.toNanos(), onChecked, onFailure));
   }
 
   /** As {@link #checkSideEffects}, for a write whose shard the session has named. */
-  void readTriggers(ShardDatabase database, String table, Consumer<SideEffects> onRead, Consumer<Exception> onFailure) {
+  void readTriggers(
+      ShardDatabase database,
+      String table,
+      Consumer<SideEffects> onRead,
+      Consumer<Exception> onFailure) {
     readObjects(
         SideEffectWalk.formatTriggerQuery(database.name, table),
         triggers -> onRead.accept(SideEffectWalk.summarizeTriggers(triggers)),
@@ -191,7 +194,8 @@ final class SideEffectInspector {
       startWalk(open, check, grants);
       return;
     }
-    List<String> names = List.of(check.database.name, check.table, check.database.name, check.table);
+    List<String> names =
+        List.of(check.database.name, check.table, check.database.name, check.table);
     // No argument is NULL, and their types follow.
     PacketWriter arguments = new PacketWriter().writeInt1(0).writeInt1(1);
     names.forEach(_ -> arguments.writeInt2(FieldType.VAR_STRING));

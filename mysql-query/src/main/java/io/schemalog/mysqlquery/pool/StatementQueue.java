@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * waits or runs. Owned by the event loop.
  */
 final class StatementQueue {
-  record Key(ShardDatabase database, ConnectionSettings settings, List<String> tables, Pin.Purpose purpose) {}
+  record Key(
+      ShardDatabase database,
+      ConnectionSettings settings,
+      List<String> tables,
+      Pin.Purpose purpose) {}
 
   /** One statement, from its arrival until it no longer counts as running. */
   record Ticket(StatementQueue queue, long startNanos, ServerPool.Borrower borrower) {}

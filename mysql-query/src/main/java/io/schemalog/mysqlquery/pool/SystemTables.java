@@ -24,7 +24,9 @@ final class SystemTables {
   private Map<String, List<String>> columnsByTable = Map.of();
   private boolean isOutdated = true;
 
-  /** Reads the columns, which differ between releases, before any later reply of {@code channel}. */
+  /**
+   * Reads the columns, which differ between releases, before any later reply of {@code channel}.
+   */
   void loadIfNeeded(MysqlChannel channel, ShardDatabase database) {
     if (!isOutdated || database.isPlain()) {
       return;
@@ -40,7 +42,8 @@ final class SystemTables {
           columnsByTable = new HashMap<>();
           for (Map<String, String> row : reply.decodeRows()) {
             columnsByTable
-                .computeIfAbsent(toUpperCase(row.getOrDefault("table_name", "")), _ -> new ArrayList<>())
+                .computeIfAbsent(
+                    toUpperCase(row.getOrDefault("table_name", "")), _ -> new ArrayList<>())
                 .add(row.getOrDefault("column_name", ""));
           }
         });
@@ -70,6 +73,34 @@ final class SystemTables {
                 toUpperCase(table),
                 owner,
                 database.name);
+  }
+
+  /**
+   * Returns a client's query for {@code SHOW FUNCTION STATUS} or its like, which lists all
+   * databases.
+   */
+  static String formatRoutineStatus(String type, String whereClause) {
+    return """
+    SELECT * FROM (SELECT routine_schema AS Db, routine_name AS Name, routine_type AS Type,
+      definer AS Definer, last_altered AS Modified, created AS Created,
+      security_type AS Security_type, routine_comment AS Comment,
+      character_set_client AS character_set_client, collation_connection AS collation_connection,
+      database_collation AS `Database Collation`
+      FROM information_schema.routines WHERE routine_type = '%s') AS routines %s ORDER BY 1, 2\
+    """
+        .formatted(type, whereClause);
+  }
+
+  /** Returns the query that gives {@code SHOW CREATE DATABASE} with the clients' name. */
+  static String formatDatabaseCreation(ShardDatabase database, boolean isConditional) {
+    return """
+    SELECT '%1$s' AS `Database`, CONCAT('CREATE DATABASE %2$s`%1$s` /*!40100 DEFAULT CHARACTER SET ',
+      default_character_set_name, ' COLLATE ', default_collation_name,
+      ' */ /*!80016 DEFAULT ENCRYPTION=''', LEFT(default_encryption, 1), ''' */') AS `Create Database`
+    FROM information_schema.schemata WHERE schema_name = '%3$s' LIMIT 1\
+    """
+        .formatted(
+            database.clientName, isConditional ? "/*!32312 IF NOT EXISTS*/ " : "", database.name);
   }
 
   private static boolean namesDatabase(String column) {

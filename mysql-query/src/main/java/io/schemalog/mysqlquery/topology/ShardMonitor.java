@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery.topology;
 
-import java.util.HashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.mysqlquery.connection.MysqlDialer;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Observes the MySQL servers of one or more shards. The observations only choose a server; what makes its
- * answer valid is a confirmation by the replicas. Owned by the event loop.
+ * Observes the MySQL servers of one or more shards. The observations only choose a server; what
+ * makes its answer valid is a confirmation by the replicas. Owned by the event loop.
  */
 public final class ShardMonitor {
   /** Otherwise the polls of hundreds of shards would cost as much as their statements. */
@@ -380,7 +380,9 @@ public final class ShardMonitor {
       ServerReport report = probe.findFreshReport();
       Server server = report == null ? null : new Server(probe.address, report.getUuid());
       if (report != null && Objects.equals(server, primary)) {
-        barriersByShard.values().forEach(barriers -> barriers.recordPrimary(report, probe.getVariablesNumber()));
+        barriersByShard
+            .values()
+            .forEach(barriers -> barriers.recordPrimary(report, probe.getVariablesNumber()));
       } else if (report != null && replicas.contains(server)) {
         reports.add(report);
       }
@@ -389,7 +391,8 @@ public final class ShardMonitor {
   }
 
   private SchemaBarriers getBarriers(int shard) {
-    return barriersByShard.computeIfAbsent(shard, _ -> new SchemaBarriers(confirmations::createNumber));
+    return barriersByShard.computeIfAbsent(
+        shard, _ -> new SchemaBarriers(confirmations::createNumber));
   }
 
   private static String describeServer(ServerProbe probe) {

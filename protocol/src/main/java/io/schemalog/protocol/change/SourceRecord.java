@@ -1,9 +1,9 @@
 package io.schemalog.protocol.change;
 
-import io.schemalog.codec.MalformedDataException;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.MalformedDataException;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +48,11 @@ public record SourceRecord(
 
   /** Returns whether it is a whole transaction that changes nothing. */
   public boolean isEmpty() {
-    return isLast && firstRowNumber == 0 && batches.isEmpty() && change == null && context.length == 0;
+    return isLast
+        && firstRowNumber == 0
+        && batches.isEmpty()
+        && change == null
+        && context.length == 0;
   }
 
   /** Returns the entry that covers both this and {@code next}, or null if there is none. */
@@ -58,10 +62,17 @@ public record SourceRecord(
             && next.gtid.source().equals(gtid.source())
             && next.gtid.number() - next.precedingCount == gtid.number() + 1
         ? new SourceRecord(
-            next.gtid, next.commitMicros, true, 0, List.of(), List.of(), null, context, precedingCount + 1 + next.precedingCount)
+            next.gtid,
+            next.commitMicros,
+            true,
+            0,
+            List.of(),
+            List.of(),
+            null,
+            context,
+            precedingCount + 1 + next.precedingCount)
         : null;
   }
-
 
   /**
    * Returns the commit time, or {@code savedMillis} if the originating server has logged none or a

@@ -23,8 +23,6 @@ import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
 import java.util.Map;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 public final class LocalExecutors {
   /** With more, each would get too few of a MySQL server's prepared statements for its pins. */
   private static final int MAX_AUTOMATIC_LOOP_COUNT = 4;
-
 
   private final ExecutorHost host;
   private final LoopbackQueue queue;

@@ -52,7 +52,9 @@ public final class DatabaseReferences {
   public static List<Token> readTokens(String sql, SqlDialect dialect) {
     SqlLexer lexer = dialect.createLexer(sql);
     List<Token> tokens = new ArrayList<>();
-    for (Token token; (token = lexer.readToken()).kind() != Token.Kind.END; ) {
+    for (Token token = lexer.readToken();
+        token.kind() != Token.Kind.END;
+        token = lexer.readToken()) {
       tokens.add(token);
     }
     return tokens;
@@ -87,7 +89,8 @@ public final class DatabaseReferences {
       Token token = tokens.get(index);
       if (matches(index - 1, ".") || matches(index - 1, "@")) {
         continue;
-      } else if (isName(index) && matches(index + 1, ".") && isName(index + 2)) {
+      }
+      if (isName(index) && matches(index + 1, ".") && isName(index + 2)) {
         if (matches(index + 3, ".")) {
           references.add(new Reference(index, Role.COLUMN));
         } else if (scope.expectsTable
@@ -171,7 +174,9 @@ public final class DatabaseReferences {
     }
   }
 
-  /** Returns whether the token ends the name of a table or function, or is a keyword before columns. */
+  /**
+   * Returns whether the token ends the name of a table or function, or is a keyword before columns.
+   */
   private boolean isNameEnd(int index) {
     return isName(index)
         && !matches(index, "FROM")
