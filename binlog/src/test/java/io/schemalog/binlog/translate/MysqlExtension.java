@@ -21,6 +21,18 @@ import org.junit.jupiter.api.extension.ParameterResolver;
  * tests are skipped, or fail if {@code schemalog.requireTools} is set.
  */
 final class MysqlExtension implements ExecutionCondition, ParameterResolver {
+  private final String program;
+
+  /** Uses the server under test. */
+  MysqlExtension() {
+    program = LocalMysql.DEFAULT_PROGRAM;
+  }
+
+  /** Uses the server that {@code MYSQLD_<release>} names. */
+  MysqlExtension(String release) {
+    program = System.getenv().getOrDefault("MYSQLD_" + release, "$MYSQLD_" + release);
+  }
+
   private record Server(LocalMysql mysql, Path directory) implements AutoCloseable {
     @Override
     public void close() throws IOException {
@@ -37,10 +49,10 @@ final class MysqlExtension implements ExecutionCondition, ParameterResolver {
   public ConditionEvaluationResult evaluateExecutionCondition(ExtensionContext context) {
     boolean isInstalled =
         Stream.of(System.getenv("PATH").split(":"))
-            .anyMatch(directory -> Files.isExecutable(Path.of(directory, "mysqld")));
+            .anyMatch(directory -> Files.isExecutable(Path.of(directory).resolve(program)));
     return isInstalled || Boolean.getBoolean("schemalog.requireTools")
         ? enabled("mysqld is installed or required")
-        : disabled("mysqld is not on PATH");
+        : disabled(program + " is not installed");
   }
 
   @Override
@@ -54,18 +66,18 @@ final class MysqlExtension implements ExecutionCondition, ParameterResolver {
         context
             .getRoot()
             .getStore(ExtensionContext.Namespace.GLOBAL)
-            .computeIfAbsent(Server.class, _ -> startServer(), Server.class);
+            .computeIfAbsent(program, _ -> startServer(), Server.class);
     FollowedDatabase database =
         new FollowedDatabase(server.mysql(), server.directory().resolve("server"));
     context.getStore(ExtensionContext.Namespace.GLOBAL).put(database, database);
     return database;
   }
 
-  private static Server startServer() {
+  private Server startServer() {
     try {
       Path directory = Files.createTempDirectory("schemalog-binlog");
       LocalMysql mysql =
-          LocalMysql.start(
+          LocalMysql.start(program,
               directory.resolve("server"),
               FreePorts.reservePorts(1),
               "--sync-binlog=0",

@@ -1,17 +1,33 @@
 package io.schemalog.binlog.translate;
 
+import org.junit.jupiter.api.Nested;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.schemalog.catalog.Constraint;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
  * DDL and rows that the releases of MySQL read differently are followed as the server read them.
  */
-@ExtendWith(MysqlExtension.class)
 final class ReleaseFollowTest {
+  @Nested
+  final class Release80 extends Cases {
+    @RegisterExtension static final MysqlExtension MYSQL = new MysqlExtension("8_0");
+  }
+
+  @Nested
+  final class DefaultRelease extends Cases {
+    @RegisterExtension static final MysqlExtension MYSQL = new MysqlExtension();
+  }
+
+  @Nested
+  final class Release9 extends Cases {
+    @RegisterExtension static final MysqlExtension MYSQL = new MysqlExtension("9");
+  }
+
+  abstract static class Cases {
   @Test
   void followsReferencesOnColumns(FollowedDatabase database) throws Exception {
     database.executeAndCheck(
@@ -85,4 +101,5 @@ final class ReleaseFollowTest {
 
     assertThat(database.state.context().viewNames()).containsExactlyInAnyOrder("a", "b");
   }
+}
 }

@@ -47,6 +47,7 @@ public final class ReplicaSet implements AutoCloseable {
   private final List<LocalMysql> unlistedServers = new CopyOnWriteArrayList<>();
   private volatile int primaryIndex;
   private int startCount;
+  private String program = LocalMysql.DEFAULT_PROGRAM;
 
   /** Starts nothing. Sets that share {@code directory} share one initialization. */
   public ReplicaSet(Path directory, String... serverOptions) {
@@ -58,6 +59,11 @@ public final class ReplicaSet implements AutoCloseable {
     this.serverOptions = serverOptions;
     this.isSemiSynchronous = isSemiSynchronous;
     this.directory = directory;
+  }
+
+  /** Makes the servers that are created from now on run the {@code mysqld} at {@code path}. */
+  public void setProgram(String path) {
+    program = path;
   }
 
   /** Starts a primary and two replicas, with an empty database and an account for tracking. */
@@ -278,7 +284,7 @@ public final class ReplicaSet implements AutoCloseable {
     options.addAll(serverOptions);
     // A replica skips the events of its own server id, so a rebuilt server needs a new one.
     options.add("--server-id=" + ++startCount);
-    return LocalMysql.start(getServerDirectory(port), port, options.toArray(String[]::new));
+    return LocalMysql.start(program, getServerDirectory(port), port, options.toArray(String[]::new));
   }
 
   private Path getServerDirectory(int port) {
