@@ -252,9 +252,10 @@ final class MysqlResumeTest extends FollowedShardFixture {
   }
 
   private void waitUntilFileIsRecorded() throws Exception {
-    long pollCount = queryStatus(primary, "Com_show_binary_log_status");
+    String counter = "Com_" + primary.queryVersion().getLogStatusStatement().replace(' ', '_');
+    long pollCount = queryStatus(primary, counter);
     FollowedShard.waitUntil(
-        () -> queryStatus(primary, "Com_show_binary_log_status") > pollCount + 4);
+        () -> queryStatus(primary, counter) > pollCount + 4);
   }
 
   private ChangeStreamReader openReader(boolean untilNow) throws Exception {

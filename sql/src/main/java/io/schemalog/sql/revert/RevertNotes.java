@@ -87,7 +87,7 @@ public final class RevertNotes {
                 .formatted(name, column.type()));
       } else if (!TypeConversion.isWidening(column.type(), oldColumn.type())) {
         notes.add(
-            "newer values of column %s that do not fit %s prevent the revert; --allow-breaking rounds those that can be rounded"
+            "any newer value of column %s that does not fit %s would prevent the revert; --allow-breaking rounds those that can be rounded"
                 .formatted(name, oldColumn.type()));
       }
     }
