@@ -254,8 +254,7 @@ final class MysqlResumeTest extends FollowedShardFixture {
   private void waitUntilFileIsRecorded() throws Exception {
     String counter = "Com_" + primary.queryVersion().getLogStatusStatement().replace(' ', '_');
     long pollCount = queryStatus(primary, counter);
-    FollowedShard.waitUntil(
-        () -> queryStatus(primary, counter) > pollCount + 4);
+    FollowedShard.waitUntil(() -> queryStatus(primary, counter) > pollCount + 4);
   }
 
   private ChangeStreamReader openReader(boolean untilNow) throws Exception {

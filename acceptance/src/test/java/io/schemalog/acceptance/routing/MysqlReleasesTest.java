@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import java.nio.file.Files;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.workload.mysql.MysqlAction;
 import io.schemalog.workload.mysql.ReplicaSet;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -71,14 +71,18 @@ final class MysqlReleasesTest {
         for (int count = 0; count < READ_COUNT; count++) {
           execute(connection, query);
         }
-        assertThat(countShownTables(shard) - shownCount).as("the fallback reads a definition for each query").isLessThan(READ_COUNT / 2);
+        assertThat(countShownTables(shard) - shownCount)
+            .as("the fallback reads a definition for each query")
+            .isLessThan(READ_COUNT / 2);
 
         // Under the swapped name, this condition no longer confines the rows to one shard.
         String swap = "ALTER TABLE item RENAME COLUMN seller_id TO a, RENAME COLUMN a TO seller_id";
         fleet.executeOnShard(shard, swap);
         assertError(connection, query, 9001, "item");
         fleet.executeOnShard(shard, swap);
-        SqlAssertions.waitUntil(() -> isAnswered(connection, "SELECT * FROM item WHERE seller_id = 0") && isAnswered(connection, "SELECT * FROM item"));
+        SqlAssertions.waitUntil(() ->
+            isAnswered(connection, "SELECT * FROM item WHERE seller_id = 0")
+                && isAnswered(connection, "SELECT * FROM item"));
       }
     }
   }
@@ -86,15 +90,24 @@ final class MysqlReleasesTest {
   @Test
   @Order(2)
   void rolloutAndRevertLeaveBothReleasesWithoutDrift() throws Exception {
-    Path file = Files.writeString(directory.resolve("note.sql"), "ALTER TABLE item ADD note VARCHAR(9) DEFAULT 'new', ADD KEY (b)");
-    String id = fleet.runCommand("rollout", "start", "--duration=0s", "--file=" + file).requireSuccess().strip();
+    Path file =
+        Files.writeString(
+            directory.resolve("note.sql"),
+            "ALTER TABLE item ADD note VARCHAR(9) DEFAULT 'new', ADD KEY (b)");
+    String id =
+        fleet
+            .runCommand("rollout", "start", "--duration=0s", "--file=" + file)
+            .requireSuccess()
+            .strip();
     fleet.runCommand("rollout", "wait", id).requireSuccess();
     try (Connection connection = fleet.connect("orders")) {
-      assertThat(TestCluster.queryRows(connection, "SELECT COUNT(*) FROM item WHERE note = 'new'")).containsExactly("2");
+      assertThat(TestCluster.queryRows(connection, "SELECT COUNT(*) FROM item WHERE note = 'new'"))
+          .containsExactly("2");
     }
     fleet.runCommand("rollout", "revert", id, "--wait").requireSuccess();
     for (int shard = 0; shard < 2; shard++) {
-      assertThat(fleet.queryDirectly(shard, "SHOW CREATE TABLE item").getFirst()).doesNotContain("note", "KEY `b`");
+      assertThat(fleet.queryDirectly(shard, "SHOW CREATE TABLE item").getFirst())
+          .doesNotContain("note", "KEY `b`");
     }
     fleet.runCommand("schema", "diff", "--exit-code").requireSuccess();
   }
@@ -103,13 +116,26 @@ final class MysqlReleasesTest {
   @Order(3)
   void statementThatTheReleasesReadDifferentlyChangesNoShard() throws Exception {
     try (Connection connection = fleet.connectAs("owner", "orders")) {
-      assertError(connection, "ALTER TABLE item ADD c INT REFERENCES currency (id)", 1235, "write FOREIGN KEY");
-      assertError(connection, "ALTER TABLE item ADD c INT /*!80400 DEFAULT 1 */", 1235, "versioned comment");
+      assertError(
+          connection,
+          "ALTER TABLE item ADD c INT REFERENCES currency (id)",
+          1235,
+          "write FOREIGN KEY");
+      assertError(
+          connection,
+          "ALTER TABLE item ADD c INT /*!80400 DEFAULT 1 */",
+          1235,
+          "versioned comment");
       assertError(connection, "ALTER TABLE item ADD c VECTOR(2)", 1235, "has no VECTOR type");
-      assertError(connection, "DELETE FROM item /*!80400 WHERE seller_id = 0 */", 1235, "versioned comment");
+      assertError(
+          connection,
+          "DELETE FROM item /*!80400 WHERE seller_id = 0 */",
+          1235,
+          "versioned comment");
     }
     for (int shard = 0; shard < 2; shard++) {
-      assertThat(fleet.queryDirectly(shard, "SHOW CREATE TABLE item").getFirst()).doesNotContain("`c`");
+      assertThat(fleet.queryDirectly(shard, "SHOW CREATE TABLE item").getFirst())
+          .doesNotContain("`c`");
     }
   }
 
@@ -126,32 +152,48 @@ final class MysqlReleasesTest {
     fleet.shards.getLast().waitForReplicas();
     fleet.shards.getLast().failOver();
     // The only running replica, which now confirms and saves every change, is ahead by a release.
-    upgrade(upgraded.getReplicas().stream().filter(server -> !server.equals(former)).toList(), ExternalTool.MYSQL_9);
+    upgrade(
+        upgraded.getReplicas().stream().filter(server -> !server.equals(former)).toList(),
+        ExternalTool.MYSQL_9);
     fleet.executeOnShard(0, "ALTER TABLE item ADD d INT REFERENCES currency (id)");
     insertOnEachShard();
 
-    assertThat(fleet.runCommand("schema", "show", "--table=item", "--shard=0").requireSuccess()).contains("`c`", "`d`").doesNotContain("skipped", "FOREIGN");
+    assertThat(fleet.runCommand("schema", "show", "--table=item", "--shard=0").requireSuccess())
+        .contains("`c`", "`d`")
+        .doesNotContain("skipped", "FOREIGN");
     for (String start : List.of("earliest", "snapshot")) {
       List<Integer> ids = new ArrayList<>();
-      for (String line : fleet.runCommand("stream", "--from", start, "--until", "now").requireSuccess().lines().toList()) {
+      for (String line :
+          fleet
+              .runCommand("stream", "--from", start, "--until", "now")
+              .requireSuccess()
+              .lines()
+              .toList()) {
         JsonNode after = new ObjectMapper().readTree(line).path("after");
         if (after.isObject()) {
           ids.add(after.get("id").asInt());
         }
       }
-      assertThat(ids).as("the stream from %s", start).containsExactlyInAnyOrderElementsOf(insertedIds);
+      assertThat(ids)
+          .as("the stream from %s", start)
+          .containsExactlyInAnyOrderElementsOf(insertedIds);
     }
   }
 
   private static void upgrade(List<LocalMysql> servers, ExternalTool release) {
-    Futures.forEachConcurrently(servers, servers.size(), server -> MysqlAction.run(() -> server.upgrade(release.getProgram())));
+    Futures.forEachConcurrently(
+        servers,
+        servers.size(),
+        server -> MysqlAction.run(() -> server.upgrade(release.getProgram())));
   }
 
   /** Repeats an insert that a router has refused without an effect. */
   private static void insertOnEachShard() throws Exception {
     try (Connection connection = fleet.connect("orders")) {
       for (int seller = 0; seller < 2; seller++) {
-        String insert = "INSERT INTO item (seller_id, id, a) VALUES (%d, %d, 5)".formatted(seller, insertedIds.size());
+        String insert =
+            "INSERT INTO item (seller_id, id, a) VALUES (%d, %d, 5)"
+                .formatted(seller, insertedIds.size());
         SqlAssertions.waitUntil(() -> isAnswered(connection, insert));
         insertedIds.add(insertedIds.size());
       }

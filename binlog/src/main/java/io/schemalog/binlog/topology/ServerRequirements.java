@@ -105,7 +105,10 @@ public final class ServerRequirements {
     }
     addWrongSettings(settings, values, problems);
     List<String> missingGrants = findMissingGrants(session, database, DATABASE_PRIVILEGES);
-    problems.addAll(missingGrants.isEmpty() ? findFilters(session) : missingGrants);
+    problems.addAll(missingGrants);
+    if (missingGrants.stream().noneMatch(grant -> grant.contains("REPLICATION CLIENT"))) {
+      problems.addAll(findFilters(session));
+    }
     return problems;
   }
 

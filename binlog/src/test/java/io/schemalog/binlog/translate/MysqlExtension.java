@@ -77,7 +77,8 @@ final class MysqlExtension implements ExecutionCondition, ParameterResolver {
     try {
       Path directory = Files.createTempDirectory("schemalog-binlog");
       LocalMysql mysql =
-          LocalMysql.start(program,
+          LocalMysql.start(
+              program,
               directory.resolve("server"),
               FreePorts.reservePorts(1),
               "--sync-binlog=0",

@@ -284,7 +284,8 @@ public final class ReplicaSet implements AutoCloseable {
     options.addAll(serverOptions);
     // A replica skips the events of its own server id, so a rebuilt server needs a new one.
     options.add("--server-id=" + ++startCount);
-    return LocalMysql.start(program, getServerDirectory(port), port, options.toArray(String[]::new));
+    return LocalMysql.start(
+        program, getServerDirectory(port), port, options.toArray(String[]::new));
   }
 
   private Path getServerDirectory(int port) {
