@@ -10,13 +10,13 @@ import io.schemalog.codec.ByteWriter;
  * @param rolloutId the rollout whose completion removes the alias, wherever its table is by then
  */
 public record ColumnAlias(String name, boolean isOldName, String rolloutId) {
-  void encode(ByteWriter writer) {
+  public void encode(ByteWriter writer) {
     writer.writeString(name);
     writer.writeBoolean(isOldName);
     writer.writeString(rolloutId);
   }
 
-  static ColumnAlias decode(ByteReader reader) {
+  public static ColumnAlias decode(ByteReader reader) {
     return new ColumnAlias(reader.readString(), reader.readBoolean(), reader.readString());
   }
 }

@@ -41,6 +41,7 @@ public final class TableDefinition {
   private final List<ColumnType> columnTypes;
   private final List<Integer> primaryKeyOrdinals;
   private final Fingerprint fingerprint;
+  private final boolean hasAliases;
 
   /** 0 until {@link #estimateHeapBytes} has computed it. */
   private volatile long heapBytes;
@@ -65,6 +66,7 @@ public final class TableDefinition {
             ? List.of()
             : primaryKey.parts().stream().map(part -> findOrdinalById(part.columnId())).toList();
     this.fingerprint = fingerprint;
+    this.hasAliases = columns.stream().anyMatch(column -> column.alias() != null);
   }
 
   /** Returns the canonical instance. The order of columns and of indexes is significant. */
@@ -144,7 +146,7 @@ public final class TableDefinition {
   }
 
   public boolean hasAliases() {
-    return columns.stream().anyMatch(column -> column.alias() != null);
+    return hasAliases;
   }
 
   public List<Column> columns() {

@@ -1,16 +1,17 @@
 package io.schemalog.rollout;
 
-import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnAlias;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.sql.ddl.ColumnRename;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -31,6 +32,28 @@ record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
 
   boolean keepsOldNames() {
     return !renames.isEmpty() && !isRemoval;
+  }
+
+  /** Returns the aliases of the tables that {@code shard} has. */
+  RolloutAliases selectShard(int shard, Placement placement) {
+    return new RolloutAliases(
+        renames.stream()
+            .filter(rename -> List.of(-1, shard).contains(placement.findHomeShard(rename.table())))
+            .toList(),
+        isRemoval);
+  }
+
+  /** Puts the steps for these aliases before each script. Equal scripts stay one object. */
+  void addSteps(Map<Integer, ParsedScript> scriptsByShard, Placement placement) {
+    if (renames.isEmpty()) {
+      return;
+    }
+    IdentityHashMap<ParsedScript, Map<RolloutAliases, ParsedScript>> results =
+        new IdentityHashMap<>();
+    scriptsByShard.replaceAll((shard, script) ->
+        results
+            .computeIfAbsent(script, _ -> new HashMap<>())
+            .computeIfAbsent(selectShard(shard, placement), script::withAliases));
   }
 
   void encode(ByteWriter writer) {
@@ -103,15 +126,6 @@ record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
 
   private static List<ColumnRename> listRenames(
       String id, String table, TableDefinition definition) {
-    List<ColumnRename> renames = new ArrayList<>();
-    for (Column column : definition.columns()) {
-      ColumnAlias alias = column.alias();
-      if (alias != null && alias.rolloutId().equals(id)) {
-        renames.add(
-            new ColumnRename(
-                table, column.visibleName(), alias.isOldName() ? column.name() : alias.name()));
-      }
-    }
-    return renames;
+    return ColumnRename.listAliased(table, definition, alias -> alias.rolloutId().equals(id));
   }
 }

@@ -130,8 +130,15 @@ record RolloutCheck(
       agreement.addShards(group.shards(), schema.getTables());
       if (context.followsMysql() && !group.script().steps().isEmpty()) {
         ObjectEffects effects = new ObjectEffects(group.tables(), schema.getTables());
-        fetchDependents(context, group)
-            .forEach(dependents -> analysis.addDependents(effects, dependents));
+        for (ControlResponse.Dependents dependents : fetchDependents(context, group)) {
+          List<String> uses = analysis.addDependents(effects, dependents);
+          if (plan.spec().usageRequirement() != null && !uses.isEmpty()) {
+            throw new SqlException(
+                SqlError.ROLLOUT_STOPPED,
+                "--require-unused-for is not met, since routers record no use inside a stored object: the change "
+                    + String.join(", and ", uses));
+          }
+        }
         if (plan.spec().pace().copyMode() != CopyMode.BLOCKING) {
           planCopies(context, group).forEach(analysis::addCopies);
         }

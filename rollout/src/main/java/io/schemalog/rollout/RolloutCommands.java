@@ -11,7 +11,6 @@ import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.admin.UsageRequirement;
-import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.CopyMode;
@@ -140,9 +139,6 @@ final class RolloutCommands {
         throw new RolloutException(
             "shard " + shard + " does not exist: the cluster has shards 0 to " + (shardCount - 1));
       }
-    }
-    if (request.keepOldNames() && context.followsMysql()) {
-      throw new RolloutException(MysqlSources.describeQueryOption("--keep-old-names"));
     }
     if (request.keepOldNames()
         && !request.shards().isEmpty()

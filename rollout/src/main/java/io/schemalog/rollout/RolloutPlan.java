@@ -63,10 +63,11 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
     }
     RolloutAliases aliases =
         keepOldNames ? new RolloutAliases(ddl.listAliasedRenames(), false) : RolloutAliases.NONE;
-    ParsedScript parsed = ddl.withAliases(aliases);
+    ParsedScript parsed = ddl;
     NavigableMap<Integer, ParsedScript> scriptsByShard = new TreeMap<>();
     shards.forEach(shard -> scriptsByShard.put(shard, parsed));
     settings.applyToScripts(scriptsByShard);
+    aliases.addSteps(scriptsByShard, context.placement());
     RolloutSpec spec =
         new RolloutSpec(
             origin,
@@ -94,11 +95,11 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
           context.followsMysql()
               && !Set.copyOf(spec.tables())
                   .containsAll(ParsedScript.listTableNames(written.steps()));
-      ParsedScript parsed =
-          (foldsNames ? written.withFoldedNames() : written).withAliases(spec.aliases());
+      ParsedScript parsed = foldsNames ? written.withFoldedNames() : written;
       script.shards().forEach(shard -> scriptsByShard.put(shard, parsed));
     }
     spec.settings().applyToScripts(scriptsByShard);
+    spec.aliases().addSteps(scriptsByShard, context.placement());
     return new RolloutPlan(spec, scriptsByShard);
   }
 
@@ -133,7 +134,12 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
             RolloutSpec.Origin.COMMAND,
             List.of(
                 new RolloutSpec.Script(
-                    IntStream.range(0, context.shardCount()).boxed().toList(), List.of())),
+                    IntStream.range(0, context.shardCount())
+                        .filter(shard ->
+                            !removal.selectShard(shard, context.placement()).renames().isEmpty())
+                        .boxed()
+                        .toList(),
+                    List.of())),
             removal.renames().stream().map(ColumnRename::table).distinct().toList(),
             new RolloutPace(Duration.ZERO, null),
             0,

@@ -5,11 +5,14 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.HeapLimits;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.RpcProtocol;
@@ -18,6 +21,7 @@ import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;
+import io.schemalog.tracker.SchemaSubscriber;
 import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
@@ -44,7 +48,9 @@ public final class RolloutService implements SchemaChangeService {
   private static final int REQUEST_HEADER_BYTES = 1024;
 
   private final NettyEventLoop loop;
+  private final SchemaSubscriber tracker;
   private final ClusterView view;
+  private final RolloutClient routerClient;
   private final RolloutContext context;
   private final RolloutStore store;
   private final RolloutController controller;
@@ -54,18 +60,20 @@ public final class RolloutService implements SchemaChangeService {
   public RolloutService(
       NettyEventLoop controlLoop,
       NodeName router,
-      ClusterView view,
+      SchemaSubscriber tracker,
       Function<List<UsageSubject>, RouterResponse.Usage> usageSource,
       ToLongFunction<String> reservedKeySource) {
     this.usageSource = usageSource;
     loop = controlLoop;
-    this.view = view;
+    this.tracker = tracker;
+    this.view = tracker.view();
+    routerClient = new RolloutClient(controlLoop, controlLoop.getDirectory().config());
     ControlClient control = new ControlClient(controlLoop);
     MysqlSources mysql = controlLoop.getDirectory().config().findMysql();
     context =
         new RolloutContext(
             mysql != null
-                ? control::callPrimary
+                ? new AliasAnnouncingCaller(control::callPrimary, this::announceChange)
                 : new KeyReservingCaller(control::callPrimary, reservedKeySource),
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
@@ -241,12 +249,21 @@ public final class RolloutService implements SchemaChangeService {
       case RouterRequest.PreviewRevert preview -> handler.previewRevert(preview);
       case RouterRequest.UsageChecked checked ->
           dispatchCommand(checked.command(), handler.withUsageRequirement(checked.requirement()));
+      case RouterRequest.CatchUp(int shard, long schemaIndex) -> {
+        var _ = tracker.catchUp(shard, schemaIndex).join();
+        yield new RouterResponse.Rollouts(List.of(), List.of());
+      }
       case RouterRequest.GetUsage get -> usageSource.apply(get.subjects());
       case RouterRequest.GetStatus _,
           RouterRequest.InterruptQuery _,
           RouterRequest.StatisticsRequest _ ->
           throw new IllegalArgumentException(request + " is not a command");
     };
+  }
+
+  private void announceChange(RouterRequest.CatchUp request) {
+    ClusterConfig config = loop.getDirectory().config();
+    routerClient.announceChange(config.routers().stream().map(NodeConfig::name).toList(), request);
   }
 
   private static RouterResponse describe(Rollout rollout) {

@@ -204,12 +204,18 @@ public final class ScriptAnalysis {
     hasNetEffect |= !changedTables.isEmpty();
   }
 
-  /** Adds what {@code effects} do to the {@code dependents} of one shard. */
-  void addDependents(ObjectEffects effects, ControlResponse.Dependents dependents) {
-    breakingChanges.addAll(effects.describeEffects(dependents.objects()));
+  /**
+   * Adds what {@code effects} do to the {@code dependents} of one shard.
+   *
+   * @return the entries added to the breaking changes
+   */
+  List<String> addDependents(ObjectEffects effects, ControlResponse.Dependents dependents) {
+    List<String> uses = new ArrayList<>(effects.describeEffects(dependents.objects()));
     if (!dependents.missingGrants().isEmpty() && effects.removesNames()) {
-      breakingChanges.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
+      uses.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
     }
+    breakingChanges.addAll(uses);
+    return uses;
   }
 
   private void addStep(

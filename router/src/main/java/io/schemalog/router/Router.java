@@ -109,7 +109,7 @@ final class Router {
         new RolloutService(
             controlLoop,
             name,
-            tracker.view(),
+            tracker,
             usage::collectUsage,
             table -> routers.getFirst().fetchReservedKey(table));
 

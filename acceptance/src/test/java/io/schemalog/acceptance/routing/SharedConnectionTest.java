@@ -420,7 +420,7 @@ class SharedConnectionTest {
         .size();
   }
 
-  private static void waitUntil(Callable<Boolean> condition) throws Exception {
+  static void waitUntil(Callable<Boolean> condition) throws Exception {
     Deadline deadline = Deadline.after(Duration.ofMinutes(2));
     while (!condition.call()) {
       assertThat(deadline.hasPassed()).as("timed out").isFalse();

@@ -61,6 +61,11 @@ public final class RolloutClient {
     return usages;
   }
 
+  /** Sends {@code request} to all {@code routers}, and waits for those that answer in time. */
+  public void announceChange(Collection<NodeName> routers, RouterRequest.CatchUp request) {
+    var _ = rpc.callAll(routers, request, STATUS_TIMEOUT);
+  }
+
   /** Forwards a KILL QUERY without blocking. A silent router counts as lacking the connection. */
   public CompletableFuture<RouterResponse.Interruption> interruptQuery(
       NodeName router, RouterRequest.InterruptQuery request) {

@@ -50,6 +50,14 @@ public sealed interface RouterRequest {
               (request, writer) -> request.query().encode(writer),
               reader -> new GetStatements(StatementQuery.decode(reader)))
           .add(21, GetShardTraffic.class, GetShardTraffic::encode, GetShardTraffic::decode)
+          .add(
+              76,
+              CatchUp.class,
+              (request, writer) -> {
+                writer.writeVarInt(request.shard());
+                writer.writeVarLong(request.schemaIndex());
+              },
+              reader -> new CatchUp(reader.readVarInt(), reader.readVarLong()))
           .add(75, UsageChecked.class, UsageChecked::encode, UsageChecked::decode)
           .add(
               100,
@@ -241,6 +249,9 @@ public sealed interface RouterRequest {
 
   /** Gets the unfinished rollouts and the most recent finished ones, oldest first. */
   record ListRollouts() implements RouterRequest {}
+
+  /** Gets no rollouts, once the router's view of {@code shard} has that saved change. */
+  record CatchUp(int shard, long schemaIndex) implements RouterRequest {}
 
   record GetRollout(String id) implements RouterRequest {}
 

@@ -14,6 +14,7 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.sql.ddl.AliasComment;
 import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.ZonedDefaults;
 import io.schemalog.sql.revert.ImplicitIndexes;
@@ -308,7 +309,10 @@ final class BatchRun {
               && ImplicitIndexes.skipsForeignKeyChecks(change.ddl()))) {
         primary.getSession().execute("SET foreign_key_checks = OFF");
       }
-      new DdlSession(primary.getSession()).executeWithVariables(sql, request.sessionVariables());
+      new DdlSession(primary.getSession())
+          .executeWithVariables(
+              AliasComment.formatPrefix(change, log.getHistory().catalog()::find) + sql,
+              request.sessionVariables());
     } catch (SQLException failure) {
       switch (watchdog.getKillReason()) {
         case TIMEOUT -> throw ValueCheck.createTimeoutError();

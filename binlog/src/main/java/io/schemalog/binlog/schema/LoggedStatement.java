@@ -19,6 +19,7 @@ import io.schemalog.catalog.TableChange;
 import io.schemalog.catalog.history.ChangeCheck;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.protocol.change.Gtid;
+import io.schemalog.sql.ddl.AliasComment;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.syntax.DdlParser;
@@ -217,10 +218,21 @@ public final class LoggedStatement {
     }
     String rolloutId = attempt == null ? null : attempt.rolloutId();
     String changeId = (attempt == null ? "" : attempt.changeId() + " ") + gtid.toChangeId();
-    SchemaChange change = new SchemaChange(changeId, sql, rolloutId, changes);
+    AliasComment aliases = attempt == null ? null : AliasComment.parse(sql);
+    if (aliases != null) {
+      changes = changes.stream().map(aliases::applyTo).toList();
+    }
+    String text = aliases == null ? sql : aliases.sql();
+    SchemaChange change = new SchemaChange(changeId, text, rolloutId, changes);
     if (attempt != null && history.check(change) instanceof ChangeCheck.NoEffect) {
       // A rollout must not repeat a change of partitions or options, which no definition shows.
-      change = new SchemaChange(changeId, sql, rolloutId, ddl.listNeutralChanges(sql, history));
+      changes = ddl.listNeutralChanges(sql, history);
+      change =
+          new SchemaChange(
+              changeId,
+              text,
+              rolloutId,
+              aliases == null ? changes : changes.stream().map(aliases::applyTo).toList());
     }
     return history.check(change) instanceof ChangeCheck.Applicable ? change : null;
   }

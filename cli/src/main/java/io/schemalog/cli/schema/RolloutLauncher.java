@@ -35,7 +35,19 @@ final class RolloutLauncher implements AutoCloseable {
     return loop.getDirectory().config().shardCount();
   }
 
+  private void requireRoutedQueries(String option) {
+    MysqlSources sources = loop.getDirectory().config().findMysql();
+    if (sources != null && sources.accounts().isEmpty()) {
+      throw new RolloutException(
+          option
+              + " is not supported on a cluster whose queries go to MySQL directly; list the application's accounts, and connect it to the routers");
+    }
+  }
+
   RouterResponse.Rollouts send(RouterRequest request) {
+    if (request instanceof RouterRequest.StartRollout start && start.keepOldNames()) {
+      requireRoutedQueries("--keep-old-names");
+    }
     return client.sendCommand(request);
   }
 
@@ -46,8 +58,8 @@ final class RolloutLauncher implements AutoCloseable {
    * @param unusedFor if not null, throws unless the evidence shows no use in that time
    */
   Preview preview(RouterRequest dryRun, @Nullable Duration unusedFor, PrintStream output) {
-    if (unusedFor != null && loop.getDirectory().config().findMysql() != null) {
-      throw new RolloutException(MysqlSources.describeQueryOption("--require-unused-for"));
+    if (unusedFor != null) {
+      requireRoutedQueries("--require-unused-for");
     }
     RouterResponse.Rollouts response;
     try {

@@ -11,6 +11,7 @@ import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.Durations;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ReaderRecord;
@@ -56,12 +57,15 @@ final class UsageReport {
         new ArrayList<>(config.routers().stream().map(NodeConfig::name).toList());
     ReaderSurvey readers = ReaderSurvey.collect(new ControlClient(loop), config);
     UsageReport report = new UsageReport();
-    if (config.findMysql() != null) {
-      report.lines.add("unknown: all queries, which go to MySQL directly");
+    MysqlSources mysql = config.findMysql();
+    boolean routesQueries = mysql == null || !mysql.accounts().isEmpty();
+    if (mysql != null) {
+      report.lines.add(
+          routesQueries
+              ? "unknown: queries that go to MySQL directly"
+              : "unknown: all queries, which go to MySQL directly");
     }
-    for (int start = 0;
-        config.findMysql() == null && start < subjects.size();
-        start += SUBJECTS_PER_REQUEST) {
+    for (int start = 0; routesQueries && start < subjects.size(); start += SUBJECTS_PER_REQUEST) {
       List<UsageSubject> page =
           subjects.subList(start, Math.min(subjects.size(), start + SUBJECTS_PER_REQUEST));
       Map<NodeName, RouterResponse.Usage> answers = client.getUsage(routers, page);

@@ -78,12 +78,6 @@ public record MysqlSources(
     return !ignoredServers.contains(server) && listShardsOn(server).isEmpty();
   }
 
-  /** Returns the message that refuses an {@code option} which needs a router's queries. */
-  public static String describeQueryOption(String option) {
-    return option
-        + " is not supported on a cluster that follows MySQL, whose queries do not pass through routers";
-  }
-
   /** Returns the message that refuses {@code feature}, a plural, on such a cluster. */
   public static String describeRefusal(String feature) {
     return feature + " are not supported on a cluster that follows MySQL; use MySQL directly";

@@ -6,8 +6,10 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.merge.MergePlanner;
+import io.schemalog.sql.names.ColumnUses;
 import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.TableName;
+import io.schemalog.sql.query.ColumnReferences;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,12 @@ public final class ForwardedSql implements ClientStatement {
 
   /** Created when the statement first reads several shards. */
   @Nullable MergePlanner mergePlanner;
+
+  /** The latest result of {@link ColumnAliases#useOldNames}. */
+  ColumnAliases.@Nullable Result withOldNames;
+
+  private @Nullable ColumnAliases aliases;
+  private @Nullable List<ColumnReferences> columnUses;
 
   private ForwardedSql(
       @Nullable DmlStatement statement,
@@ -102,6 +110,38 @@ public final class ForwardedSql implements ClientStatement {
   public ForwardedSql withTemporaryTables(Map<String, TemporaryTable> hiding) {
     return new ForwardedSql(
         findStatement(), readsMetadata, describedTable, parameterCount, kind, hiding);
+  }
+
+  /** {@code renamed} is this statement under the old names, or null if it has only those. */
+  ForwardedSql withAliases(ColumnAliases added, @Nullable DmlStatement renamed) {
+    ForwardedSql copy =
+        instance != null && renamed == null
+            ? new ForwardedSql(instance)
+            : new ForwardedSql(
+                renamed == null ? statement : renamed,
+                readsMetadata,
+                describedTable,
+                parameterCount,
+                kind,
+                temporaryTables);
+    copy.aliases = added;
+    return copy;
+  }
+
+  /** Returns null unless the statement is a result of {@link ColumnAliases#useOldNames}. */
+  public @Nullable ColumnAliases findAliases() {
+    return aliases;
+  }
+
+  /** Returns the columns that the statement may use of each of {@link #getTables}. */
+  public List<ColumnReferences> listColumnUses() {
+    if (instance != null) {
+      return instance.template.listColumnUses();
+    }
+    if (columnUses == null) {
+      columnUses = tables.isEmpty() ? List.of() : ColumnUses.list(getStatement(), tables);
+    }
+    return columnUses;
   }
 
   private static PlanKind getKind(DmlStatement statement) {

@@ -143,6 +143,7 @@ final class ForwardedCall extends ShardCall {
     try {
       long viewIndex = planner.getViewIndex();
       List<PlannedTable> tables = planner.planTables(readsReplica);
+      byte[] renamedPayload = planner.encodeStoredNames();
       byte[] sessionState =
           session == null
               ? QueryRequest.NO_SESSION
@@ -162,7 +163,7 @@ final class ForwardedCall extends ShardCall {
               transactionId,
               /* beginsTransaction= */ transaction != null && branch == null,
               query.settings(),
-              payload,
+              renamedPayload == null ? payload : renamedPayload,
               ShardKeyLimits.NONE,
               sessionState));
     } catch (SqlException e) {

@@ -9,6 +9,7 @@ import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
+import io.schemalog.router.forwarding.ColumnAliases;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.SpanRules;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class ForwardedStatement extends AdmittedStatement implements ForwardedQuery.Receiver {
 
   private final PlacementRouter placement;
-  private final ForwardedQuery query;
+  private ForwardedQuery query;
   private final ForwardedQuery.Receiver receiver;
 
   /** What MySQL has shown of the tables that no view has yet. */
@@ -87,7 +88,23 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     }
   }
 
+  private void useOldNames() {
+    ColumnAliases.Statement renamed =
+        ColumnAliases.useOldNames(
+            query.sql(), query.payload().sql(), context.view(), context.settings().database());
+    query =
+        new ForwardedQuery(
+            renamed.sql(),
+            query.arguments(),
+            query.settings(),
+            query.payload().withSql(renamed.text()));
+  }
+
   private void route() {
+    if (query.sql().findAliases() == null
+        && ColumnAliases.arePresent(query.sql(), context.view())) {
+      useOldNames();
+    }
     ForwardedSql sql = query.sql();
     Target target = options.target();
     boolean usesRows =
@@ -113,7 +130,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
         probeTable(table);
         return;
       }
-      definitions.add(versions.isEmpty() ? List.of(requireNonNull(unsaved)) : versions);
+      versions = versions.isEmpty() ? List.of(requireNonNull(unsaved)) : versions;
+      ColumnAliases aliases = sql.findAliases();
+      definitions.add(aliases == null ? versions : aliases.restoreOldNames(table, versions));
     }
     if (target.isOneShard()) {
       placement.checkStoredRows(sql, query.arguments(), target.shard(), definitions);

@@ -10,11 +10,14 @@ import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.TableProvenance;
+import io.schemalog.router.forwarding.ColumnAliases;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.tracker.ShardView;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,7 +110,7 @@ final class TablePlanner {
     for (int index = 0; index < tables.size(); index++) {
       versions.add(planTable(index, isForReplica));
       hasRequiredVersion[index] = versions.getLast().version() != null;
-      TableDefinition definition = planned[index];
+      TableDefinition definition = findDefinition(index);
       if (definition != null) {
         definitions.add(definition);
       }
@@ -136,7 +139,9 @@ final class TablePlanner {
     // announces the latest change, so that the executor is ready for the next replica read.
     long schemaIndex =
         view == null ? 0 : isForReplica ? view.getLastChangedIndex(table) : view.schemaIndex();
-    if (!requiresVersions && !doubtsNames && (definition.equals(saved) || route == null)) {
+    if (!requiresVersions
+        && !doubtsNames
+        && (definition.equals(saved) || (route == null && query.sql().findAliases() == null))) {
       return new PlannedTable(table, getFingerprint(definition), schemaIndex);
     }
     TableProvenance provenance =
@@ -145,6 +150,8 @@ final class TablePlanner {
     if (provenance == null && route != null) {
       // No version matches, so the executor reports its own. A shown definition must not route.
       planned[index] = saved != null ? saved : route.definitions().get(index).getFirst();
+    } else if (provenance == null && saved != null && query.sql().findAliases() != null) {
+      planned[index] = saved;
     }
     return new PlannedTable(
         table,
@@ -155,7 +162,35 @@ final class TablePlanner {
 
   /** Returns the definition of the latest attempt, or null if it expected no table. */
   @Nullable TableDefinition findPlannedDefinition(String table) {
-    return planned[tables.indexOf(table)];
+    return findDefinition(tables.indexOf(table));
+  }
+
+  /** Returns the planned definition under the names that the statement has. */
+  private @Nullable TableDefinition findDefinition(int index) {
+    TableDefinition definition = planned[index];
+    ColumnAliases aliases = query.sql().findAliases();
+    return definition == null || aliases == null
+        ? definition
+        : aliases.restoreOldNames(tables.get(index), definition);
+  }
+
+  /** Returns the payload for the latest plan, or null if that is the query's own. */
+  byte @Nullable [] encodeStoredNames() {
+    ColumnAliases aliases = query.sql().findAliases();
+    if (aliases == null) {
+      return null;
+    }
+    Map<String, TableDefinition> definitions = new HashMap<>();
+    for (int index = 0; index < tables.size(); index++) {
+      TableDefinition definition = planned[index];
+      if (definition != null) {
+        definitions.put(tables.get(index), definition);
+      }
+    }
+    return query
+        .payload()
+        .withSql(aliases.useStoredNames(query.payload().sql(), definitions))
+        .encode();
   }
 
   /** Returns null unless the latest attempt required a known version of {@code table}. */

@@ -32,7 +32,10 @@ import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
 import io.schemalog.router.statistics.StatementRecorder;
 import io.schemalog.router.statistics.StatementTrace;
+import io.schemalog.router.usage.ClientLabel;
+import io.schemalog.router.usage.UsageRecorder;
 import io.schemalog.sql.parser.StatementDigest;
+import io.schemalog.sql.query.ColumnReferences;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -111,6 +114,8 @@ final class ForwardingSession implements SessionHandler {
   final RollbackGuard rollbackGuard;
   final SentColumnNames sentNames = new SentColumnNames();
   private final RoutingContext routing;
+  private final UsageRecorder usage;
+  private final ClientLabel client;
   private final BackgroundParser backgroundParser;
   private ForwardingState state;
   private Target target = Target.DEFAULT;
@@ -118,7 +123,12 @@ final class ForwardingSession implements SessionHandler {
   private volatile boolean closed;
 
   ForwardingSession(
-      ForwardingContext context, StatementRecorder statistics, ClientConnection connection) {
+      ForwardingContext context,
+      StatementRecorder statistics,
+      UsageRecorder usage,
+      ClientConnection connection) {
+    this.usage = usage;
+    this.client = usage.getLabel(connection.getHostAddress(), connection.getAttributes());
     this.trace = statistics.createTrace(connection, this::createDigest);
     this.context = context;
     this.routing = context.getRouter().getContext();
@@ -647,6 +657,7 @@ final class ForwardingSession implements SessionHandler {
         || hasUnknownTable(sql)) {
       forward(started, StatefulSql.of(StatefulSql.Kind.PLAIN, sql, text));
     } else if (admitStatement(isWrite)) {
+      recordUses(sql);
       if (sql.getKind() != PlanKind.SELECT) {
         started.requireWritable();
       }
@@ -654,6 +665,14 @@ final class ForwardingSession implements SessionHandler {
       Transaction transaction = usesTables ? state.joinTransaction() : null;
       started.start(
           sql, text, started.target, started.target.replica() ? null : transaction, usesTables);
+    }
+  }
+
+  private void recordUses(ForwardedSql sql) {
+    List<ColumnReferences> columns = sql.listColumnUses();
+    for (int index = 0; index < columns.size(); index++) {
+      usage.recordUse(
+          sql.getTables().get(index), columns.get(index), client, System.currentTimeMillis());
     }
   }
 
@@ -722,6 +741,9 @@ final class ForwardingSession implements SessionHandler {
       ForwardedExecution started,
       StatefulSql statement,
       Consumer<Map<String, UserValue>> variableConsumer) {
+    if (!started.isDescription()) {
+      recordUses(statement.sql());
+    }
     new TableLookup(
             this,
             statement.sql(),

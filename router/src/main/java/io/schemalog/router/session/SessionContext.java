@@ -85,7 +85,7 @@ public final class SessionContext {
 
   public SessionHandler createSession(ClientConnection connection) {
     return mysql != null && mysql.accounts().contains(connection.getUser())
-        ? new ForwardingSession(requireNonNull(forwarding), statistics, connection)
+        ? new ForwardingSession(requireNonNull(forwarding), statistics, usage, connection)
         : new Session(this, statistics, connection);
   }
 

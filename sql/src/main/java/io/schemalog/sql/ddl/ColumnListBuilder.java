@@ -77,7 +77,11 @@ final class ColumnListBuilder {
               "You can't delete all columns with ALTER TABLE; use DROP TABLE instead");
     }
     return Aliases.deriveAliases(
-        table, old, Lineages.deriveLineages(old, columns, lineageResetIds), lineageResetIds);
+        table,
+        old,
+        Lineages.deriveLineages(old, columns, lineageResetIds),
+        lineageResetIds,
+        resolver.rules().session() != null);
   }
 
   /** The columns whose definition in this statement says {@code NULL} or {@code DEFAULT NULL}. */

@@ -142,11 +142,11 @@ public final class DmlParser {
     cursor.accept("INTO");
     TableReference.Table table = state.joins.createTable(state.readTableName(), null);
     state.joins.skipPartitions();
-    List<String> columnNames =
+    List<Expression.ColumnReference> columns =
         cursor.isAt("(") && !state.queries.isAtSubquery()
-            ? state.readParenthesizedList(() -> state.expressions.parseColumn().name())
+            ? state.readParenthesizedList(state.expressions::parseColumn)
             : List.of();
-    if (state.details != null && cursor.peekToken(-1).matches(")") && !columnNames.isEmpty()) {
+    if (state.details != null && cursor.peekToken(-1).matches(")") && !columns.isEmpty()) {
       state.details.columnListEnd = cursor.peekToken(-1).start();
     }
     List<Row> rows = List.of();
@@ -156,7 +156,7 @@ public final class DmlParser {
         state.details.assignmentsStart = state.getStart();
       }
       List<Assignment> assignments = parseAssignments();
-      columnNames = assignments.stream().map(assignment -> assignment.column().name()).toList();
+      columns = assignments.stream().map(Assignment::column).toList();
       rows = List.of(new Row(assignments.stream().map(Assignment::value).toList()));
     } else if (cursor.acceptAny("VALUES", "VALUE")) {
       rows =
@@ -172,6 +172,10 @@ public final class DmlParser {
     }
     List<Assignment> updates =
         cursor.accept("ON", "DUPLICATE", "KEY", "UPDATE") ? parseAssignments() : List.of();
+    if (state.details != null) {
+      state.details.insertColumns = columns;
+    }
+    List<String> columnNames = columns.stream().map(Expression.ColumnReference::name).toList();
     return new Statement.Insert(table, columnNames, rows, query, rowAlias, updates);
   }
 

@@ -44,7 +44,7 @@ final class ExpressionParser {
   }
 
   Expression.ColumnReference parseColumn() {
-    return operands.toColumn(state.readDottedNames());
+    return operands.toColumn(state.getStart(), state.readDottedNames());
   }
 
   List<Expression> parseWindow() {

@@ -153,22 +153,29 @@ final class OperandParser {
   }
 
   private Expression parseName() {
+    int start = state.getStart();
     List<String> names = state.readDottedNames();
     if (cursor.accept(".", "*")) {
       return new Star(state.toTableName(names));
     }
     if (!cursor.isAt("(")) {
-      return toColumn(names);
+      return toColumn(start, names);
     }
     // A quoted name can be a stored function that has the name of a keyword.
     String name = String.join(".", names).toUpperCase(Locale.ROOT);
     return parseCall(Functions.isBuiltIn(name) ? "`" + name + "`" : name);
   }
 
-  ColumnReference toColumn(List<String> names) {
-    return new ColumnReference(
-        names.size() == 1 ? null : state.toTableName(names.subList(0, names.size() - 1)),
-        names.getLast());
+  /** {@code names} have been read from the offset {@code start}. */
+  ColumnReference toColumn(int start, List<String> names) {
+    ColumnReference column =
+        new ColumnReference(
+            names.size() == 1 ? null : state.toTableName(names.subList(0, names.size() - 1)),
+            names.getLast());
+    if (state.details != null) {
+      state.details.nameSpans.put(column, new SyntaxDetails.Span(start, state.getEnd()));
+    }
+    return column;
   }
 
   private Expression parseCase() {

@@ -236,12 +236,17 @@ final class QueryExpressionParser {
   }
 
   private Item parseItem() {
-    if (cursor.accept("*")) {
-      return new Item(new Star(null), null);
+    int start = state.getStart();
+    boolean isStar = cursor.accept("*");
+    Expression value = isStar ? new Star(null) : state.expressions.parseExpression();
+    int end = state.getEnd();
+    boolean hasAlias =
+        !isStar && (cursor.accept("AS") || cursor.isAtIdentifier() || cursor.isAt(Kind.STRING));
+    Item item = new Item(value, hasAlias ? state.readName() : null);
+    if (state.details != null) {
+      state.details.itemSpans.put(item, new Span(start, end));
     }
-    Expression value = state.expressions.parseExpression();
-    boolean hasAlias = cursor.accept("AS") || cursor.isAtIdentifier() || cursor.isAt(Kind.STRING);
-    return new Item(value, hasAlias ? state.readName() : null);
+    return item;
   }
 
   private boolean parseInto() {

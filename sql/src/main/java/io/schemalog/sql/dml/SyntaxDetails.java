@@ -60,6 +60,10 @@ public final class SyntaxDetails {
   final IdentityHashMap<Query.Select, SelectClauses> selects = new IdentityHashMap<>();
   final IdentityHashMap<Query, QueryClauses> queries = new IdentityHashMap<>();
 
+  final IdentityHashMap<Expression.ColumnReference, Span> nameSpans = new IdentityHashMap<>();
+  final IdentityHashMap<Query.Item, Span> itemSpans = new IdentityHashMap<>();
+  List<Expression.ColumnReference> insertColumns = List.of();
+
   /** The offset of the parenthesis that ends an insert's column list, or -1. */
   int columnListEnd = -1;
 
@@ -77,6 +81,21 @@ public final class SyntaxDetails {
    */
   public @Nullable Span findSpan(Expression expression) {
     return spans.get(expression);
+  }
+
+  /** Returns the text of {@code column} with its qualifiers, wherever it stands. */
+  public Span getNameSpan(Expression.ColumnReference column) {
+    return requireNonNull(nameSpans.get(column));
+  }
+
+  /** Returns the text of {@code item} without its alias, or null for that of {@code TABLE}. */
+  public @Nullable Span findItemSpan(Query.Item item) {
+    return itemSpans.get(item);
+  }
+
+  /** Returns what {@link Statement.Insert#columnNames} has the names of. */
+  public List<Expression.ColumnReference> listInsertColumns() {
+    return insertColumns;
   }
 
   public int getAssignmentsStart() {

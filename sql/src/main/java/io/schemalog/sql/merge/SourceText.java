@@ -15,7 +15,7 @@ import java.util.Locale;
 import java.util.Set;
 
 /** Copies parts of a statement from the client's bytes, which decoding may have changed. */
-final class SourceText {
+public final class SourceText {
   private static final Set<String> TIME_KEYWORDS =
       Set.of(
           ("CURRENT_DATE CURRENT_TIME CURRENT_TIMESTAMP LOCALTIME LOCALTIMESTAMP UTC_DATE UTC_TIME"
@@ -36,7 +36,7 @@ final class SourceText {
   /** A part must not begin or end inside a comment that MySQL executes. */
   private final boolean omitsComments;
 
-  SourceText(DmlStatement.Source source, byte[] encoded) {
+  public SourceText(DmlStatement.Source source, byte[] encoded) {
     this.bytes = new String(encoded, ISO_8859_1);
     this.byteOffsets = mapOffsets(source.sql(), encoded);
     this.omitsComments = source.sql().contains("/*!");
@@ -53,7 +53,7 @@ final class SourceText {
   }
 
   /** Returns the text from the offset {@code start} to {@code end}, which no token crosses. */
-  Sql copy(int start, int end) {
+  public Sql copy(int start, int end) {
     StringBuilder text = new StringBuilder();
     List<Integer> parameters = new ArrayList<>();
     int offset = start;

@@ -8,6 +8,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.ddl.RenameSequence;
@@ -217,6 +218,9 @@ final class RevertPlanner {
       }
     }
     List<TableChange> tableChanges = namespace.computeChanges(now);
+    if (rules.isOffline() && statements.isEmpty() && changesAliases(group.undos().getFirst())) {
+      statements.add("ALTER TABLE " + quoteIdentifier(names.getFirst()));
+    }
     if (rules.isOffline() && statements.size() > 1) {
       conflicts.add(
           "MySQL cannot apply these statements atomically; roll them out yourself: "
@@ -236,6 +240,14 @@ final class RevertPlanner {
           temporaryKeys,
           schema);
     }
+  }
+
+  /** On MySQL that needs a statement, although it has no clause. */
+  private static boolean changesAliases(TableUndo undo) {
+    return undo.source() != null
+        && undo.targetDefinition() != null
+        && !ColumnRename.listAliased("", undo.source().definition())
+            .equals(ColumnRename.listAliased("", undo.targetDefinition()));
   }
 
   private UndoStatements createStatements(TableUndo undo, String newName) {
