@@ -1,5 +1,7 @@
 package io.schemalog.protocol.statistics;
 
+import java.math.MathContext;
+import java.math.BigDecimal;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 
@@ -49,6 +51,14 @@ public final class LatencyDistribution {
       }
     }
     return 0;
+  }
+
+  /** Returns a text such as {@code 0.42 ms}, {@code 35 ms} or {@code 2.1 s}. */
+  public static String formatMicros(long micros) {
+    BigDecimal millis = BigDecimal.valueOf(micros, 3).round(new MathContext(2));
+    return millis.intValue() < 1000
+        ? millis.stripTrailingZeros().toPlainString() + " ms"
+        : millis.movePointLeft(3).stripTrailingZeros().toPlainString() + " s";
   }
 
   private void addToBucket(int bucket, int added) {

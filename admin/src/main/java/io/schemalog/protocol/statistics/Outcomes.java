@@ -35,9 +35,14 @@ public final class Outcomes {
   }
 
   public void addAll(Outcomes other) {
+    addErrorsOf(other);
+    latency.addAll(other.latency);
+  }
+
+  /** Adds the executions of {@code other} without their latencies. */
+  public void addErrorsOf(Outcomes other) {
     count += other.count;
     other.errorCounts.forEach((number, added) -> errorCounts.merge(number, added, Integer::sum));
-    latency.addAll(other.latency);
   }
 
   public long getCount() {

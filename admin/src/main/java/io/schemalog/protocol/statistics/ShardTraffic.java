@@ -14,13 +14,25 @@ import java.util.Map;
  */
 public final class ShardTraffic {
   /** The reads of all other tables, which show whether a whole shard is slow. */
-  public static final Shape OTHER_READS = new Shape(0, "", "", true);
+  public static final Shape OTHER_READS = new Shape(0, "", true);
+
+  /** Their writes and locking reads. */
+  public static final Shape OTHER_WRITES = new Shape(0, "", false);
 
   /** The shapes on the tables that are too many to be listed by themselves. */
-  public static final Shape OTHER_SHAPES = new Shape(1, "", "", false);
+  public static final Shape OTHER_SHAPES = new Shape(1, "", false);
 
-  /** {@code table} is the first of its tables that was asked for. */
-  public record Shape(long id, String text, String table, boolean isRead) {}
+  /** {@code id}, {@code text} and {@code isRead} are those of its digest. */
+  public record Shape(long id, String text, boolean isRead) {
+    public boolean isOnOtherTables() {
+      return id == OTHER_READS.id;
+    }
+
+    /** Returns whether it is one shape on the tables. */
+    public boolean isListed() {
+      return !text.isEmpty();
+    }
+  }
 
   private final Map<Shape, Map<Integer, Outcomes>> outcomesByShape = new LinkedHashMap<>();
   private final Outcomes total;
@@ -63,7 +75,6 @@ public final class ShardTraffic {
         (entry, _) -> {
           writer.writeLong(entry.getKey().id());
           writer.writeString(entry.getKey().text());
-          writer.writeString(entry.getKey().table());
           writer.writeBoolean(entry.getKey().isRead());
           writer.writeList(
               entry.getValue().entrySet(),
@@ -80,7 +91,7 @@ public final class ShardTraffic {
       Map<Integer, Outcomes> shards = new HashMap<>();
       traffic.outcomesByShape.put(
           new Shape(
-              reader.readLong(), reader.readString(), reader.readString(), reader.readBoolean()),
+              reader.readLong(), reader.readString(), reader.readBoolean()),
           shards);
       for (int shardCount = reader.readLength(); shardCount > 0; shardCount--) {
         shards.put(reader.readVarInt() + Execution.NO_SHARD, Outcomes.decode(reader));

@@ -115,7 +115,7 @@ final class RecentSamples {
     for (String table : digest.tables()) {
       if (tables.isEmpty() || tables.contains(table)) {
         ShapeCount shape =
-            shapes.computeIfAbsent(digest.id(), _ -> new ShapeCount(createShape(digest, table)));
+            shapes.computeIfAbsent(digest.id(), _ -> new ShapeCount(createShape(digest)));
         shape.count++;
         shape.errorCount += Sample.getErrorNumber(samples[slot]) == 0 ? 0 : 1;
         return;
@@ -123,7 +123,7 @@ final class RecentSamples {
     }
   }
 
-  private static ShardTraffic.Shape createShape(StatementDigest digest, String table) {
+  private static ShardTraffic.Shape createShape(StatementDigest digest) {
     String text = digest.text();
     int half = MAX_TEXT_LENGTH / 2;
     return new ShardTraffic.Shape(
@@ -131,7 +131,6 @@ final class RecentSamples {
         text.length() <= MAX_TEXT_LENGTH
             ? text
             : text.substring(0, half) + " ... " + text.substring(text.length() - half),
-        table,
         digest.isRead());
   }
 
@@ -155,10 +154,12 @@ final class RecentSamples {
     StatementDigest digest = requireNonNull(digests[slot]);
     long sample = samples[slot];
     ShapeCount counted = shapes.get(digest.id());
-    if (counted != null || (digest.isRead() && !digest.tables().isEmpty())) {
+    if (!digest.tables().isEmpty()) {
+      ShardTraffic.Shape other =
+          digest.isRead() ? ShardTraffic.OTHER_READS : ShardTraffic.OTHER_WRITES;
       traffic
           .getOutcomes(
-              counted == null ? ShardTraffic.OTHER_READS : counted.shape, Sample.getShard(sample))
+              counted == null ? other : counted.shape, Sample.getShard(sample))
           .addExecution(Sample.getMicros(sample), Sample.getErrorNumber(sample));
     }
     if (counted != null && !Sample.isPart(sample)) {

@@ -1,0 +1,68 @@
+package io.schemalog.rollout.harm;
+
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.function.Supplier;
+
+/**
+ * Decides whether the change explains a symptom that could have other causes, such as a noisy
+ * machine or one tenant. Those rarely begin just when a shard is changed, on most changed shards.
+ */
+final class Attribution {
+  /** A symptom must be seen in this many intervals, and for this long. */
+  static final int MIN_INTERVAL_COUNT = 10;
+
+  private static final long MIN_DURATION_MILLIS = 4_500;
+
+  /** Without isolated evidence, the shards together must show it in this many intervals. */
+  private static final int MIN_REPEATED_INTERVAL_COUNT = 16;
+
+  /** One event cannot be the onset on two shards that were changed this far apart. */
+  private static final long MIN_ONSET_DISTANCE_MILLIS = 2_000;
+
+  /**
+   * A changed shard that has had the symptom since its change.
+   *
+   * @param intervalCount the number of intervals that show it
+   * @param isIsolated whether the shard's load and its other statements rule out other causes
+   */
+  record Finding(int shard, long changedMillis, int intervalCount, boolean isIsolated) {}
+
+  private Attribution() {}
+
+  /**
+   * Returns the assessment of {@code findings}.
+   *
+   * @param judgedCount the changed shards whose traffic would show the symptom, with the findings'
+   */
+  static Assessment assessFindings(
+      List<Finding> findings, int judgedCount, long nowMillis, Supplier<Harm> harm) {
+    if (findings.isEmpty() || 3 * findings.size() < 2 * judgedCount) {
+      return Assessment.CLEAR;
+    }
+    LongSummaryStatistics onsets =
+        findings.stream().mapToLong(Finding::changedMillis).summaryStatistics();
+    boolean isRepeated = onsets.getMax() - onsets.getMin() >= MIN_ONSET_DISTANCE_MILLIS;
+    int isolatedCount = countIntervals(findings.stream().filter(Finding::isIsolated).toList());
+    if (nowMillis - onsets.getMin() >= MIN_DURATION_MILLIS
+        && (isolatedCount >= MIN_INTERVAL_COUNT
+            || (isRepeated && countIntervals(findings) >= MIN_REPEATED_INTERVAL_COUNT))) {
+      return Assessment.of(harm.get());
+    }
+    // Once the latest shard has been observed in full, only a further one can decide.
+    return nowMillis - onsets.getMax() < 2 * MIN_DURATION_MILLIS
+        ? Assessment.SUSPECT
+        : Assessment.CLEAR;
+  }
+
+  /** Returns whether a shard's rate of a shape has doubled, which may explain any symptom. */
+  static boolean hasLoadRisen(RecentValues ratesBefore, RecentValues ratesAfter) {
+    return ratesAfter.getMedian() > 2 * ratesBefore.getUpperLevel();
+  }
+
+  private static int countIntervals(List<Finding> findings) {
+    return findings.stream()
+        .mapToInt(finding -> Math.min(finding.intervalCount(), MIN_INTERVAL_COUNT))
+        .sum();
+  }
+}
