@@ -1,5 +1,6 @@
 package io.schemalog.cli;
 
+import io.schemalog.cli.cluster.StatementsCommand;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.cli.backup.BackupCommand;
@@ -53,6 +54,7 @@ public final class Main {
           StatusCommand.class,
           ReplicaCommand.class,
           RolloutCommand.class,
+          StatementsCommand.class,
           HistoryCommand.class,
           SchemaCommand.class,
           PruneCommand.class,

@@ -16,6 +16,10 @@ enum RecordKind {
   AGREEMENT,
   /** The pace that a {@code resume} has set. */
   PACE,
+  /** The symptoms for which it has paused itself, and does not again. */
+  SYMPTOMS,
+  /** Its {@link io.schemalog.rollout.harm.TrafficPlot}, if its tables had traffic. */
+  TRAFFIC,
   REVERTED,
   STATE;
 

@@ -1,5 +1,10 @@
 package io.schemalog.rollout;
 
+import io.schemalog.rollout.harm.TrafficPlot;
+import io.schemalog.rollout.harm.Harm;
+import io.schemalog.protocol.statistics.ShardTraffic;
+import io.schemalog.protocol.admin.RouterRequest;
+import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
@@ -29,7 +34,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Starts this router's drivers: for new rollouts, for commands, and for expired leases. */
-final class RolloutController {
+final class RolloutController implements TrafficMonitor.Host {
   private static final Logger LOG = LoggerFactory.getLogger(RolloutController.class);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final int CLEANUP_PERIOD = 32;
@@ -41,6 +46,7 @@ final class RolloutController {
   private final ScriptBudget scriptBudget;
   private final String routerName;
   private final Duration queryTimeout;
+  private final BiFunction<RouterRequest.GetShardTraffic, Duration, List<ShardTraffic>> trafficSource;
   private final DuplicateStatementGate duplicateGate;
   private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
 
@@ -55,7 +61,9 @@ final class RolloutController {
       RolloutStore store,
       NodeName router,
       long heapBytes,
-      Duration queryTimeout) {
+      Duration queryTimeout,
+      BiFunction<RouterRequest.GetShardTraffic, Duration, List<ShardTraffic>> trafficSource) {
+    this.trafficSource = trafficSource;
     this.queryTimeout = queryTimeout;
     this.duplicateGate = new DuplicateStatementGate(context.scheduler());
     this.scriptBudget = new ScriptBudget(store, context.scheduler(), heapBytes);
@@ -269,6 +277,35 @@ final class RolloutController {
     }
   }
 
+  @Override
+  public List<ShardTraffic> fetchTraffic(RouterRequest.GetShardTraffic request, Duration timeout) {
+    return trafficSource.apply(request, timeout);
+  }
+
+  @Override
+  public void pauseForHarm(Rollout running, List<Harm> harms, TrafficPlot plot) {
+    RolloutPlan plan = loadPlan(running.id());
+    SqlException evidence = new SqlException(SqlError.ROLLOUT_STOPPED, Harm.describeHarms(harms));
+    List<Integer> symptoms = harms.stream().map(Harm::symptom).toList();
+    while (true) {
+      RolloutStore.Stored stored = store.get(running.id());
+      Rollout rollout = stored.rollout();
+      if (rollout.epoch() != running.epoch()
+          || rollout.status() != RolloutStatus.RUNNING
+          || rollout.countShards(ShardProgress.State.SAVED) == rollout.shards().size()) {
+        return;
+      }
+      // As a command's pause does, the new epoch also stops a step that is in progress.
+      Rollout pausing = rollout.withStatus(RolloutStatus.PAUSING, evidence).withDriver(routerName);
+      store
+          .updateSymptoms(stored, pausing, plot, symptoms)
+          .ifPresent(updated -> {
+            LOG.warn("rollout {}: {}", running.id(), evidence.getMessage());
+            startDriver(updated, plan);
+          });
+    }
+  }
+
   /** Waits until the stored state of rollout {@code id} satisfies {@code condition}. */
   Rollout waitUntil(String id, Predicate<RolloutStatus> condition) {
     while (true) {
@@ -335,7 +372,7 @@ final class RolloutController {
     String id = stored.rollout().id();
     RolloutDriver driver =
         new RolloutDriver(
-            context, store, stored, plan, disconnections.getOrDefault(id, () -> false));
+            context, store, stored, plan, disconnections.getOrDefault(id, () -> false), this);
     drivers.put(id, driver);
     driver.getExit().thenRun(() -> drivers.remove(id, driver));
     driver.start();

@@ -34,7 +34,7 @@ final class RolloutDriver {
   private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration SHARD_RETRY_DELAY = Duration.ofSeconds(1);
   private static final Duration MAX_CATCH_UP = Duration.ofSeconds(1);
-  private static final long FIRST_EPOCH = 1;
+  static final long FIRST_EPOCH = 1;
 
   private final RolloutContext context;
   private final Scheduler scheduler;
@@ -45,6 +45,7 @@ final class RolloutDriver {
   private final String id;
   private final long epoch;
   private final BooleanSupplier isAbandoned;
+  private final TrafficMonitor.Host trafficHost;
   private final CompletableFuture<List<String>> admission = new CompletableFuture<>();
   private final CompletableFuture<Rollout> exit = new CompletableFuture<>();
 
@@ -65,7 +66,9 @@ final class RolloutDriver {
       RolloutStore store,
       RolloutStore.Stored stored,
       RolloutPlan plan,
-      BooleanSupplier isAbandoned) {
+      BooleanSupplier isAbandoned,
+      TrafficMonitor.Host trafficHost) {
+    this.trafficHost = trafficHost;
     this.context = context;
     this.scheduler = context.scheduler();
     this.isAbandoned = isAbandoned;
@@ -217,6 +220,16 @@ final class RolloutDriver {
     RolloutPace pace = epoch > FIRST_EPOCH ? store.getPace(id, plan.spec()) : plan.spec().pace();
     copyOptions = pace.getCopyOptions();
     List<ShardProgress> shards = lease.getRollout().shards();
+    boolean isPaced = !pace.duration().isZero();
+    TrafficMonitor traffic =
+        new TrafficMonitor(
+            context,
+            store,
+            lease,
+            trafficHost,
+            plan.spec().tables(),
+            /* isGuarded= */ pace.pausesOnHarm() && isPaced && shards.size() > 1);
+    traffic.start();
     int canaryCount = Math.min(plan.spec().pauseAfter(), shards.size());
     int endIndex =
         listUnsaved(shards.subList(0, canaryCount)).isEmpty() ? shards.size() : canaryCount;
@@ -232,7 +245,6 @@ final class RolloutDriver {
       }
     }
     ReplicaLagGate gate = new ReplicaLagGate(context, lease, pace.maxReplicaLag());
-    boolean isPaced = !pace.duration().isZero();
     Duration interval = pace.duration().dividedBy(shards.size());
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();
     AtomicLong start = new AtomicLong(scheduler.nanoTime());
@@ -243,7 +255,8 @@ final class RolloutDriver {
           if (failure.get() == null) {
             lease.sleep(
                 interval.multipliedBy(index).minusNanos(scheduler.nanoTime() - start.get()));
-            if (gate.waitForReplica(targets.get(index), () -> failure.get() != null)) {
+            boolean hasWaited = traffic.waitForEvidence();
+            if (gate.waitForReplica(targets.get(index), () -> failure.get() != null) || hasWaited) {
               // The later shards keep their intervals, instead of catching up in a burst.
               start.set(scheduler.nanoTime() - interval.multipliedBy(index).toNanos());
             }
@@ -270,7 +283,8 @@ final class RolloutDriver {
   private void finish(RolloutStatus stoppedStatus) {
     List<ShardProgress> shards = lease.getRollout().shards();
     if (!listUnsaved(shards).isEmpty()) {
-      lease.setStatus(stoppedStatus, null);
+      // Only a rollout that pauses itself has an error here.
+      lease.setStatus(stoppedStatus, lease.getRollout().error());
       return;
     }
     AtomicReference<@Nullable SqlException> failure = new AtomicReference<>();

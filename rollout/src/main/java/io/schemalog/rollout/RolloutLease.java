@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.rollout.harm.TrafficPlot;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
@@ -26,6 +27,7 @@ final class RolloutLease {
   private final Mutex writeLock;
   private final CompletableFuture<Void> release = new CompletableFuture<>();
   private volatile RolloutStore.Stored stored;
+  private final AtomicReference<@Nullable TrafficPlot> unstoredPlot = new AtomicReference<>();
 
   RolloutLease(Scheduler scheduler, RolloutStore store, RolloutStore.Stored stored) {
     this.scheduler = scheduler;
@@ -47,6 +49,11 @@ final class RolloutLease {
   /** Changes the state atomically; the next write stores it. */
   void updateRollout(UnaryOperator<Rollout> change) {
     rollout.updateAndGet(current -> change.apply(requireNonNull(current)));
+  }
+
+  /** The next write stores it. */
+  void setTrafficPlot(TrafficPlot plot) {
+    unstoredPlot.set(plot);
   }
 
   void setProgress(ShardProgress progress) {
@@ -100,7 +107,12 @@ final class RolloutLease {
   void renew() {
     writeLock.callExclusively(() -> {
       if (stored.rollout().status().needsDriver()) {
-        stored = store.update(stored, getRollout()).orElseThrow(this::createSupersededError);
+        TrafficPlot plot = unstoredPlot.getAndSet(null);
+        stored =
+            (plot == null
+                    ? store.update(stored, getRollout())
+                    : store.updatePlot(stored, getRollout(), plot))
+                .orElseThrow(this::createSupersededError);
       }
       return stored;
     });

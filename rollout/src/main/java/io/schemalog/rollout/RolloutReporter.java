@@ -148,6 +148,11 @@ public final class RolloutReporter {
         }
       }
       case PAUSED -> {
+        if (rollout.isPausedForHarm()) {
+          steps.addAll(
+              List.of(revert, NextStep.of("Continue despite this evidence", "resume " + id), cancel));
+          return;
+        }
         if (store
             .findSpec(id)
             .filter(spec -> store.getPace(id, spec).copyMode() == CopyMode.POSTPONED)

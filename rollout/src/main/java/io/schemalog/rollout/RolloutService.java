@@ -1,5 +1,8 @@
 package io.schemalog.rollout;
 
+import io.schemalog.rollout.harm.TrafficPlot;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.admin.StatisticsClient;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.HeapLimits;
@@ -82,13 +85,21 @@ public final class RolloutService implements SchemaChangeService {
             mysql == null ? null : mysql.database(),
             controlLoop.getDirectory().config().getPlacement());
     store = new RolloutStore(context);
+    StatisticsClient statistics = new StatisticsClient(controlLoop);
     controller =
         new RolloutController(
             context,
             store,
             router,
             Runtime.getRuntime().maxMemory(),
-            controlLoop.getDirectory().config().settings().get(Settings.QUERY_TIMEOUT));
+            controlLoop.getDirectory().config().settings().get(Settings.QUERY_TIMEOUT),
+            (request, timeout) ->
+                statistics.fetchTraffic(
+                    controlLoop.getDirectory().config().routers().stream()
+                        .map(NodeConfig::name)
+                        .toList(),
+                    request,
+                    timeout));
     commands = new RolloutCommands(context, store, controller);
   }
 
@@ -162,6 +173,11 @@ public final class RolloutService implements SchemaChangeService {
             .filter(change -> id.equals(change.rolloutId()))
             .toList(),
         store.findAgreement(id).orElse(new ShardAgreement(Map.of())));
+  }
+
+  /** Blocks. */
+  public TrafficPlot getTrafficPlot(String id) {
+    return store.getTrafficPlot(id);
   }
 
   /** Throws a {@link RolloutException} if no rollout has this {@code id}. Blocks. */

@@ -1,5 +1,8 @@
 package io.schemalog.rollout;
 
+import io.schemalog.rollout.harm.TrafficPlot;
+import java.util.TreeSet;
+import java.util.Set;
 import static io.schemalog.rollout.RolloutRecords.decode;
 import static io.schemalog.rollout.RolloutRecords.decodeVersioned;
 import static io.schemalog.rollout.RolloutRecords.encode;
@@ -219,12 +222,43 @@ final class RolloutStore {
    * state also leaves the queue.
    */
   Optional<Stored> update(Stored expected, Rollout rollout) {
+    return update(expected, rollout, List.of());
+  }
+
+  /** Like {@link #update}, and replaces the plot. */
+  Optional<Stored> updatePlot(Stored expected, Rollout rollout, TrafficPlot plot) {
+    return update(expected, rollout, List.of(createPlotUpdate(rollout.id(), plot)));
+  }
+
+  /** Like {@link #updatePlot}, and adds {@code symptoms} to the accepted ones. */
+  Optional<Stored> updateSymptoms(
+      Stored expected, Rollout rollout, TrafficPlot plot, List<Integer> symptoms) {
+    Set<Integer> accepted = new TreeSet<>(getAcceptedSymptoms(rollout.id()));
+    accepted.addAll(symptoms);
+    byte[] value =
+        encode(writer -> writer.writeList(accepted, (symptom, _) -> writer.writeVarInt(symptom)));
     return update(
         expected,
         rollout,
-        rollout.status().isFinal()
-            ? List.of(RecordKind.ACTIVE.createUpdate(rollout.id(), null))
-            : List.of());
+        List.of(
+            createPlotUpdate(rollout.id(), plot),
+            RecordKind.SYMPTOMS.createUpdate(rollout.id(), value)));
+  }
+
+  private static RecordUpdate createPlotUpdate(String id, TrafficPlot plot) {
+    return RecordKind.TRAFFIC.createUpdate(id, encode(plot::encode));
+  }
+
+  TrafficPlot getTrafficPlot(String id) {
+    return findRecord(RecordKind.TRAFFIC, id)
+        .map(record -> decode(record, TrafficPlot::decode))
+        .orElse(TrafficPlot.EMPTY);
+  }
+
+  Set<Integer> getAcceptedSymptoms(String id) {
+    return findRecord(RecordKind.SYMPTOMS, id)
+        .map(record -> Set.copyOf(decode(record, reader -> reader.readList(ByteReader::readVarInt))))
+        .orElse(Set.of());
   }
 
   /** Like {@link #update}, and stores the check's results, which a superseded driver cannot. */
@@ -257,7 +291,11 @@ final class RolloutStore {
         .orElse(spec.pace());
   }
 
-  private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> updates) {
+  private Optional<Stored> update(Stored expected, Rollout rollout, List<RecordUpdate> others) {
+    List<RecordUpdate> updates = new ArrayList<>(others);
+    if (rollout.status().isFinal()) {
+      updates.add(RecordKind.ACTIVE.createUpdate(rollout.id(), null));
+    }
     byte[] value = RolloutRecords.encodeState(rollout);
     ControlResponse response =
         write(RecordKind.STATE.getKey(rollout.id()), expected.version(), value, updates);

@@ -219,14 +219,14 @@ class RolloutControllerTest {
 
       assertThatThrownBy(() ->
               commands.resume(
-                  new RouterRequest.ResumeRollout("r1", null, null, null, earlierEpoch)))
+                  new RouterRequest.ResumeRollout("r1", null, null, null, null, earlierEpoch)))
           .hasMessageContaining("stays paused");
       assertThatThrownBy(() ->
               commands.revert(
                   new RouterRequest.RevertRollout(
                       "r1", Duration.ZERO, false, CopyMode.ONLINE, earlierEpoch)))
           .hasMessageContaining("stays paused");
-      commands.resume(new RouterRequest.ResumeRollout("r1", null, null, null, epoch));
+      commands.resume(new RouterRequest.ResumeRollout("r1", null, null, null, null, epoch));
       assertThat(cluster.waitUntilStopped("r1")).isEqualTo(RolloutStatus.DONE);
     });
   }

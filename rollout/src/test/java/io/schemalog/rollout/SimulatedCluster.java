@@ -1,5 +1,7 @@
 package io.schemalog.rollout;
 
+import io.schemalog.protocol.statistics.ShardTraffic;
+import java.util.function.Supplier;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
@@ -51,6 +53,9 @@ final class SimulatedCluster {
 
   /** Sees each request before it is sent, and may throw instead. */
   Consumer<ControlRequest> requestHook = _ -> {};
+
+  /** Gives the traffic of each interval that a driver asks for. */
+  Supplier<ShardTraffic> trafficSource = ShardTraffic::new;
 
   private final SeededScheduler scheduler;
   private final RolloutStore reliableStore;
@@ -114,7 +119,11 @@ final class SimulatedCluster {
             store,
             NodeName.router(routerCount++),
             ROUTER_HEAP_BYTES,
-            Duration.ofSeconds(10));
+            Duration.ofSeconds(10),
+            (request, _) ->
+                IntStream.range(1, request.agesMillis().size())
+                    .mapToObj(_ -> trafficSource.get())
+                    .toList());
     controller.startWatchingLeases();
     return new Router(process, store, new RolloutCommands(context, store, controller));
   }

@@ -21,14 +21,14 @@ import java.util.stream.Stream;
  * MySQL shards behind one router. The account {@code shop} may use rows, and {@code owner} may also
  * change tables.
  */
-final class RoutedFleet implements AutoCloseable {
+public final class RoutedFleet implements AutoCloseable {
   static final String PASSWORD = "shop secret";
 
   private static final String[] OPTIONS = {
     "--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci"
   };
 
-  final List<ReplicaSet> shards;
+  public final List<ReplicaSet> shards;
   private final Path directory;
   private final Path cluster;
   private List<String> databases = List.of("orders");
@@ -39,7 +39,7 @@ final class RoutedFleet implements AutoCloseable {
     this(directory, 2);
   }
 
-  RoutedFleet(Path directory, int shardCount) {
+  public RoutedFleet(Path directory, int shardCount) {
     this.directory = directory;
     this.cluster = directory.resolve("cluster");
     this.shards =
@@ -61,13 +61,13 @@ final class RoutedFleet implements AutoCloseable {
   }
 
   /** Adds {@code options} to {@code cluster up}. */
-  RoutedFleet withOptions(String... options) {
+  public RoutedFleet withOptions(String... options) {
     clusterOptions = List.of(options);
     return this;
   }
 
   /** Runs {@code statements} on each shard, and then starts the cluster. */
-  void start(String... statements) throws Exception {
+  public void start(String... statements) throws Exception {
     for (ReplicaSet shard : shards) {
       shard.start("orders");
       shard
@@ -132,7 +132,7 @@ final class RoutedFleet implements AutoCloseable {
     runCommand(arguments.toArray(String[]::new)).requireSuccess();
   }
 
-  CommandResult runCommand(String... arguments) {
+  public CommandResult runCommand(String... arguments) {
     return CommandResult.runSchemalog(
         Stream.concat(Stream.of(arguments), Stream.of("--cluster=" + cluster))
             .toArray(String[]::new));
@@ -152,7 +152,7 @@ final class RoutedFleet implements AutoCloseable {
     }
   }
 
-  void executeOnShard(int shard, String... statements) throws SQLException {
+  public void executeOnShard(int shard, String... statements) throws SQLException {
     shards
         .get(shard / databases.size())
         .getPrimary()
@@ -190,7 +190,7 @@ final class RoutedFleet implements AutoCloseable {
     return connectAs("shop", target, options);
   }
 
-  Connection connectAs(String account, String target, String... options) throws SQLException {
+  public Connection connectAs(String account, String target, String... options) throws SQLException {
     String database = target.replace("@", "%40").replace(":", "%3A");
     return DriverManager.getConnection(
         "jdbc:mysql://127.0.0.1:%d/%s?%s"
@@ -203,7 +203,7 @@ final class RoutedFleet implements AutoCloseable {
     return ClusterDirectory.open(cluster).config().getNode(NodeName.router(0)).address().port();
   }
 
-  LocalCluster getNodes() {
+  public LocalCluster getNodes() {
     return new LocalCluster(ClusterDirectory.open(cluster));
   }
 

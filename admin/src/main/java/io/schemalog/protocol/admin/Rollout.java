@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param started whether it has passed its check, and so may have changed shards
  * @param driver the router that drives it or last drove it
  * @param epoch raised by every takeover and command; shards refuse changes from an earlier one
- * @param error why it is FAILED or REJECTED
+ * @param error why it is FAILED or REJECTED, or the evidence on which it has paused itself
  */
 public record Rollout(
     String id,
@@ -26,6 +26,10 @@ public record Rollout(
     @Nullable SqlException error) {
   public long countShards(ShardProgress.State state) {
     return shards.stream().filter(progress -> progress.state() == state).count();
+  }
+
+  public boolean isPausedForHarm() {
+    return error != null && (status == RolloutStatus.PAUSING || status == RolloutStatus.PAUSED);
   }
 
   /** Says which shards' steps are held and why, or returns null if none is. */

@@ -139,7 +139,7 @@ public final class RolloutClient {
               resume.id(),
               resume.duration(),
               resume.maxReplicaLag(),
-              resume.copyMode(),
+              resume.copyMode(), resume.pausesOnHarm(),
               fetchEpoch(router, resume.id()));
       case RouterRequest.RevertRollout revert ->
           new RouterRequest.RevertRollout(

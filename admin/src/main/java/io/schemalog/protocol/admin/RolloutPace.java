@@ -13,10 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param duration the time over which all of its shards are spread; zero changes all at once
  * @param maxReplicaLag a shard's step waits until one of its replicas is within this; null if not
+ * @param pausesOnHarm whether it pauses itself if changed shards do clearly worse than the others
  */
-public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, CopyMode copyMode) {
+public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, CopyMode copyMode, boolean pausesOnHarm) {
   public RolloutPace(Duration duration, @Nullable Duration maxReplicaLag) {
-    this(duration, maxReplicaLag, CopyMode.ONLINE);
+    this(duration, maxReplicaLag, CopyMode.ONLINE, /* pausesOnHarm= */ false);
   }
 
   public CopyOptions getCopyOptions() {
@@ -28,6 +29,7 @@ public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, C
     writer.writeVarLong(duration.toMillis());
     encodeOptional(maxReplicaLag, writer);
     copyMode.encode(writer);
+    writer.writeBoolean(pausesOnHarm);
   }
 
   /** A rollout of a format before 3 was checked for statements that run as written. */
@@ -35,7 +37,7 @@ public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, C
     return new RolloutPace(
         Duration.ofMillis(reader.readVarLong()),
         formatVersion == 1 ? null : decodeOptional(reader),
-        formatVersion < 3 ? CopyMode.BLOCKING : CopyMode.decode(reader));
+        formatVersion < 3 ? CopyMode.BLOCKING : CopyMode.decode(reader), formatVersion >= 3 && reader.readBoolean());
   }
 
   static void encodeOptional(@Nullable Duration duration, ByteWriter writer) {

@@ -129,7 +129,8 @@ public sealed interface RouterRequest {
       List<Integer> shards,
       boolean mayQueue,
       @Nullable String name,
-      CopyMode copyMode)
+      CopyMode copyMode,
+      boolean pausesOnHarm)
       implements RouterRequest {
     private static final SecureRandom REQUEST_IDS = new SecureRandom();
 
@@ -164,7 +165,7 @@ public sealed interface RouterRequest {
           shards,
           /* mayQueue= */ true,
           null,
-          CopyMode.ONLINE);
+          CopyMode.ONLINE, /* pausesOnHarm= */ true);
     }
 
     public StartRollout withQueueing(boolean isAllowed) {
@@ -180,7 +181,7 @@ public sealed interface RouterRequest {
           shards,
           isAllowed,
           name,
-          copyMode);
+          copyMode, pausesOnHarm);
     }
 
     public StartRollout withName(@Nullable String newName) {
@@ -196,7 +197,7 @@ public sealed interface RouterRequest {
           shards,
           mayQueue,
           newName,
-          copyMode);
+          copyMode, pausesOnHarm);
     }
 
     public StartRollout withCopyMode(CopyMode mode) {
@@ -212,7 +213,11 @@ public sealed interface RouterRequest {
           shards,
           mayQueue,
           name,
-          mode);
+          mode, pausesOnHarm);
+    }
+
+    public StartRollout withAutomaticPause(boolean isEnabled) {
+      return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, maxReplicaLag, shards, mayQueue, name, copyMode, isEnabled);
     }
 
     private void encode(ByteWriter writer) {
@@ -228,6 +233,7 @@ public sealed interface RouterRequest {
       writer.writeBoolean(mayQueue);
       writer.writeNullableString(name);
       copyMode.encode(writer);
+      writer.writeBoolean(pausesOnHarm);
     }
 
     private static StartRollout decode(ByteReader reader) {
@@ -243,7 +249,7 @@ public sealed interface RouterRequest {
           reader.readList(ByteReader::readVarInt),
           reader.readBoolean(),
           reader.readNullableString(),
-          CopyMode.decode(reader));
+          CopyMode.decode(reader), reader.readBoolean());
     }
   }
 
@@ -272,10 +278,11 @@ public sealed interface RouterRequest {
       @Nullable Duration duration,
       @Nullable Duration maxReplicaLag,
       @Nullable CopyMode copyMode,
+      @Nullable Boolean pausesOnHarm,
       long observedEpoch)
       implements RouterRequest {
     public ResumeRollout(String id, @Nullable Duration duration, @Nullable Duration maxReplicaLag) {
-      this(id, duration, maxReplicaLag, null, 0);
+      this(id, duration, maxReplicaLag, null, null, 0);
     }
 
     private void encode(ByteWriter writer) {
@@ -283,6 +290,7 @@ public sealed interface RouterRequest {
       RolloutPace.encodeOptional(duration, writer);
       RolloutPace.encodeOptional(maxReplicaLag, writer);
       writer.writeNullable(copyMode, CopyMode::encode);
+      writer.writeNullable(pausesOnHarm, (value, _) -> writer.writeBoolean(value));
       writer.writeVarLong(observedEpoch);
     }
 
@@ -291,7 +299,7 @@ public sealed interface RouterRequest {
           reader.readString(),
           RolloutPace.decodeOptional(reader),
           RolloutPace.decodeOptional(reader),
-          reader.readNullable(CopyMode::decode),
+          reader.readNullable(CopyMode::decode), reader.readNullable(ByteReader::readBoolean),
           reader.readVarLong());
     }
   }

@@ -72,6 +72,10 @@ public record ShardProgress(
     return isHeld() && requireNonNull(reason).startsWith(CopyOptions.PROGRESS_PREFIX);
   }
 
+  public boolean isHeldByLag() {
+    return isHeld() && !isCopying() && requireNonNull(reason).contains(LAG_OPTION);
+  }
+
   public boolean isHeld() {
     return reason != null && state != State.FAILED;
   }

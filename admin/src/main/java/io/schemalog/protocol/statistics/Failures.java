@@ -19,6 +19,10 @@ public record Failures(List<String> tables, long count, BitSet shards, Execution
     return latest.errorNumber();
   }
 
+  public List<Integer> listShards() {
+    return shards.stream().boxed().toList();
+  }
+
   /** Returns the {@code limit} most frequent of the sums of {@code parts}. */
   public static List<Failures> merge(Collection<Failures> parts, int limit) {
     Map<List<Object>, Failures> sums = new HashMap<>();

@@ -49,6 +49,9 @@ public final class RolloutCommand {
       "Holds a shard's step while none of its replicas is within this lag. An online copy waits while any lags by more (default: 1s).";
   private static final String BLOCKING_HELP =
       "On MySQL, makes no online copy, so a statement can block its table's writes until it ends.";
+  private static final String NO_AUTO_PAUSE = "--no-auto-pause";
+  private static final String NO_AUTO_PAUSE_HELP =
+      "Continues even if the changed shards have clearly more errors or latency than the others.";
   private static final long MAX_FILE_BYTES = 32 << 20;
 
   /** The cluster and the rollout that a command names. */
@@ -160,6 +163,7 @@ public final class RolloutCommand {
               paramLabel = "LIST",
               description = "Shards to change, such as 0,4-7 (default: all).")
           @Nullable String shardList,
+      @Option(names = NO_AUTO_PAUSE, description = NO_AUTO_PAUSE_HELP) boolean neverPauses,
       @Mixin CopyModeOptions copyOptions,
       @Mixin EvidenceOptions evidence,
       @Mixin WaitOption wait) {
@@ -188,7 +192,7 @@ public final class RolloutCommand {
                       maxReplicaLag,
                       shards)
                   .withQueueing(evidence.unusedFor == null)
-                  .withName(name)
+                  .withName(name).withAutomaticPause(!neverPauses)
                   .withCopyMode(copyOptions.getMode()));
     }
   }
@@ -251,6 +255,7 @@ public final class RolloutCommand {
               description =
                   "For a rollout that was started with this option, the period to check now (default: the same).")
           @Nullable Duration unusedFor,
+      @Option(names = NO_AUTO_PAUSE, description = NO_AUTO_PAUSE_HELP) boolean neverPauses,
       @Option(names = "--cut-over", description = "Ends --postpone-cut-over.") boolean cutsOver,
       @Option(names = "--allow-blocking", description = BLOCKING_HELP) boolean allowsBlocking,
       @Mixin WaitOption wait) {
@@ -258,7 +263,7 @@ public final class RolloutCommand {
     try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
       return launcher.launch(
           launcher.checkResume(
-              new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag, copyMode, 0),
+              new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag, copyMode, neverPauses ? false : null, 0),
               unusedFor),
           wait.enabled);
     }

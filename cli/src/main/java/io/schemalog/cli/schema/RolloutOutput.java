@@ -94,6 +94,7 @@ public final class RolloutOutput {
             .put("detail", report.detail())
             .put("summary", rollout.summary())
             .put("driver", rollout.driver())
+            .put("is_paused_for_harm", rollout.isPausedForHarm())
             .put("hold", rollout.describeHold())
             .put("error", rollout.error() == null ? null : rollout.error().getMessage());
     ArrayNode steps = json.putArray("next_steps");

@@ -40,24 +40,26 @@ final class Attribution {
     if (findings.isEmpty() || 3 * findings.size() < 2 * judgedCount) {
       return Assessment.CLEAR;
     }
+    List<Finding> lasting =
+        findings.stream()
+            .filter(finding -> nowMillis - finding.changedMillis() >= MIN_DURATION_MILLIS)
+            .toList();
     LongSummaryStatistics onsets =
-        findings.stream().mapToLong(Finding::changedMillis).summaryStatistics();
-    boolean isRepeated = onsets.getMax() - onsets.getMin() >= MIN_ONSET_DISTANCE_MILLIS;
-    int isolatedCount = countIntervals(findings.stream().filter(Finding::isIsolated).toList());
-    if (nowMillis - onsets.getMin() >= MIN_DURATION_MILLIS
-        && (isolatedCount >= MIN_INTERVAL_COUNT
-            || (isRepeated && countIntervals(findings) >= MIN_REPEATED_INTERVAL_COUNT))) {
+        lasting.stream().mapToLong(Finding::changedMillis).summaryStatistics();
+    if (countIntervals(lasting.stream().filter(Finding::isIsolated).toList()) >= MIN_INTERVAL_COUNT
+        || (countIntervals(lasting) >= MIN_REPEATED_INTERVAL_COUNT
+            && onsets.getMax() - onsets.getMin() >= MIN_ONSET_DISTANCE_MILLIS)) {
       return Assessment.of(harm.get());
     }
     // Once the latest shard has been observed in full, only a further one can decide.
-    return nowMillis - onsets.getMax() < 2 * MIN_DURATION_MILLIS
+    return findings.stream().anyMatch(finding -> nowMillis - finding.changedMillis() < 2 * MIN_DURATION_MILLIS)
         ? Assessment.SUSPECT
         : Assessment.CLEAR;
   }
 
   /** Returns whether a shard's rate of a shape has doubled, which may explain any symptom. */
   static boolean hasLoadRisen(RecentValues ratesBefore, RecentValues ratesAfter) {
-    return ratesAfter.getMedian() > 2 * ratesBefore.getUpperLevel();
+    return ratesAfter.getMedian() > 2 * ratesBefore.getMedian();
   }
 
   private static int countIntervals(List<Finding> findings) {

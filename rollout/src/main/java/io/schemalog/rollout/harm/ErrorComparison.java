@@ -106,7 +106,8 @@ final class ErrorComparison {
                 ? errors.countOwnUncertainty()
                 : errors.uncertainCount;
         double excess = count.errorCount - MIN_RATIO * (count.expectedCount + uncertainCount);
-        if (excess > 0) {
+        // A shape that has worked on the new definition fails for another reason.
+        if (excess > 0 && count.precedingCount <= errors.afterCount / 10) {
           failing.add(entry.getKey());
           excessCount += excess;
           intervalCount += count.intervalCount;

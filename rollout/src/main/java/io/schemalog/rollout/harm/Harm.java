@@ -1,5 +1,7 @@
 package io.schemalog.rollout.harm;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.List;
 
 /**
@@ -11,4 +13,16 @@ import java.util.List;
  */
 public record Harm(int symptom, List<Integer> shards, String evidence) {
   public static final int SLOWDOWN = 0;
+
+  /** Returns the evidence of the first harm with each symptom, which a resume then accepts. */
+  public static String describeHarms(List<Harm> harms) {
+    Map<Integer, String> firstEvidence = new LinkedHashMap<>();
+    harms.forEach(harm -> firstEvidence.putIfAbsent(harm.symptom, harm.evidence));
+    int otherCount = harms.size() - firstEvidence.size();
+    return "it paused itself, since "
+        + String.join("; ", firstEvidence.values())
+        + (otherCount == 0
+            ? ""
+            : "; likewise for " + otherCount + " more " + (otherCount == 1 ? "statement" : "statements"));
+  }
 }

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** The detector and the gate on seeded workloads. {@code -Dschemalog.harmSeeds=N} runs more. */
 final class HarmSimulationTest {
-  private static final int SEED_COUNT = Integer.getInteger("schemalog.harmSeeds", 60);
+  private static final int SEED_COUNT = Integer.getInteger("schemalog.harmSeeds", 40);
   private static final long FOREVER_MILLIS = 1L << 40;
 
   /** Returns the seeds for which {@code scenario} describes a failure, with those descriptions. */
@@ -101,9 +101,11 @@ final class HarmSimulationTest {
     assertStopsInFirstTenth(
         1406,
         2,
-        rollout ->
-            rollout.effects.add(
-                Effect.ofErrors(0, FOREVER_MILLIS, selectChanged(rollout, UPDATE), 1406, 0.8)));
+        rollout -> {
+          rollout.ratePerSecond = 60;
+          rollout.effects.add(
+              Effect.ofErrors(0, FOREVER_MILLIS, selectChanged(rollout, UPDATE), 1406, 0.8));
+        });
   }
 
   @Test

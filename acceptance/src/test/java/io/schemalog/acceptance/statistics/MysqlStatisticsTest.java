@@ -1,0 +1,94 @@
+package io.schemalog.acceptance.statistics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.schemalog.acceptance.CommandResult;
+import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.acceptance.TestCluster;
+import io.schemalog.acceptance.routing.RoutedFleet;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.concurrent.FutureTask;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@RequiresTool(ExternalTool.MYSQL_SERVER)
+final class MysqlStatisticsTest extends StatisticsScenarios {
+  private static final int SHARD_COUNT = 3;
+
+  private RoutedFleet fleet;
+
+  @BeforeAll
+  void startFleet(@TempDir Path directory) throws Exception {
+    fleet = new RoutedFleet(directory, SHARD_COUNT);
+    fleet.start();
+  }
+
+  @AfterAll
+  void stopFleet() {
+    fleet.close();
+  }
+
+  @Override
+  long[] listSellers() {
+    return LongStream.range(0, SHARD_COUNT).toArray();
+  }
+
+  @Override
+  Connection connect(int router, String... options) throws SQLException {
+    return fleet.connectAs("owner", "orders", options);
+  }
+
+  @Override
+  CommandResult runCommand(String... arguments) {
+    return fleet.runCommand(arguments);
+  }
+
+  @Override
+  void failOverFirstShard() throws Exception {
+    var shard = fleet.shards.getFirst();
+    shard.rejoin(shard.failOver());
+    shard.waitForReplicas();
+  }
+
+  @Test
+  void statementThatWaitsForALockIsRunningAndThenSlow() throws Exception {
+    createTable("wallet");
+    String shape = "UPDATE wallet SET note = ? WHERE seller_id = ?";
+    FutureTask<Void> update =
+        new FutureTask<>(() -> {
+          execute("UPDATE wallet SET note = 'secret' WHERE seller_id = 1");
+          return null;
+        });
+    try (Connection holder = connect(0);
+        Statement statement = holder.createStatement()) {
+      holder.setAutoCommit(false);
+      statement.execute("SELECT id FROM wallet WHERE seller_id = 1 FOR UPDATE");
+      Thread.ofPlatform().start(update);
+      TestCluster.waitUntil(
+          "the update has run for 100 ms",
+          () -> readWalletReport().at("/running/0/duration_millis").asDouble() > 100);
+      JsonNode running = readWalletReport().at("/running/0");
+      assertThat(running.get("statement").asText()).isEqualTo(shape);
+      assertThat(running.get("shard").asInt()).isEqualTo(1);
+      assertThat(running.get("client").asText()).startsWith("owner@127.0.0.1");
+      holder.commit();
+    }
+    update.get();
+
+    JsonNode report = readWalletReport();
+    assertThat(report.get("running")).isEmpty();
+    assertThat(report.get("slow").findValuesAsText("statement")).contains(shape);
+  }
+
+  private JsonNode readWalletReport() throws Exception {
+    return readJson("statements", "--table=wallet");
+  }
+}
