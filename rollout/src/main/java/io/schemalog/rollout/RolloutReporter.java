@@ -142,7 +142,7 @@ public final class RolloutReporter {
           steps.add(
               hold.contains(ShardProgress.LAG_OPTION)
                   ? NextStep.of(
-                      "It continues once a replica catches up. Or raise the limit",
+                      "It waits until a replica's lag and apply delay are both within the limit. To raise that",
                       "resume " + id + " --max-replica-lag " + suggestLagLimit(id))
                   : NextStep.of("It continues by itself. To stop it", "pause " + id));
         }

@@ -93,7 +93,7 @@ final class TrafficMonitor {
     this.startNanos = context.scheduler().nanoTime();
     this.startMillis = context.scheduler().now().toEpochMilli();
     this.savedShards = listSaved(initial);
-    this.gate = isGuarded ? new StepGate(initial.shards().size(), savedShards) : null;
+    this.gate = isGuarded ? new StepGate(initial.shards().size(), savedShards, startMillis) : null;
   }
 
   void start() {

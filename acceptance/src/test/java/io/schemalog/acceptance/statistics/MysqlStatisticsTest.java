@@ -28,7 +28,7 @@ final class MysqlStatisticsTest extends StatisticsScenarios {
   @BeforeAll
   void startFleet(@TempDir Path directory) throws Exception {
     fleet = new RoutedFleet(directory, SHARD_COUNT);
-    fleet.start();
+    fleet.start("GRANT ALL ON orders.* TO schemalog");
   }
 
   @AfterAll

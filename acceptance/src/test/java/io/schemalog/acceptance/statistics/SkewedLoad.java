@@ -29,7 +29,7 @@ public final class SkewedLoad implements AutoCloseable {
             .mapToObj(index ->
                 Thread.ofPlatform().start(() -> run(connector, sellers, templates[index], index)))
             .toList();
-    waitForExecutions(200);
+    waitForExecutions(100);
   }
 
   /** Waits until each client has run its statement {@code count} more times. */

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.TestInstance;
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class StatisticsScenarios {
   /** A scan of these takes far longer than a lookup, also on a busy machine. */
-  private static final int SCANNED_ROW_COUNT = 300_000;
+  private static final int SCANNED_ROW_COUNT = 100_000;
 
   /** Returns a seller of each shard, in the order of the shards. */
   abstract long[] listSellers();

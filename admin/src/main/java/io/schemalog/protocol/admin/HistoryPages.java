@@ -26,7 +26,17 @@ public final class HistoryPages {
       @Nullable String table,
       Consumer<HistoryItem> action) {
     NodeName source = server != null ? server : control.findPrimary(shard);
-    long afterIndex = 0;
+    return forEachItemAfter(control, source, table, 0, action);
+  }
+
+  /** Like {@link #forEachItem}, for the changes after the log index {@code startIndex}. */
+  public static @Nullable LogPosition forEachItemAfter(
+      ControlClient control,
+      NodeName source,
+      @Nullable String table,
+      long startIndex,
+      Consumer<HistoryItem> action) {
+    long afterIndex = startIndex;
     while (true) {
       ControlResponse.History page =
           (ControlResponse.History)

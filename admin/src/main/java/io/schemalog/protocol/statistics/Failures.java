@@ -13,8 +13,10 @@ import java.util.Map;
  * The statements on the same tables that got the same error.
  *
  * @param shards those on which a statement of one shard got it; not modified
+ * @param shapeCount the executions of the shapes that got it, in the periods in which they did
+ * @param ageMillis the time since the latest, by its own router's clock
  */
-public record Failures(List<String> tables, long count, BitSet shards, Execution latest) {
+public record Failures(List<String> tables, long count, long shapeCount, BitSet shards, Execution latest, long ageMillis) {
   public int getErrorNumber() {
     return latest.errorNumber();
   }
@@ -40,22 +42,26 @@ public record Failures(List<String> tables, long count, BitSet shards, Execution
     return new Failures(
         tables,
         count + other.count,
+        shapeCount + other.shapeCount,
         union,
-        latest.getEndMillis() >= other.latest.getEndMillis() ? latest : other.latest);
+        ageMillis <= other.ageMillis ? latest : other.latest, Math.min(ageMillis, other.ageMillis));
   }
 
   void encode(ByteWriter writer) {
     writer.writeStrings(tables);
     writer.writeVarLong(count);
+    writer.writeVarLong(shapeCount);
     writer.writeBytes(shards.toByteArray());
     latest.encode(writer);
+    writer.writeVarLong(ageMillis);
   }
 
   static Failures decode(ByteReader reader) {
     return new Failures(
         reader.readStrings(),
         reader.readVarLong(),
+        reader.readVarLong(),
         BitSet.valueOf(reader.readBytes()),
-        Execution.decode(reader));
+        Execution.decode(reader), reader.readVarLong());
   }
 }

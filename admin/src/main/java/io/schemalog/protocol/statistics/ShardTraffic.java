@@ -1,5 +1,6 @@
 package io.schemalog.protocol.statistics;
 
+import java.time.Duration;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.util.Collections;
@@ -13,6 +14,9 @@ import java.util.Map;
  * Not thread-safe.
  */
 public final class ShardTraffic {
+  /** A statement that has run for this long may have no outcome within an interval. */
+  public static final Duration LONG_RUNNING_TIME = Duration.ofMillis(300);
+
   /** The reads of all other tables, which show whether a whole shard is slow. */
   public static final Shape OTHER_READS = new Shape(0, "", true);
 
@@ -36,6 +40,7 @@ public final class ShardTraffic {
 
   private final Map<Shape, Map<Integer, Outcomes>> outcomesByShape = new LinkedHashMap<>();
   private final Outcomes total;
+  private int longRunningCount;
 
   public ShardTraffic() {
     this(new Outcomes());
@@ -48,6 +53,15 @@ public final class ShardTraffic {
   /** Returns what the clients saw: each statement on the tables once, and no part. */
   public Outcomes getTotal() {
     return total;
+  }
+
+  /** Returns the statements on the tables that had been running long when the interval ended. */
+  public int getLongRunningCount() {
+    return longRunningCount;
+  }
+
+  public void addLongRunning(int count) {
+    longRunningCount += count;
   }
 
   /** Returns the outcomes to which executions of {@code shape} on {@code shard} are added. */
@@ -64,12 +78,14 @@ public final class ShardTraffic {
 
   public void addAll(ShardTraffic other) {
     total.addAll(other.total);
+    longRunningCount += other.longRunningCount;
     other.outcomesByShape.forEach((shape, shards) ->
         shards.forEach((shard, outcomes) -> getOutcomes(shape, shard).addAll(outcomes)));
   }
 
   public void encode(ByteWriter writer) {
     total.encode(writer);
+    writer.writeVarInt(longRunningCount);
     writer.writeList(
         outcomesByShape.entrySet(),
         (entry, _) -> {
@@ -87,6 +103,7 @@ public final class ShardTraffic {
 
   public static ShardTraffic decode(ByteReader reader) {
     ShardTraffic traffic = new ShardTraffic(Outcomes.decode(reader));
+    traffic.longRunningCount = reader.readVarInt();
     for (int shapeCount = reader.readLength(); shapeCount > 0; shapeCount--) {
       Map<Integer, Outcomes> shards = new HashMap<>();
       traffic.outcomesByShape.put(

@@ -82,6 +82,7 @@ public final class StatusCommand implements Runnable {
         System.out.println(status);
       } else {
         printNodes(status);
+        printPageAddress(status, config);
         SourceOutput.printStatuses(config, sources);
         printReaders(readers);
         if (rollouts == null) {
@@ -216,6 +217,18 @@ public final class StatusCommand implements Runnable {
                 nodes.getFirst().get("name").asText(),
                 nodes.size() == 1 ? "" : " (and " + (nodes.size() - 1) + " more)",
                 error));
+  }
+
+  private static void printPageAddress(ObjectNode status, ClusterConfig config) {
+    status
+        .get("routers")
+        .valueStream()
+        .filter(router -> router.get("up").asBoolean())
+        .findFirst()
+        .ifPresent(router ->
+            System.out.printf(
+                "%nStatus page: %s://%s/%n",
+                config.usesTls() ? "https" : "http", router.get("http_address").asText()));
   }
 
   private static String formatNames(List<String> names) {

@@ -10,6 +10,7 @@ final class ShardLatency {
   static final int MIN_RATIO = 5;
   static final double MIN_INCREASE_MICROS = 2_000;
   private static final int BASELINE_INTERVAL_COUNT = 8;
+  private static final int MAX_WAITING_CLIENT_COUNT = 2;
 
   /** The latency of a backlog that drains falls below this fraction within the retained values. */
   private static final double RECOVERY_RATIO = 0.85;
@@ -22,6 +23,7 @@ final class ShardLatency {
   /** Bit n is set if the value of age n in {@link #after} was slow. */
   private int slowBits;
 
+  private int spannedCount;
   private boolean beganWithChange;
 
   void addBefore(Outcomes outcomes, double seconds) {
@@ -37,6 +39,8 @@ final class ShardLatency {
         micros >= MIN_RATIO * expectedMicros && micros >= expectedMicros + MIN_INCREASE_MICROS;
     beganWithChange |= isSlow && after.getAddedCount() < 2;
     slowBits = slowBits << 1 | (isSlow ? 1 : 0);
+    // A client that waits for one slow execution ends none in the intervals that it spans.
+    spannedCount += outcomes.getCount() > MAX_WAITING_CLIENT_COUNT ? 1 : Math.clamp((long) (micros / 1e6 / seconds), 1, 3);
     after.addValue((double) micros);
     ratesAfter.addValue(outcomes.getCount() / seconds);
   }
@@ -56,7 +60,7 @@ final class ShardLatency {
 
   /** Returns the number of intervals that count as evidence. A short baseline may be chance. */
   int countEvidence() {
-    int count = Math.min(after.getAddedCount(), 4 * before.getAddedCount());
+    int count = Math.min(spannedCount, 4 * before.getAddedCount());
     return isRecovering() ? 0 : count;
   }
 

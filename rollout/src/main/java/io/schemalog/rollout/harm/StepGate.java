@@ -17,6 +17,9 @@ public final class StepGate {
   /** That wait ends after this long if the statements go to other shards. */
   private static final long MAX_SAMPLING_MILLIS = 3_000;
 
+  /** It lasts up to this long while a statement, which may be slow now, has not ended. */
+  private static final long MAX_LONG_RUNNING_MILLIS = 10_000;
+
   /** All delays of one driver together. */
   private static final long MAX_DELAY_MILLIS = 30_000;
 
@@ -24,12 +27,14 @@ public final class StepGate {
   private static final int FURTHER_STEP_COUNT = 2;
 
   private final int tenthCount;
+  private final long startMillis;
 
   /** The saved shards that say nothing new. */
   private Set<Integer> knownShards;
 
   private Assessment assessment = Assessment.CLEAR;
-  private boolean hasObservation;
+  private boolean hasBaseline;
+  private boolean hasLongRunning;
   private boolean needsSamples = true;
   private int sampledCount;
   private long samplingMillis;
@@ -37,7 +42,9 @@ public final class StepGate {
   private long delayMillis;
   private long closedSinceMillis = -1;
 
-  public StepGate(int shardCount, Set<Integer> savedShards) {
+  /** The observations up to {@code startMillis} are the baseline. */
+  public StepGate(int shardCount, Set<Integer> savedShards, long startMillis) {
+    this.startMillis = startMillis;
     this.tenthCount = Math.max(1, shardCount / 10);
     this.knownShards = savedShards;
   }
@@ -45,9 +52,10 @@ public final class StepGate {
   /** {@code current} is the assessment that includes {@code observation}. */
   public void addObservation(Observation observation, Assessment current) {
     assessment = current;
-    hasObservation = true;
+    hasBaseline = observation.endMillis() >= startMillis;
+    hasLongRunning = observation.traffic().getLongRunningCount() > 0;
     long millis = observation.endMillis() - observation.startMillis();
-    idleMillis = observation.traffic().getTotal().getCount() > 0 ? 0 : idleMillis + millis;
+    idleMillis = hasLongRunning || observation.traffic().getTotal().getCount() > 0 ? 0 : idleMillis + millis;
     if (!knownShards.containsAll(observation.savedShards())) {
       samplingMillis += millis;
       sampledCount += hasSamples(observation) ? 1 : 0;
@@ -80,7 +88,7 @@ public final class StepGate {
     if (savedShards.isEmpty() || savedShards.size() > tenthCount + FURTHER_STEP_COUNT) {
       return false;
     }
-    if (assessment.isSuspect()) {
+    if (assessment.isSuspect() && idleMillis < 2 * IDLE_MILLIS) {
       // The next shard may settle the suspicion, so it is observed before any further one.
       knownShards = savedShards;
       needsSamples = true;
@@ -92,11 +100,12 @@ public final class StepGate {
     if (!needsSamples || savedShards.size() < tenthCount - 1) {
       return false;
     }
-    if (hasObservation && knownShards.containsAll(savedShards)) {
+    if (hasBaseline && knownShards.containsAll(savedShards)) {
       return false;
     }
     needsSamples =
-        !hasObservation
+        !hasBaseline
+            || (hasLongRunning && samplingMillis < MAX_LONG_RUNNING_MILLIS)
             || (idleMillis < IDLE_MILLIS
                 && sampledCount < SAMPLED_INTERVAL_COUNT
                 && samplingMillis < MAX_SAMPLING_MILLIS);

@@ -104,7 +104,7 @@ final class SimulatedRollout {
   /** The rollout starts at time 0, and {@code failedOverShards} is what its driver finds out. */
   Result run(Set<Integer> failedOverShards) {
     HarmDetector detector = new HarmDetector(acceptedSymptoms);
-    StepGate gate = new StepGate(shardCount, Set.of());
+    StepGate gate = new StepGate(shardCount, Set.of(), 0);
     for (long age = 32_000; age >= 1000; age /= 2) {
       Observation baseline = observeInterval(-age, age == 1000 ? 0 : -age / 2, Set.of());
       detector.addObservation(baseline);

@@ -1,5 +1,7 @@
 package io.schemalog.router.statistics;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
@@ -26,6 +28,7 @@ final class Period {
   /** Estimates an entry with a wide distribution and a slow execution, without its text. */
   private static final int ENTRY_BYTES = 700;
 
+  private static final int SET_ELEMENT_BYTES = 48;
   private static final int MAX_FAILURE_KEY_COUNT = 1000;
 
   /** The executions of one shape. */
@@ -67,11 +70,23 @@ final class Period {
 
   private static final class FailureCount {
     final BitSet shards = new BitSet();
+    final Set<Entry> shapes = new HashSet<>();
     long count;
     Execution latest;
 
     FailureCount(Execution first) {
       latest = first;
+    }
+
+    Failures summarize(List<String> tables) {
+      long shapeCount = shapes.stream().mapToLong(shape -> shape.latency.getCount()).sum();
+      return new Failures(
+          tables,
+          count,
+          Math.max(count, shapeCount),
+          (BitSet) shards.clone(),
+          latest,
+          Math.max(0, System.currentTimeMillis() - latest.getEndMillis()));
     }
   }
 
@@ -119,7 +134,7 @@ final class Period {
     return entry;
   }
 
-  void addFailure(List<String> tables, Execution execution) {
+  void addFailure(Entry shape, List<String> tables, Execution execution) {
     FailureKey key = new FailureKey(tables, execution.errorNumber());
     if (failures.size() >= MAX_FAILURE_KEY_COUNT && !failures.containsKey(key)) {
       key = new FailureKey(List.of(ErrorMetrics.OTHER_TABLES), execution.errorNumber());
@@ -129,6 +144,9 @@ final class Period {
       failure = new FailureCount(execution);
       failures.put(key, failure);
       usedBytes += ENTRY_BYTES;
+    }
+    if (usedBytes < maxBytes && failure.shapes.add(shape)) {
+      usedBytes += SET_ELEMENT_BYTES;
     }
     failure.count++;
     failure.latest = execution;
@@ -143,12 +161,7 @@ final class Period {
 
   Stream<Failures> streamFailures() {
     return failures.entrySet().stream()
-        .map(entry ->
-            new Failures(
-                entry.getKey().tables(),
-                entry.getValue().count,
-                (BitSet) entry.getValue().shards.clone(),
-                entry.getValue().latest));
+        .map(entry -> entry.getValue().summarize(entry.getKey().tables()));
   }
 
   long getUsedBytes() {

@@ -3,7 +3,7 @@ package io.schemalog.router.statistics;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
-import io.schemalog.protocol.statistics.Execution;
+import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.protocol.statistics.StatementQuery;
 import io.schemalog.protocol.transport.EventLoop;
 import java.util.List;
@@ -62,26 +62,28 @@ public final class RouterStatistics {
               .thenApplyAsync(
                   running ->
                       new RouterResponse.Statements(
-                          aggregator.createReport(query, running, droppedCount.sum())),
+                          aggregator.createReport(query, running.stream().flatMap(List::stream).toList(), droppedCount.sum())),
                   thread);
       case RouterRequest.GetShardTraffic(List<String> tables, List<Long> agesMillis) -> {
         long nowNanos = System.nanoTime();
         long[] boundaryNanos =
             agesMillis.stream().mapToLong(age -> nowNanos - age * 1_000_000).toArray();
-        yield flushRecorders(_ -> List.of())
+        Set<String> names = Set.copyOf(tables);
+        yield flushRecorders(recorder -> recorder.countLongRunning(names))
             .thenApplyAsync(
-                _ ->
-                    new RouterResponse.Traffic(
-                        aggregator.collectTraffic(Set.copyOf(tables), boundaryNanos)),
+                counts -> {
+                  List<ShardTraffic> intervals = aggregator.collectTraffic(names, boundaryNanos);
+                  counts.forEach(intervals.getLast()::addLongRunning);
+                  return new RouterResponse.Traffic(intervals);
+                },
                 thread);
       }
     };
   }
 
   /** Completes with the results of {@code reader}, once each loop has queued its batch. */
-  private CompletableFuture<List<Execution>> flushRecorders(
-      Function<StatementRecorder, List<Execution>> reader) {
-    List<CompletableFuture<List<Execution>>> results =
+  private <T> CompletableFuture<List<T>> flushRecorders(Function<StatementRecorder, T> reader) {
+    List<CompletableFuture<T>> results =
         recorders.stream()
             .map(recorder ->
                 CompletableFuture.supplyAsync(
@@ -92,7 +94,7 @@ public final class RouterStatistics {
                     recorder.getLoop()))
             .toList();
     return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> results.stream().flatMap(result -> result.join().stream()).toList());
+        .thenApply(_ -> results.stream().map(CompletableFuture::join).toList());
   }
 
   private SampleBatch exchangeBatch(SampleBatch filled) {

@@ -101,7 +101,7 @@ final class StatementAggregator {
       entry.slowest = execution;
     }
     if (execution.errorNumber() != 0) {
-      period.addFailure(digest.tables(), execution);
+      period.addFailure(entry, digest.tables(), execution);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.router.statistics;
 
+import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.StatementQuery;
@@ -87,6 +88,17 @@ public final class StatementRecorder {
     if (batch.size > 0) {
       batch = exchanger.apply(batch);
     }
+  }
+
+  /** Counts the long-running statements on {@code tables}, or on any table if that is empty. */
+  int countLongRunning(Set<String> tables) {
+    long latestNanos = readClock() - ShardTraffic.LONG_RUNNING_TIME.toNanos();
+    return (int)
+        traces.stream()
+            .filter(trace -> trace.isRunning() && trace.getStartNanos() - latestNanos < 0)
+            .map(trace -> trace.getRunningDigest().tables())
+            .filter(named -> named.stream().anyMatch(name -> tables.isEmpty() || tables.contains(name)))
+            .count();
   }
 
   /** Returns the oldest of the unfinished statements that {@code query} asks for. */

@@ -1,5 +1,6 @@
 package io.schemalog.router.web;
 
+import io.schemalog.protocol.statistics.StatementReport;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -24,7 +25,8 @@ record ClusterSample(
     NavigableMap<String, DriftMonitor.Drift> drifts,
     Sample<RolloutMonitor.Rollouts> rollouts,
     Sample<ReaderMonitor.Readers> readers,
-    Sample<Map<Integer, SourceStatus>> sources) {
+    Sample<Map<Integer, SourceStatus>> sources,
+    Sample<StatementReport> statements) {
   /** Returns the problems, worst first. An outdated sample gives none but that it is outdated. */
   List<Problem> findProblems() {
     NodeProblems nodes = new NodeProblems(config, observer);
@@ -50,6 +52,13 @@ record ClusterSample(
     if (currentSources != null) {
       problems.addAll(SourceProblems.findSourceProblems(currentSources));
     }
+    StatementReport currentStatements = statements.findCurrentValue();
+    if (currentStatements != null) {
+      problems.addAll(
+          StatementProblems.findStatementProblems(
+              currentStatements.failures(), currentStatements.windowMillis()));
+    }
+    addUnknown(problems, "statements", statements);
     addUnknown(problems, "MySQL", sources);
     addUnknown(problems, "routers", routers);
     addUnknown(problems, "tables", schemas);
@@ -67,7 +76,7 @@ record ClusterSample(
         && areDriftsSettled
         && readers.isCurrent()
         && requireNonNull(readers.value()).isSettled()
-        && sources.isCurrent();
+        && sources.isCurrent() && statements.isCurrent();
   }
 
   private static void addUnknown(List<Problem> problems, String subject, Sample<?> sample) {

@@ -1,5 +1,6 @@
 package io.schemalog.router.web;
 
+import io.schemalog.protocol.statistics.StatementReport;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.admin.RolloutClient;
@@ -30,6 +31,7 @@ final class ClusterSampler {
   private final Sampler<RolloutMonitor.Rollouts> rollouts;
   private final Sampler<ReaderMonitor.Readers> readers;
   private final Sampler<Map<Integer, SourceStatus>> sources;
+  private final Sampler<StatementReport> statements;
 
   ClusterSampler(
       NodeName observer,
@@ -38,6 +40,7 @@ final class ClusterSampler {
       ShardMonitor shardMonitor,
       DriftMonitor driftMonitor,
       RolloutMonitor rolloutMonitor,
+      StatementMonitor statementMonitor,
       InstantSource clock) {
     this.observer = observer;
     this.directory = loop.getDirectory();
@@ -79,6 +82,7 @@ final class ClusterSampler {
                         .aliasRollouts()),
             ROLLOUT_INTERVAL,
             System::nanoTime);
+    statements = new Sampler<>(statementMonitor::readTotals, ROLLOUT_INTERVAL, System::nanoTime);
     readers =
         new Sampler<>(
             () -> surveyReaders(control, readerMonitor),
@@ -88,7 +92,7 @@ final class ClusterSampler {
 
   /** Blocks for at most {@link Sampler#MAX_WAIT}, since the reads run concurrently. */
   ClusterSample sampleCluster() {
-    List.of(routers, schemas, rollouts, readers, sources).forEach(Sampler::startRead);
+    List.of(routers, schemas, rollouts, readers, sources, statements).forEach(Sampler::startRead);
     Sample<List<RouterMonitor.Router>> routerSample = routers.getSample();
     Sample<SchemaMonitor.Schemas> schemaSample = schemas.getSample();
     Sample<RolloutMonitor.Rollouts> rolloutSample = rollouts.getSample();
@@ -108,7 +112,7 @@ final class ClusterSampler {
             ? rolloutSample
             : rolloutSample.withError("shard 0, which stores them, has no primary"),
         isAnyServerUp ? readerSample : readerSample.withError("no server answers"),
-        sources.getSample());
+        sources.getSample(), statements.getSample());
   }
 
   /**

@@ -39,6 +39,9 @@ final class HistoryReader {
   private final Cache<Key, Sampler<History>> samplers =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_HISTORIES).build();
 
+  private final Cache<NodeName, Sampler<List<String>>> removedSamplers =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_HISTORIES).build();
+
   HistoryReader(ControlClient control) {
     this.control = control;
   }
@@ -56,6 +59,25 @@ final class HistoryReader {
             new Key(source.name(), shard.hasPrimary(), table, changedIndex),
             _ -> new Sampler<>(() -> readHistory(shard, table), READ_INTERVAL, System::nanoTime))
         .getSample();
+  }
+
+  /** Returns the names that {@code shard} has removed, as far as they are known in time. */
+  List<String> sampleRemovedTables(ShardMonitor.Shard shard) {
+    ShardMonitor.Server source = findSource(shard);
+    List<String> names =
+        source == null
+            ? null
+            : removedSamplers
+                .get(
+                    source.name(),
+                    server ->
+                        new Sampler<>(
+                            new RemovedTables(control, server)::readNames,
+                            Duration.ofSeconds(1),
+                            System::nanoTime))
+                .getSample()
+                .value();
+    return names == null ? List.of() : names;
   }
 
   /** Reads from the primary, or else from a replica. Blocks. */

@@ -27,10 +27,13 @@ final class PageFiles {
           "main.js",
           "nodes.js",
           "page.css",
+          "plot.js",
           "poller.js",
           "problems.js",
           "readers.js",
           "rollouts.js",
+          "statements.css",
+          "statements.js",
           "tables.js");
 
   private static final Map<String, String> MEDIA_TYPES =

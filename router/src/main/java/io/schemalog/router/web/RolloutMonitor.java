@@ -38,6 +38,8 @@ final class RolloutMonitor {
       String detail,
       List<Problem.Step> steps,
       boolean keepsOldNames,
+      boolean isStarted,
+      boolean isPausedForHarm,
       List<ShardGroup> groups) {
     List<ShardGroup> listGroups(String state) {
       return groups.stream().filter(group -> group.state().equals(state)).toList();
@@ -53,7 +55,16 @@ final class RolloutMonitor {
   }
 
   /** All retained rollouts: the failed, the other unfinished, and the final ones, newest first. */
-  record Rollouts(List<Summary> summaries) {}
+  record Rollouts(List<Summary> summaries) {
+    /** Returns an empty text if none has started. */
+    String findLatestStartedId() {
+      return summaries.stream()
+          .filter(Summary::isStarted)
+          .map(Summary::id)
+          .max(Comparator.comparingLong(id -> Long.parseLong(id.substring(1))))
+          .orElse("");
+    }
+  }
 
   private record GroupKey(String state, @Nullable String reason) {}
 
@@ -106,6 +117,8 @@ final class RolloutMonitor {
             .map(step -> Problem.Step.of(step.purpose(), step.arguments().toArray(String[]::new)))
             .toList(),
         report.keepsOldNames(),
+        rollout.started(),
+        rollout.isPausedForHarm(),
         groups);
   }
 }

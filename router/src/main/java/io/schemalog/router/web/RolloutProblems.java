@@ -31,15 +31,19 @@ final class RolloutProblems {
                         ? ""
                         : " on " + formatCount(failedCount, "shard", "shards")),
                 failedCount == 0 ? List.of(rollout.detail()) : listReasons(rollout, "failed")));
+      } else if (rollout.isPausedForHarm()) {
+        problems.add(
+            createProblem(
+                rollout,
+                Severity.CRITICAL,
+                "hurt the application, and paused at " + formatProgress(rollout),
+                List.of("Evidence: " + rollout.detail() + ".", "The changed shards keep the change until it is reverted.")));
       } else if (rollout.status() == RolloutStatus.PAUSED) {
         problems.add(
             createProblem(
                 rollout,
                 Severity.NOTICE,
-                "is paused at %d of %s"
-                    .formatted(
-                        rollout.countShards("saved"),
-                        formatCount(rollout.countShards(), "shard", "shards")),
+                "is paused at " + formatProgress(rollout),
                 List.of("Later changes of its tables wait for it.")));
       } else if (!rollout.status().isFinal() && rollout.countShards("held") > 0) {
         List<String> reasons = listReasons(rollout, "held");
@@ -57,6 +61,10 @@ final class RolloutProblems {
       }
     }
     return problems;
+  }
+
+  private static String formatProgress(Summary rollout) {
+    return rollout.countShards("saved") + " of " + formatCount(rollout.countShards(), "shard", "shards");
   }
 
   private static List<String> listReasons(Summary rollout, String state) {

@@ -27,6 +27,7 @@ record SchemaComparison(
     Set<Catalog> catalogs,
     NavigableMap<String, Integer> versionCounts,
     SortedSet<String> aliasRollouts) {
+  /** {@code versionCount} is 0 for a name that no shard has any longer. */
   record Table(String name, int versionCount) {}
 
   /**
@@ -58,9 +59,9 @@ record SchemaComparison(
 
   /**
    * Returns the tables with {@code part} in their names, in any case: the exact name first, then
-   * those that differ.
+   * those that differ, and last those of {@code removedNames} that are no longer in use.
    */
-  List<Table> searchTables(String part) {
+  List<Table> searchTables(String part, List<String> removedNames) {
     String lowerCasePart = part.strip().toLowerCase(Locale.ROOT);
     List<Table> differing = new ArrayList<>();
     List<Table> uniform = new ArrayList<>();
@@ -70,6 +71,10 @@ record SchemaComparison(
       }
     });
     differing.addAll(uniform);
+    removedNames.stream()
+        .filter(name -> name.toLowerCase(Locale.ROOT).contains(lowerCasePart))
+        .filter(name -> !versionCounts.containsKey(name))
+        .forEach(name -> differing.add(new Table(name, 0)));
     differing.sort(
         Comparator.comparing((Table table) -> !table.name().equalsIgnoreCase(part.strip()))
             .thenComparing(table -> !table.name().equals(part.strip())));

@@ -1,5 +1,8 @@
 package io.schemalog.router.web;
 
+import io.schemalog.rollout.harm.TrafficPlot;
+import io.schemalog.protocol.control.SourceStatus;
+import java.util.Map;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.HistoryItem;
@@ -15,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param isComplete false while a source is loading or unknown, so that problems may be missing
  * @param table null if none is selected and none is known
  * @param rollout null if none is selected
+ * @param knownRollout the latest rollout that the choice of {@code table} has considered
  */
 record StatusReport(
     NodeName router,
@@ -29,16 +33,30 @@ record StatusReport(
     Sample<Readers> readers,
     TableVersions.@Nullable Table table,
     @Nullable Sample<History> history,
-    @Nullable SelectedRollout rollout) {
+    @Nullable SelectedRollout rollout,
+    @Nullable String knownRollout,
+    Sample<StatementMonitor.Row> traffic,
+    Sample<StatementMonitor.Lists> statements) {
+  /**
+   * All shards, and the selected one.
+   *
+   * @param pruneFloor that of the selected shard, if it is known
+   * @param mysqlServers those of the selected shard; none on stand-ins
+   */
   record Shards(
       int count,
       int availableCount,
       String unavailable,
       int selected,
-      List<ShardMonitor.Server> selectedServers) {}
+      List<ShardMonitor.Server> selectedServers, @Nullable LogPosition pruneFloor, List<SourceStatus.Server> mysqlServers) {}
 
-  /** {@code abnormal} has the servers that are down, recovering or lagging. */
-  record Servers(int count, int upCount, Listing<ShardMonitor.Server> abnormal) {}
+  /**
+   * All servers.
+   *
+   * @param abnormal those that are down, recovering, lagging or delayed
+   * @param applyDelaysMillis known for the selected shard, and for those that hold a rollout
+   */
+  record Servers(int count, int upCount, Listing<ShardMonitor.Server> abnormal, Map<String, Long> applyDelaysMillis) {}
 
   /** {@code alternatives} are some other routers that are up, for when this one stops answering. */
   record Routers(
@@ -60,11 +78,13 @@ record StatusReport(
       NodeName server,
       boolean isFromPrimary,
       @Nullable LogPosition lastEvicted,
-      Listing<HistoryItem> changes) {}
+      Listing<Change> changes) {}
+
+  record Change(HistoryItem item, TableRenames renames) {}
 
   /** {@code summary} is null if the rollouts are unknown, or none has this {@code id}. */
   record SelectedRollout(
-      String id, RolloutMonitor.@Nullable Summary summary, @Nullable Sample<Content> content) {}
+      String id, RolloutMonitor.@Nullable Summary summary, @Nullable Sample<Content> content, @Nullable Sample<TrafficPlot> plot) {}
 
   record Content(@Nullable String revertedId, Listing<String> statements, Listing<String> tables) {}
 }

@@ -7,6 +7,9 @@ export function getSelection() {
 /** Returns the address of the selection with `changes`, in which null removes a parameter. */
 export function createAddress(changes) {
   const selection = getSelection();
+  if (changes.table) {
+    selection.delete("shown");
+  }
   for (const [name, value] of Object.entries(changes)) {
     if (value === null || value === "") {
       selection.delete(name);
@@ -21,6 +24,11 @@ export function createAddress(changes) {
 /** Applies `changes` without an entry in the browser's history. */
 export function replaceSelection(changes) {
   location.replace(createAddress(changes));
+}
+
+/** Records an automatically selected table, so that a link opens it too. Causes no refresh. */
+export function rememberShownTable(table) {
+  history.replaceState(null, "", createAddress({ shown: table }));
 }
 
 export function isExpanded(listName) {

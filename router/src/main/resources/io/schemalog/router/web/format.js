@@ -14,6 +14,16 @@ export function formatLag(millis) {
   return millis < 10_000 ? `${(millis / 1000).toFixed(1)} s` : formatDuration(millis);
 }
 
+/** Keeps two significant digits, like the commands. */
+export function formatMicros(micros) {
+  const millis = Number((micros / 1000).toPrecision(2));
+  return millis < 1000 ? `${millis} ms` : `${millis / 1000} s`;
+}
+
+export function formatRate(perSecond) {
+  return formatNumber(perSecond < 10 ? Number(perSecond.toPrecision(2)) : Math.round(perSecond));
+}
+
 /** Formats in UTC, like the commands, so that everyone in an incident reads the same time. */
 export function formatTime(millis) {
   return `${new Date(millis).toISOString().slice(0, 19).replace("T", " ")} UTC`;

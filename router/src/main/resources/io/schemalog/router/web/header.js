@@ -1,6 +1,6 @@
 import { getSelection } from "./address.js";
 import { ToneSymbol, focusSection } from "./components.js";
-import { formatCount, formatDuration, formatNumber, formatTime } from "./format.js";
+import { formatCount, formatDuration, formatNumber, formatRate, formatTime } from "./format.js";
 import { h } from "./preact.js";
 
 /** Returns the page's one-line answer. It is good only if every source is current. */
@@ -91,6 +91,15 @@ export function Summary({ report }) {
       target: "routers",
       sample: report.routers,
       describe: (routers) => describeShare(routers.up_count, routers.list.count, "warning"),
+    }),
+    h(SampledTile, {
+      label: "Statements a second",
+      target: "statements",
+      sample: report.traffic,
+      describe: (traffic) => ({
+        value: formatRate(traffic.per_second),
+        detail: traffic.error_count > 0 && `${formatCount(traffic.error_count, "recent error")}`,
+      }),
     }),
     h(SampledTile, {
       label: "Tables that differ",

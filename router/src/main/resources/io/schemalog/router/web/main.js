@@ -1,6 +1,6 @@
 // Names, DDL and errors are users' text. They reach the page only as children of h(), which makes
 // text nodes. Preact updates the document in place, which keeps focus and selected text.
-import { getSelection } from "./address.js";
+import { getSelection, rememberShownTable } from "./address.js";
 import { Header, Summary, getVerdict } from "./header.js";
 import { Routers, Servers } from "./nodes.js";
 import { Poller } from "./poller.js";
@@ -8,11 +8,12 @@ import { h, render } from "./preact.js";
 import { Problems } from "./problems.js";
 import { Readers } from "./readers.js";
 import { Rollouts, SelectedRollout } from "./rollouts.js";
+import { Executions, Statements } from "./statements.js";
 import { SelectedShard, TableSearch, TableVersions, openSubmittedMatch } from "./tables.js";
 
 const AGE_UPDATE_MILLIS = 500;
 
-const poller = new Poller(getSelection, renderPage);
+const poller = new Poller(getSelection, rememberShownTable, renderPage);
 let main = null;
 let mainReport = null;
 
@@ -26,7 +27,13 @@ function Main({ report }) {
     h(
       "div",
       { class: "columns" },
-      h("div", null, h(TableVersions, properties), h(SelectedShard, properties)),
+      h(
+        "div",
+        null,
+        [TableVersions, SelectedShard, Statements, Executions].map((section) =>
+          h(section, properties),
+        ),
+      ),
       h(
         "div",
         null,

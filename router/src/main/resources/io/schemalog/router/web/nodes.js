@@ -4,7 +4,7 @@ import { formatLag } from "./format.js";
 import { h } from "./preact.js";
 
 const LAGGING_MILLIS = 1000;
-const TONES = { down: "critical", recovering: "warning", degraded: "warning" };
+const TONES = { down: "critical", recovering: "warning", degraded: "warning", detached: "warning" };
 
 export function Servers({ report }) {
   return h(
@@ -21,7 +21,10 @@ export function Servers({ report }) {
 
 export function ServerLine({ server, report }) {
   const [shard] = server.name.match(/\d+/);
-  const isLagging = server.lag_millis >= LAGGING_MILLIS;
+  // As for a rollout's limit, an apply delay counts as lag even while there is nothing to apply.
+  const delayMillis = report.servers.apply_delays_millis[server.name] ?? 0;
+  const lagMillis = Math.max(server.lag_millis, delayMillis);
+  const isLagging = lagMillis >= LAGGING_MILLIS;
   return h(
     Line,
     null,
@@ -29,11 +32,29 @@ export function ServerLine({ server, report }) {
     h(Badge, { tone: isLagging ? "warning" : (TONES[server.state] ?? "good") }, server.state),
     server.lag_millis === null
       ? h(Since, { since: server.since, report })
-      : h("span", null, `lag ${formatLag(server.lag_millis)}`),
+      : h("span", null, `lag ${formatLag(lagMillis)}`),
+    delayMillis > 0 && h("span", null, `(apply delay ${formatLag(delayMillis)})`),
     server.lag_millis !== null &&
       server.lagging_since &&
       h(Since, { since: server.lagging_since, report }),
   );
+}
+
+export function MysqlServerLine({ server }) {
+  const isLagging = server.lag_seconds * 1000 >= LAGGING_MILLIS;
+  const tone = server.problem || isLagging ? "warning" : "good";
+  return [
+    h(
+      Line,
+      null,
+      h("span", null, server.address),
+      h(Badge, { tone: TONES[server.role] ?? tone }, server.role),
+      server.role === "replica" &&
+        server.lag_seconds >= 0 &&
+        h("span", null, `lag or delay ${formatLag(server.lag_seconds * 1000)}`),
+    ),
+    server.problem && h("p", null, server.problem),
+  ];
 }
 
 export function Routers({ report }) {

@@ -14,13 +14,15 @@ export class Poller {
   isRefused = false;
 
   #getSelection;
+  #onShownTable;
   #onChange;
   #requestTimes = null;
   #controller = null;
   #timer = null;
-  #shownTable = null;
+  #knownRollout = null;
 
-  constructor(getSelection, onChange) {
+  constructor(getSelection, onShownTable, onChange) {
+    this.#onShownTable = onShownTable;
     this.#getSelection = getSelection;
     this.#onChange = onChange;
   }
@@ -46,9 +48,9 @@ export class Poller {
     this.#controller = controller;
     const requestTimes = { wall: Date.now(), monotonic: performance.now() };
     const selection = this.#getSelection();
-    // Otherwise the page would move on to another table once this one stops differing.
-    if (this.#shownTable !== null) {
-      selection.set("shown", this.#shownTable);
+    // Only an open page follows later rollouts, so the address lacks this parameter.
+    if (this.#knownRollout !== null) {
+      selection.set("known", this.#knownRollout);
     }
     const result = await fetchReport(selection, controller.signal);
     if (controller.signal.aborted) {
@@ -59,15 +61,19 @@ export class Poller {
     if (result.report) {
       this.report = result.report;
       this.#requestTimes = requestTimes;
+      this.#knownRollout = result.report.known_rollout;
       this.#rememberTable(result.report.table);
     }
     this.#timer = setTimeout(() => this.refresh(), REFRESH_MILLIS);
     this.#onChange();
   }
 
+  /** Otherwise the page would move on to another table once this one stops differing. */
   #rememberTable(table) {
-    if (table && (table.versions.length > 1 || this.#shownTable !== null)) {
-      this.#shownTable = table.name;
+    const selection = this.#getSelection();
+    const isAutomatic = table && !selection.has("table") && table.name !== selection.get("shown");
+    if (isAutomatic && (table.versions.length > 1 || selection.has("shown"))) {
+      this.#onShownTable(table.name);
     }
   }
 }

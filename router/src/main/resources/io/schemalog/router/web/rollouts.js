@@ -11,6 +11,7 @@ import {
   Steps,
 } from "./components.js";
 import { formatShards, parseShards } from "./format.js";
+import { TrafficPlot } from "./plot.js";
 import { h } from "./preact.js";
 
 const STATE_TONES = { failed: "critical", rejected: "warning", done: "good" };
@@ -51,11 +52,7 @@ function RolloutLine({ rollout, report }) {
       { changes: { rollout: rollout.id, table: null }, target: "rollout", isCurrent },
       rollout.id,
     ),
-    h(
-      Badge,
-      { tone: (!rollout.keeps_old_names && STATE_TONES[rollout.state]) || "notice" },
-      rollout.state,
-    ),
+    h(Badge, { tone: chooseTone(rollout) }, rollout.state),
     rollout.status !== "done" &&
       rollout.state !== "reverted" &&
       h("progress", { max: shardCount, value: savedCount, "aria-hidden": true }),
@@ -64,6 +61,13 @@ function RolloutLine({ rollout, report }) {
       STOPPED_STATES.includes(rollout.state) &&
       h(Since, { since: rollout.updated, report }),
   );
+}
+
+function chooseTone(rollout) {
+  if (rollout.is_paused_for_harm) {
+    return "critical";
+  }
+  return (!rollout.keeps_old_names && STATE_TONES[rollout.state]) || "notice";
 }
 
 /** The reasons of failed shards are listed with the shards. */
@@ -108,6 +112,7 @@ function RolloutDetails({ rollout, report }) {
       wrap: (part) => h("ul", { class: "rows" }, part),
     }),
     h(Steps, { steps: summary.steps }),
+    h(Sampled, { sample: rollout.plot, renderValue: (plot) => h(TrafficPlot, { plot, summary }) }),
     h(Sampled, {
       sample: rollout.content,
       renderValue: (content) => h(Content, { content, report }),
@@ -124,7 +129,7 @@ function ShardGroup({ group }) {
       h(Badge, { tone: SHARD_TONES[group.state] ?? "notice" }, group.state),
       h(SelectionLink, { changes: { shard }, target: "shard" }, formatShards(group.shards)),
     ),
-    group.reason && h("p", { class: "error" }, group.reason),
+    group.reason && h("p", { class: group.state === "pending" ? "" : "error" }, group.reason),
   ];
 }
 

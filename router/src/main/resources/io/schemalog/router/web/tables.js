@@ -11,7 +11,7 @@ import {
 } from "./components.js";
 import { formatCount, formatShards, formatTime, parseShards } from "./format.js";
 import { ShardGrid } from "./grid.js";
-import { ServerLine } from "./nodes.js";
+import { MysqlServerLine, ServerLine } from "./nodes.js";
 import { h } from "./preact.js";
 
 const UNAVAILABLE_CELL = { text: "✕", className: "unavailable", description: "cannot serve" };
@@ -164,6 +164,7 @@ function TableLine({ table, isCurrent }) {
     null,
     h(SelectionLink, { changes: { table: table.name }, target: "versions", isCurrent }, table.name),
     table.version_count > 1 && h(Badge, { tone: "notice" }, `${table.version_count} versions`),
+    table.version_count === 0 && h("span", { class: "since" }, "dropped or renamed"),
   );
 }
 
@@ -172,6 +173,17 @@ export function SelectedShard({ report }) {
   return h(
     Section,
     { id: "shard", title: `Shard ${shards.selected}` },
+    shards.mysql_servers.length > 0 && [
+      h("h3", null, "MySQL"),
+      h(
+        "ul",
+        { class: "rows", id: "mysql-servers" },
+        shards.mysql_servers.map((server) =>
+          h("li", { key: server.address }, h(MysqlServerLine, { server })),
+        ),
+      ),
+      h("h3", null, "Schemalog's servers, which follow it"),
+    ],
     h(
       "ul",
       { class: "rows" },
@@ -179,6 +191,8 @@ export function SelectedShard({ report }) {
         h("li", { key: server.name }, h(ServerLine, { server, report })),
       ),
     ),
+    shards.prune_floor &&
+      h(Note, null, `Prune floor ${shards.prune_floor}: a reader can resume there or later.`),
     table && [
       h("h3", null, "History of ", h("code", null, table.name)),
       h(
@@ -210,15 +224,18 @@ function History({ history }) {
       emptyText: history.last_evicted
         ? "No change is retained."
         : "This shard has never had this table.",
-      getKey: (change) => change.position,
-      renderItem: (change) => h(Change, { change }),
+      getKey: ({ item }) => item.position,
+      renderItem: ({ item, renames }) => h(Change, { change: item, renames }),
     }),
     history.last_evicted &&
       h(Note, null, `This shard no longer keeps the changes through ${history.last_evicted}.`),
   ];
 }
 
-function Change({ change }) {
+function Change({ change, renames }) {
+  const renderRename = (label, table) =>
+    table !== null &&
+    h("span", null, label, h(SelectionLink, { changes: { table }, target: "shard" }, table));
   const { rollout_id: id, gtid } = change.origin;
   return [
     h(
@@ -229,6 +246,8 @@ function Change({ change }) {
         ? h(SelectionLink, { changes: { rollout: id }, target: "rollout" }, id)
         : h("span", null, gtid ?? "DDL on this shard"),
       h("span", { class: "since" }, `position ${change.position}`),
+      renderRename("renamed from ", renames.from),
+      renderRename("renamed to ", renames.to),
     ),
     h("pre", null, change.ddl),
   ];

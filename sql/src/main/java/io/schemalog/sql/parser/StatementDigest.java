@@ -161,7 +161,7 @@ public record StatementDigest(long id, String text, List<String> tables, boolean
       int previousEnd = 0;
       for (Token token = lexer.readToken(), next; token.kind() != Token.Kind.END; token = next) {
         next = lexer.readToken();
-        if (token.start() > previousEnd && !output.isEmpty()) {
+        if (!output.isEmpty() && (token.start() > previousEnd || needsSpace(token))) {
           output.append(' ');
         }
         previousEnd = token.end();
@@ -171,6 +171,21 @@ public record StatementDigest(long id, String text, List<String> tables, boolean
           default -> output.append('?');
         }
       }
+    }
+
+    /** A template has lost the white space before its placeholders and rows. */
+    private boolean needsSpace(Token token) {
+      int length = output.length();
+      if (!liftsTable || !(token.matches("?") || token.matches("("))) {
+        return false;
+      } else if (token.matches("(")) {
+        return output.substring(Math.max(0, length - "VALUES".length())).equalsIgnoreCase("VALUES");
+      }
+      while (length > 0 && "<>=!+-*/%".indexOf(output.charAt(length - 1)) >= 0) {
+        length--;
+      }
+      char previous = length == 0 ? '(' : output.charAt(length - 1);
+      return length == output.length() ? previous != '(' : previous == ' ';
     }
 
     private void appendName(Token token, Token next) {

@@ -77,9 +77,9 @@ final class StatementDigestTest {
 
   @Test
   void templateGetsItsTable() {
-    StatementDigest template = StatementDigest.ofTemplate("UPDATE t SET t = ? WHERE id IN (?, ?)");
+    StatementDigest template = StatementDigest.ofTemplate("UPDATE t SET t =?, u=? WHERE id IN (?,?) LIMIT?");
     assertThat(template.forTable("invoice").text())
-        .isEqualTo("UPDATE invoice SET t = ? WHERE id IN (...)");
+        .isEqualTo("UPDATE invoice SET t = ?, u=? WHERE id IN (...) LIMIT ?");
     assertThat(template.forTable("invoice").tables()).isEqualTo(List.of("invoice"));
     assertThat(template.forTable("Aa").id()).isNotEqualTo(template.forTable("BB").id());
   }
