@@ -149,6 +149,9 @@ final class SimulatedCluster {
 
   private ControlResponse callPrimary(int shard, ControlRequest request) {
     requestHook.accept(request);
+    if (request instanceof ControlRequest.GetStatus) {
+      return describePrimary(shard).values().iterator().next();
+    }
     SimulatedShard server = shards.get(shard);
     sleepUpTo(20);
     if (random.nextDouble() < faultProbability) {

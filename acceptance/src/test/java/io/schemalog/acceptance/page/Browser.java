@@ -1,5 +1,9 @@
 package io.schemalog.acceptance.page;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import java.net.URLEncoder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,7 +25,7 @@ import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
 /** Headless Chromium, which resolves no host name. Elements are named by CSS selectors. */
-final class Browser implements AutoCloseable {
+public final class Browser implements AutoCloseable {
   static final int DESKTOP_WIDTH = 1280;
   static final int PHONE_WIDTH = 390;
 
@@ -29,7 +33,7 @@ final class Browser implements AutoCloseable {
 
   private final ChromeDriver driver;
 
-  Browser() {
+  public Browser() {
     ChromeOptions options =
         new ChromeOptions()
             .setBinary(findProgram("chromium").toFile())
@@ -55,10 +59,21 @@ final class Browser implements AutoCloseable {
     setWidth(DESKTOP_WIDTH);
   }
 
+  /** Returns the address of the page of a router with TLS, with the login. */
+  public static String createUrl(
+      ClusterDirectory directory, int router, String password, String selection) {
+    return "https://monitor:"
+        + URLEncoder.encode(password, UTF_8)
+        + "@"
+        + directory.config().getNode(NodeName.router(router)).httpAddress()
+        + "/"
+        + selection;
+  }
+
   /**
    * Loads {@code url} in a new document, also if only its fragment differs from the current one.
    */
-  void openPage(String url) {
+  public void openPage(String url) {
     driver.get("about:blank");
     driver.get(url);
   }
@@ -82,23 +97,23 @@ final class Browser implements AutoCloseable {
   }
 
   /** Returns the rendered text of each match, with every run of white space as one space. */
-  List<String> listTexts(String selector) {
+  public List<String> listTexts(String selector) {
     return listStrings(
         "return [...document.querySelectorAll(arguments[0])].map((node) => node.innerText.replace(/\\s+/g, ' ').trim())",
         selector);
   }
 
-  List<String> listStrings(String script, Object... arguments) {
+  public List<String> listStrings(String script, Object... arguments) {
     return ((List<?>) requireNonNull(runScript(script, arguments)))
         .stream().map(String::valueOf).toList();
   }
 
-  String getText(String selector) {
+  public String getText(String selector) {
     return String.join("\n", listTexts(selector));
   }
 
   /** Waits until the matches of {@code selector} contain all of {@code expected} at once. */
-  void waitForText(String selector, String... expected) {
+  public void waitForText(String selector, String... expected) {
     try {
       TestCluster.waitUntil(
           selector + " has " + List.of(expected),
@@ -125,7 +140,7 @@ final class Browser implements AutoCloseable {
                 >= count);
   }
 
-  void click(String selector) {
+  public void click(String selector) {
     TestCluster.waitUntil(selector + " exists", () -> !listTexts(selector).isEmpty());
     runScript("document.querySelector(arguments[0]).scrollIntoView({block: 'center'})", selector);
     driver.findElement(By.cssSelector(selector)).click();
@@ -149,6 +164,14 @@ final class Browser implements AutoCloseable {
         runScript("return document.activeElement.matches(arguments[0])", selector));
   }
 
+  /** Returns {@link #listOverflowingTexts} at the width of a phone. */
+  public List<String> listTextsBeyondPhone() {
+    setWidth(PHONE_WIDTH);
+    List<String> overflowing = listOverflowingTexts();
+    setWidth(DESKTOP_WIDTH);
+    return overflowing;
+  }
+
   /** Returns the text that lies beyond the window's right edge, or the page's if it scrolls. */
   List<String> listOverflowingTexts() {
     return listStrings(
@@ -168,7 +191,7 @@ final class Browser implements AutoCloseable {
   }
 
   /** Returns and clears the console's errors, other than requests that failed. */
-  List<String> drainScriptErrors() {
+  public List<String> drainScriptErrors() {
     return driver.manage().logs().get(LogType.BROWSER).getAll().stream()
         .map(LogEntry::getMessage)
         .filter(message -> !message.contains("Failed to load resource"))

@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.page;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
@@ -185,6 +187,44 @@ final class IncidentTest extends PageFixture {
       replicas.forEach(
           replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(0)));
     }
+  }
+
+  @Test
+  void delayedReplicasOfAnIdleShardShowTheLagThatHoldsARollout() {
+    List<NodeName> replicas = cluster.findReplicas(1);
+    replicas.forEach(
+        replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(90_000)));
+    try {
+      String sql = "--sql=CREATE TABLE delayed_table (id INT PRIMARY KEY)";
+      cluster.runCommand("rollout", "start", "--duration=0s", "--max-replica-lag=30s", sql);
+      openPage(0, "#shard=1");
+      browser.waitForText("#problems", "lags by 90.0s", "apply delay");
+      browser.waitForText("#shard", "lag 90 s (apply delay 90 s)");
+      browser.waitForCount("#servers li", 2);
+      assertThat(browser.getText("#shard, #servers")).doesNotContain("lag 0.0 s");
+      assertThat(browser.getText("#problems")).doesNotContain("catches up");
+    } finally {
+      replicas.forEach(
+          replica -> cluster.getControl().call(replica, new ControlRequest.SetApplyDelay(0)));
+    }
+    browser.waitForText("#verdict", HEALTHY);
+  }
+
+  @Test
+  void errorsOfClientsAreAProblem() throws SQLException {
+    openPage(0, "");
+    browser.waitForText("#verdict", HEALTHY);
+    try (Connection connection = cluster.connect(1, "orders")) {
+      TestCluster.waitUntil(
+          "the page names the errors",
+          () -> {
+            assertThatThrownBy(() -> TestCluster.queryRows(connection, "SELECT memo FROM invoice"))
+                .hasMessageContaining("memo");
+            return browser.getText("#verdict").contains("got error 1054 (unknown column) on invoice");
+          });
+    }
+    assertFitsPhone();
+    browser.waitForText("#verdict", HEALTHY);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.page;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
@@ -9,7 +8,6 @@ import io.schemalog.launcher.JavaCommand;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
-import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterAll;
@@ -50,19 +48,11 @@ abstract class PageFixture {
   }
 
   void assertFitsPhone() {
-    browser.setWidth(Browser.PHONE_WIDTH);
-    List<String> overflowing = browser.listOverflowingTexts();
-    browser.setWidth(Browser.DESKTOP_WIDTH);
-    assertThat(overflowing).isEmpty();
+    assertThat(browser.listTextsBeyondPhone()).isEmpty();
   }
 
   String createUrl(int router, String password, String selection) {
-    return "https://monitor:"
-        + URLEncoder.encode(password, UTF_8)
-        + "@"
-        + cluster.getDirectory().config().getNode(NodeName.router(router)).httpAddress()
-        + "/"
-        + selection;
+    return Browser.createUrl(cluster.getDirectory(), router, password, selection);
   }
 
   void openPage(int router, String selection) {

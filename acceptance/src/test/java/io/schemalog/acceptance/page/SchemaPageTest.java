@@ -115,6 +115,7 @@ final class SchemaPageTest extends PageFixture {
         "#history",
         "ALTER TABLE audit ADD c9 INT COMMENT '" + MARKUP + "'",
         " UTC DDL on this shard");
+    browser.waitForText("#shard", "Prune floor " + position);
     browser.click("#toggle-history");
     browser.waitForCount("#history li", 11);
     assertThat(browser.listTexts("#history li").getLast()).contains("CREATE TABLE audit");
@@ -190,6 +191,48 @@ final class SchemaPageTest extends PageFixture {
         "schemalog rollout complete " + id);
     cluster.runCommand("rollout", "complete", id).requireSuccess();
     browser.waitForCount(selectProblem("aliases-" + id), 0);
+  }
+
+  @Test
+  void openPageFollowsTheNextRolloutAndItsLinkKeepsItsTable() {
+    runRollout("CREATE TABLE yard (id INT PRIMARY KEY); CREATE TABLE zone (id INT PRIMARY KEY)");
+    String id = runRollout("ALTER TABLE yard ADD a INT", "--pause-after", "1");
+    openPage(0, "");
+    browser.waitForText("#versions h2", "yard");
+    cluster.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+
+    runRollout("ALTER TABLE zone ADD a INT");
+    browser.waitForText("#versions h2", "zone");
+
+    String address = browser.getAddress();
+    browser.openPage("about:blank");
+    runRollout("ALTER TABLE yard ADD b INT");
+    openPage(1, address.substring(address.indexOf('#')));
+    browser.waitForRefreshes(1);
+    assertThat(browser.getText("#versions h2")).contains("zone");
+  }
+
+  @Test
+  void searchFindsRemovedNamesAndHistoriesLinkRenames() throws SQLException {
+    cluster.execute(
+        "orders",
+        "CREATE TABLE former_name (id INT PRIMARY KEY)",
+        "CREATE TABLE former_dropped (id INT PRIMARY KEY)",
+        "RENAME TABLE former_name TO present_name",
+        "DROP TABLE former_dropped");
+
+    openPage(0, "#search=former_&table=present_name");
+    browser.waitForText(
+        "#tables", "former_dropped dropped or renamed", "former_name dropped or renamed");
+    browser.waitForText("#history", "renamed from former_name");
+    browser.click("#history a[href$='table=former_name']");
+    browser.waitForText("#history", "CREATE TABLE former_name", "renamed to present_name");
+  }
+
+  @Test
+  void statusPrintsTheAddressOfThePage() {
+    assertThat(cluster.runCommand("status").requireSuccess())
+        .contains("Status page: " + createUrl(0, "", "").replace("monitor:@", ""));
   }
 
   @Test

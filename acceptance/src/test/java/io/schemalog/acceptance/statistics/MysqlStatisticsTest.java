@@ -1,5 +1,8 @@
 package io.schemalog.acceptance.statistics;
 
+import io.schemalog.acceptance.page.Browser;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -27,13 +30,18 @@ final class MysqlStatisticsTest extends StatisticsScenarios {
 
   @BeforeAll
   void startFleet(@TempDir Path directory) throws Exception {
-    fleet = new RoutedFleet(directory, SHARD_COUNT);
+    fleet = new RoutedFleet(directory, SHARD_COUNT).withOptions("--set=tls=always");
     fleet.start("GRANT ALL ON orders.* TO schemalog");
   }
 
   @AfterAll
   void stopFleet() {
     fleet.close();
+  }
+
+  @Override
+  Scan getScan() {
+    return new Scan(200, "SLEEP(0.001 * SIGN(id)) = 0 AND code IN (77, 78)");
   }
 
   @Override
@@ -86,6 +94,39 @@ final class MysqlStatisticsTest extends StatisticsScenarios {
     JsonNode report = readWalletReport();
     assertThat(report.get("running")).isEmpty();
     assertThat(report.get("slow").findValuesAsText("statement")).contains(shape);
+  }
+
+  @Test
+  @RequiresTool({ExternalTool.CHROMIUM, ExternalTool.CHROMEDRIVER})
+  void pageShowsErrorsEvidenceAndPlot() throws Exception {
+    createTable("basket");
+    ClusterDirectory directory = fleet.getNodes().getDirectory();
+    try (Browser browser = new Browser();
+        SkewedLoad _ =
+            startLoad("SELECT note FROM basket WHERE seller_id = %d AND note <> 'secret'")) {
+      browser.openPage(
+          Browser.createUrl(directory, 0, directory.getSecret(Credential.MONITOR), "#table=basket"));
+      browser.waitForText("#statements", "SELECT note FROM basket WHERE seller_id = ?");
+      browser.waitForText("#mysql-servers", "primary", "replica lag or delay");
+
+      String id = startRollout("ALTER TABLE basket RENAME COLUMN note TO memo").output().strip();
+      String problem = ".problem.critical[data-key='rollout-" + id + "']";
+      browser.waitForText(
+          problem, "paused at 1 of " + SHARD_COUNT, "got error 1054 (unknown column) on shard 0");
+      browser.waitForText(
+          ".problem.critical[data-key='errors-1054']", "on shard 0", "SELECT note FROM basket");
+      assertThat(browser.getText("#verdict")).doesNotContain("nothing is broken");
+
+      browser.click(problem + " a");
+      browser.waitForText("#plot", "changed shards", "errors a second");
+      assertThat(
+              browser.listStrings(
+                  "return [...document.querySelectorAll('#plot path')].filter((path) => path.getBBox().height > 0).map((path) => path.classList[0])"))
+          .contains("total", "failed");
+      assertThat(browser.getText("body")).doesNotContain("secret");
+      assertThat(browser.listTextsBeyondPhone()).isEmpty();
+      assertThat(browser.drainScriptErrors()).isEmpty();
+    }
   }
 
   private JsonNode readWalletReport() throws Exception {

@@ -27,6 +27,11 @@ final class StandInStatisticsTest extends StatisticsScenarios {
   }
 
   @Override
+  Scan getScan() {
+    return new Scan(150_000, "code = 77");
+  }
+
+  @Override
   long[] listSellers() {
     return Stream.of(ShardKeys.findKeysOfAllShards(SHARD_COUNT, 1))
         .mapToLong(keys -> keys[0])

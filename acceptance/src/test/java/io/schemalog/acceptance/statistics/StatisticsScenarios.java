@@ -21,8 +21,10 @@ import org.junit.jupiter.api.TestInstance;
 /** Statement statistics and the automatic pause, as they are on either backend. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 abstract class StatisticsScenarios {
-  /** A scan of these takes far longer than a lookup, also on a busy machine. */
-  private static final int SCANNED_ROW_COUNT = 100_000;
+  /** A scan that takes far longer than a lookup, also on a busy machine. */
+  record Scan(int rowCount, String condition) {}
+
+  abstract Scan getScan();
 
   /** Returns a seller of each shard, in the order of the shards. */
   abstract long[] listSellers();
@@ -61,33 +63,36 @@ abstract class StatisticsScenarios {
   }
 
   @Test
-  void droppedColumnOfAReadOfAllShardsPausesUnlessOptedOut() throws Exception {
+  void droppedColumnOfAReadOfAllShardsPausesUnlessOptedOutOrSentAsDdl() throws Exception {
     createTable("payout");
-    try (SkewedLoad _ = startLoad("SELECT COUNT(note) FROM payout")) {
+    try (SkewedLoad load = startLoad("SELECT COUNT(note) FROM payout", "SELECT COUNT(code) FROM payout")) {
       String id = startRollout("ALTER TABLE payout DROP note").output().strip();
       assertPausedAtFirstShard(id);
-      runCommand("rollout", "revert", id, "--wait").requireSuccess();
+      runCommand("rollout", "cancel", id).requireSuccess();
 
-      startRollout("ALTER TABLE payout DROP note", "--no-auto-pause").requireSuccess();
+      startRollout("ALTER TABLE payout DROP code", "--no-auto-pause").requireSuccess();
+      execute("DROP TABLE payout");
+      load.waitForExecutions(2);
+      assertThat(load.errorNumbers).contains(1054, 1146);
     }
   }
 
   @Test
   void droppedIndexPausesAtFirstShard() throws Exception {
     createTable("parcel");
-    for (int firstId = 2; firstId < SCANNED_ROW_COUNT; firstId += 10_000) {
+    for (int firstId = 2; firstId < getScan().rowCount(); firstId += 10_000) {
       execute(
-          IntStream.range(firstId, firstId + 10_000)
+          IntStream.range(firstId, Math.min(firstId + 10_000, getScan().rowCount()))
               .mapToObj(id -> "(%d, %d, %d, '')".formatted(listSellers()[0], id, id))
               .collect(Collectors.joining(",", "INSERT INTO parcel VALUES ", "")));
     }
     try (SkewedLoad load =
         startLoad(
-            "SELECT id, note FROM parcel WHERE code = 77",
+            "SELECT id, note FROM parcel WHERE " + getScan().condition(),
             "SELECT note FROM parcel WHERE seller_id = %d AND id = 1")) {
       String id = startRollout("ALTER TABLE parcel DROP INDEX by_code").output().strip();
       assertThat(assertPausedAtFirstShard(id))
-          .contains("the median latency is", "on shard 0", "FROM parcel WHERE code = ?");
+          .contains("the median latency is", "on shard 0", "SELECT id, note FROM parcel");
       assertThat(load.errorNumbers).isEmpty();
     }
   }
@@ -102,7 +107,7 @@ abstract class StatisticsScenarios {
             "UPDATE refund SET code = code + 1 WHERE seller_id = %d AND id = 1",
             "INSERT INTO refund (seller_id, id) VALUES (%d, 1)")) {
       String id =
-          runCommand("rollout", "start", "--sql=ALTER TABLE refund ADD x INT", "--duration=15s")
+          runCommand("rollout", "start", "--sql=ALTER TABLE refund ADD x INT", "--duration=10s")
               .requireSuccess()
               .strip();
       failOverFirstShard();
@@ -111,16 +116,6 @@ abstract class StatisticsScenarios {
           () -> !readJson("rollout", "show", id).get("status").asText().equals("running"));
       JsonNode rollout = readJson("rollout", "show", id);
       assertThat(rollout.get("status").asText()).as(rollout.toString()).isEqualTo("done");
-    }
-  }
-
-  @Test
-  void ddlThroughARouterIsNeverPaused() throws Exception {
-    createTable("coupon");
-    try (SkewedLoad load = startLoad("SELECT note FROM coupon WHERE seller_id = %d")) {
-      execute("ALTER TABLE coupon DROP note");
-      load.waitForExecutions(2);
-      assertThat(load.errorNumbers).contains(1054);
     }
   }
 
@@ -183,13 +178,13 @@ abstract class StatisticsScenarios {
         .readTree(runCommand(concatenate(arguments, "--json")).requireSuccess());
   }
 
-  private SkewedLoad startLoad(String... templates) {
+  SkewedLoad startLoad(String... templates) {
     // Commands go to the first router, so the driver must ask another for the statistics.
     return new SkewedLoad(() -> connect(1), listSellers(), templates);
   }
 
   /** Its pace alone would leave no time to observe a shard. */
-  private CommandResult startRollout(String sql, String... options) {
+  CommandResult startRollout(String sql, String... options) {
     return runCommand(
         concatenate(
             new String[] {

@@ -14,6 +14,9 @@ final class Attribution {
 
   private static final long MIN_DURATION_MILLIS = 4_500;
 
+  /** Waiting for the next execution of a rarer statement would delay harmless rollouts. */
+  private static final long MAX_SILENT_MILLIS = 3_000;
+
   /** Without isolated evidence, the shards together must show it in this many intervals. */
   private static final int MIN_REPEATED_INTERVAL_COUNT = 16;
 
@@ -23,10 +26,19 @@ final class Attribution {
   /**
    * A changed shard that has had the symptom since its change.
    *
+   * @param latestMillis when it last showed the symptom
    * @param intervalCount the number of intervals that show it
    * @param isIsolated whether the shard's load and its other statements rule out other causes
    */
-  record Finding(int shard, long changedMillis, int intervalCount, boolean isIsolated) {}
+  record Finding(
+      int shard, long changedMillis, long latestMillis, int intervalCount, boolean isIsolated) {
+    /** Once a shard has been observed in full, only a further one can decide. */
+    boolean mayGainEvidence(long nowMillis) {
+      return nowMillis - latestMillis < MAX_SILENT_MILLIS
+          && (intervalCount < MIN_INTERVAL_COUNT
+              || nowMillis - changedMillis < MIN_DURATION_MILLIS + MAX_SILENT_MILLIS);
+    }
+  }
 
   private Attribution() {}
 
@@ -51,8 +63,7 @@ final class Attribution {
             && onsets.getMax() - onsets.getMin() >= MIN_ONSET_DISTANCE_MILLIS)) {
       return Assessment.of(harm.get());
     }
-    // Once the latest shard has been observed in full, only a further one can decide.
-    return findings.stream().anyMatch(finding -> nowMillis - finding.changedMillis() < 2 * MIN_DURATION_MILLIS)
+    return findings.stream().anyMatch(finding -> finding.mayGainEvidence(nowMillis))
         ? Assessment.SUSPECT
         : Assessment.CLEAR;
   }

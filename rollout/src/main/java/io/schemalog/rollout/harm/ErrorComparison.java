@@ -57,7 +57,7 @@ final class ErrorComparison {
     Map<Integer, Double> shares = addUnchanged(current);
     outcomesByShard.forEach((shard, outcomes) -> {
       if (observation.isChanged(shard)) {
-        getShard(shard).addAfter(outcomes, observation.getSeconds(), shares, unchanged.getCount());
+        getShard(shard).addAfter(outcomes, observation, shares, unchanged.getCount());
         errorNumbers.addAll(outcomes.getErrorCounts().keySet());
       }
     });
@@ -141,7 +141,7 @@ final class ErrorComparison {
         long onsetMillis = changedMillis.applyAsLong(shard);
         findings.add(
             new Attribution.Finding(
-                shard, onsetMillis, count.intervalCount, !errors.hasLoadRisen()));
+                shard, onsetMillis, count.latestMillis, count.intervalCount, !errors.hasLoadRisen()));
         excessCount += excess;
         errorCount += count.errorCount;
         executionCount += errors.afterCount;

@@ -65,7 +65,7 @@ final class LatencyComparison {
     double unchangedMicros = unchanged.getUpperLevel();
     outcomesByShard.forEach((shard, outcomes) -> {
       if (hasLatency(shard, outcomes) && observation.isChanged(shard)) {
-        getShard(shard).addAfter(outcomes, observation.getSeconds(), unchangedMicros);
+        getShard(shard).addAfter(outcomes, observation, unchangedMicros);
       }
     });
   }
@@ -103,7 +103,7 @@ final class LatencyComparison {
             control == Control.SPARED || (control == Control.ABSENT && shape.isRead());
         findings.add(
             new Attribution.Finding(
-                shard, context.getChangedMillis(shard), latency.countEvidence(), isIsolated));
+                shard, context.getChangedMillis(shard), latency.getLatestMillis(), latency.countEvidence(), isIsolated));
       }
     }
     return Attribution.assessFindings(

@@ -10,6 +10,7 @@ final class ShardErrors {
   static final class Count {
     long errorCount;
     int intervalCount;
+    long latestMillis;
 
     /** The executions since the change in the intervals before the first error. */
     long precedingCount;
@@ -39,7 +40,7 @@ final class ShardErrors {
    * @param unchangedShares for each error number, its share of the executions on unchanged shards
    * @param unchangedCount the executions from which those shares are known
    */
-  void addAfter(Outcomes outcomes, double seconds, Map<Integer, Double> unchangedShares, long unchangedCount) {
+  void addAfter(Outcomes outcomes, Observation observation, Map<Integer, Double> unchangedShares, long unchangedCount) {
     unchangedShares.forEach((number, share) -> {
       double ownShare =
           before.getErrorCounts().getOrDefault(number, 0) / Math.max(1.0, before.getCount());
@@ -52,8 +53,9 @@ final class ShardErrors {
       }
       count.errorCount += errorCount;
       count.intervalCount++;
+      count.latestMillis = observation.endMillis();
     });
-    ratesAfter.addValue(outcomes.getCount() / seconds);
+    ratesAfter.addValue(outcomes.getCount() / observation.getSeconds());
     afterCount += outcomes.getCount();
     uncertainCount += outcomes.getCount() / (unchangedCount + 2.0);
   }

@@ -23,16 +23,21 @@ final class ShardLatency {
   /** Bit n is set if the value of age n in {@link #after} was slow. */
   private int slowBits;
 
+  private long beforeCount;
+  private long latestMillis;
   private int spannedCount;
   private boolean beganWithChange;
 
   void addBefore(Outcomes outcomes, double seconds) {
     before.addValue((double) outcomes.getLatency().getQuantileMicros(0.5));
+    beforeCount += outcomes.getLatency().getCount();
     ratesBefore.addValue(outcomes.getCount() / seconds);
   }
 
   /** {@code unchangedMicros} is the shape's latency on the unchanged shards at the same time. */
-  void addAfter(Outcomes outcomes, double seconds, double unchangedMicros) {
+  void addAfter(Outcomes outcomes, Observation observation, double unchangedMicros) {
+    double seconds = observation.getSeconds();
+    latestMillis = observation.endMillis();
     long micros = outcomes.getLatency().getQuantileMicros(0.5);
     double expectedMicros = Math.max(getBeforeMicros(), unchangedMicros);
     boolean isSlow =
@@ -43,6 +48,10 @@ final class ShardLatency {
     spannedCount += outcomes.getCount() > MAX_WAITING_CLIENT_COUNT ? 1 : Math.clamp((long) (micros / 1e6 / seconds), 1, 3);
     after.addValue((double) micros);
     ratesAfter.addValue(outcomes.getCount() / seconds);
+  }
+
+  long getLatestMillis() {
+    return latestMillis;
   }
 
   boolean isJudged() {
@@ -60,7 +69,7 @@ final class ShardLatency {
 
   /** Returns the number of intervals that count as evidence. A short baseline may be chance. */
   int countEvidence() {
-    int count = Math.min(spannedCount, 4 * before.getAddedCount());
+    int count = (int) Math.min(spannedCount, 4 * beforeCount);
     return isRecovering() ? 0 : count;
   }
 

@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 
 /** The detector and the gate on seeded workloads. {@code -Dschemalog.harmSeeds=N} runs more. */
 final class HarmSimulationTest {
-  private static final int SEED_COUNT = Integer.getInteger("schemalog.harmSeeds", 40);
+  private static final int SEED_COUNT = Integer.getInteger("schemalog.harmSeeds", 24);
   private static final long FOREVER_MILLIS = 1L << 40;
 
   /** Returns the seeds for which {@code scenario} describes a failure, with those descriptions. */

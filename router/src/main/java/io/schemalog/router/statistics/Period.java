@@ -136,7 +136,7 @@ final class Period {
 
   void addFailure(Entry shape, List<String> tables, Execution execution) {
     FailureKey key = new FailureKey(tables, execution.errorNumber());
-    if (failures.size() >= MAX_FAILURE_KEY_COUNT && !failures.containsKey(key)) {
+    if ((failures.size() >= MAX_FAILURE_KEY_COUNT || usedBytes >= maxBytes) && !failures.containsKey(key)) {
       key = new FailureKey(List.of(ErrorMetrics.OTHER_TABLES), execution.errorNumber());
     }
     FailureCount failure = failures.get(key);

@@ -37,7 +37,7 @@ final class RolloutProblems {
                 rollout,
                 Severity.CRITICAL,
                 "hurt the application, and paused at " + formatProgress(rollout),
-                List.of("Evidence: " + rollout.detail() + ".", "The changed shards keep the change until it is reverted.")));
+                List.of(rollout.detail().replaceFirst("^it ", "It "), "The changed shards keep the change until it is reverted.")));
       } else if (rollout.status() == RolloutStatus.PAUSED) {
         problems.add(
             createProblem(
