@@ -72,7 +72,7 @@ groups:
           severity: critical
         annotations:
           summary: "{{ $value | humanize }} statements failed with {{ $labels.error }} in 5 minutes"
-          description: "An application expects another schema. See 'schemalog rollout list', and revert the change or deploy the application that fits it."
+          description: "An application expects another schema; 'schemalog statements' names the tables and clients. See 'schemalog rollout list', and revert the change or deploy the application that fits it."
 
       - alert: SchemalogServerRecovering
         expr: >-

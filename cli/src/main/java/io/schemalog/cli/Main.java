@@ -1,6 +1,5 @@
 package io.schemalog.cli;
 
-import io.schemalog.cli.cluster.StatementsCommand;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.cli.backup.BackupCommand;
@@ -11,6 +10,7 @@ import io.schemalog.cli.cluster.ClusterCommand;
 import io.schemalog.cli.cluster.NodeCommands;
 import io.schemalog.cli.cluster.ReaderCommand;
 import io.schemalog.cli.cluster.ReplicaCommand;
+import io.schemalog.cli.cluster.StatementsCommand;
 import io.schemalog.cli.cluster.StatusCommand;
 import io.schemalog.cli.schema.HistoryCommand;
 import io.schemalog.cli.schema.PruneCommand;

@@ -101,7 +101,11 @@ final class RolloutCommands {
             statements,
             ddl.stream().map(statement -> statement.settings().mapMysqlAssignments()).toList(),
             request.shards(),
-            new RolloutPace(request.duration(), request.maxReplicaLag(), request.copyMode(), request.pausesOnHarm()),
+            new RolloutPace(
+                request.duration(),
+                request.maxReplicaLag(),
+                request.copyMode(),
+                request.pausesOnHarm()),
             request.pauseAfter(),
             request.allowBreaking(),
             request.keepOldNames(),
@@ -232,7 +236,8 @@ final class RolloutCommands {
         rollout -> getResumedStatus(rollout, request.observedEpoch());
     if (request.duration() == null
         && request.maxReplicaLag() == null
-        && request.copyMode() == null && request.pausesOnHarm() == null) {
+        && request.copyMode() == null
+        && request.pausesOnHarm() == null) {
       return controller.changeStatus(id, transition);
     }
     return controller.changePace(
@@ -242,7 +247,8 @@ final class RolloutCommands {
             new RolloutPace(
                 Objects.requireNonNullElse(request.duration(), pace.duration()),
                 request.maxReplicaLag() != null ? request.maxReplicaLag() : pace.maxReplicaLag(),
-                Objects.requireNonNullElse(request.copyMode(), pace.copyMode()), Objects.requireNonNullElse(request.pausesOnHarm(), pace.pausesOnHarm())));
+                Objects.requireNonNullElse(request.copyMode(), pace.copyMode()),
+                Objects.requireNonNullElse(request.pausesOnHarm(), pace.pausesOnHarm())));
   }
 
   /** Throws if {@code rollout} may have been paused after a command observed its epoch. */
@@ -341,7 +347,11 @@ final class RolloutCommands {
                   plan.createRevert(
                           stopped,
                           check.listChangedShards(),
-                          new RolloutPace(request.duration(), null, request.copyMode(), /* pausesOnHarm= */ false),
+                          new RolloutPace(
+                              request.duration(),
+                              null,
+                              request.copyMode(),
+                              /* pausesOnHarm= */ false),
                           request.allowBreaking(),
                           context)
                       .withUsageRequirement(usageRequirement),

@@ -1,10 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.rollout.harm.TrafficPlot;
-import io.schemalog.rollout.harm.Harm;
-import io.schemalog.protocol.statistics.ShardTraffic;
-import io.schemalog.protocol.admin.RouterRequest;
-import java.util.function.BiFunction;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
@@ -13,10 +8,14 @@ import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RolloutPace;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.ShardProgress;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.statistics.ShardTraffic;
+import io.schemalog.rollout.harm.Harm;
+import io.schemalog.rollout.harm.TrafficPlot;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -46,7 +46,8 @@ final class RolloutController implements TrafficMonitor.Host {
   private final ScriptBudget scriptBudget;
   private final String routerName;
   private final Duration queryTimeout;
-  private final BiFunction<RouterRequest.GetShardTraffic, Duration, List<ShardTraffic>> trafficSource;
+  private final BiFunction<RouterRequest.GetShardTraffic, Duration, List<ShardTraffic>>
+      trafficSource;
   private final DuplicateStatementGate duplicateGate;
   private final Map<String, RolloutDriver> drivers = new ConcurrentHashMap<>();
 

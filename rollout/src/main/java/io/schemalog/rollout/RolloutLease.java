@@ -1,12 +1,12 @@
 package io.schemalog.rollout;
 
-import io.schemalog.rollout.harm.TrafficPlot;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
+import io.schemalog.rollout.harm.TrafficPlot;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;

@@ -150,7 +150,8 @@ public final class RolloutReporter {
       case PAUSED -> {
         if (rollout.isPausedForHarm()) {
           steps.addAll(
-              List.of(revert, NextStep.of("Continue despite this evidence", "resume " + id), cancel));
+              List.of(
+                  revert, NextStep.of("Continue despite this evidence", "resume " + id), cancel));
           return;
         }
         if (store

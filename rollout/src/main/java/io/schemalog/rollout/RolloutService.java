@@ -1,8 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.rollout.harm.TrafficPlot;
-import io.schemalog.protocol.cluster.NodeConfig;
-import io.schemalog.protocol.admin.StatisticsClient;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.HeapLimits;
@@ -12,6 +9,7 @@ import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.admin.RouterResponse;
+import io.schemalog.protocol.admin.StatisticsClient;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.MysqlSources;
@@ -21,6 +19,7 @@ import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.rpc.RpcProtocol;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.protocol.transport.ServiceRegistry;
+import io.schemalog.rollout.harm.TrafficPlot;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.tracker.ClusterView;

@@ -1,8 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.rollout.harm.TrafficPlot;
-import java.util.TreeSet;
-import java.util.Set;
 import static io.schemalog.rollout.RolloutRecords.decode;
 import static io.schemalog.rollout.RolloutRecords.decodeVersioned;
 import static io.schemalog.rollout.RolloutRecords.encode;
@@ -22,12 +19,15 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.SystemRecord;
+import io.schemalog.rollout.harm.TrafficPlot;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -257,7 +257,8 @@ final class RolloutStore {
 
   Set<Integer> getAcceptedSymptoms(String id) {
     return findRecord(RecordKind.SYMPTOMS, id)
-        .map(record -> Set.copyOf(decode(record, reader -> reader.readList(ByteReader::readVarInt))))
+        .map(
+            record -> Set.copyOf(decode(record, reader -> reader.readList(ByteReader::readVarInt))))
         .orElse(Set.of());
   }
 

@@ -47,7 +47,8 @@ final class AutomaticPauseTest {
       assertThat(cluster.waitUntilStopped(id)).isEqualTo(RolloutStatus.PAUSED);
       Rollout paused = cluster.getRollout(id);
       assertThat(paused.countShards(ShardProgress.State.SAVED)).isOne();
-      assertThat(paused.error()).hasMessageContainingAll("1054", "on shard 0", "SELECT b FROM blue");
+      assertThat(paused.error())
+          .hasMessageContainingAll("1054", "on shard 0", "SELECT b FROM blue");
 
       Router other = cluster.startRouter();
       int pointCount = other.store().getTrafficPlot(id).points().size();

@@ -1,7 +1,5 @@
 package io.schemalog.rollout;
 
-import io.schemalog.protocol.statistics.ShardTraffic;
-import java.util.function.Supplier;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.TableDefinition;
@@ -14,6 +12,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.statistics.ShardTraffic;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

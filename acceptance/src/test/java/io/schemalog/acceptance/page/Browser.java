@@ -1,14 +1,14 @@
 package io.schemalog.acceptance.page;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import java.net.URLEncoder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.launcher.FreePorts;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;

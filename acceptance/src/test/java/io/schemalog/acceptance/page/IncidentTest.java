@@ -1,8 +1,7 @@
 package io.schemalog.acceptance.page;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.sql.Connection;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
@@ -11,6 +10,7 @@ import io.schemalog.acceptance.TestCluster;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -220,7 +220,9 @@ final class IncidentTest extends PageFixture {
           () -> {
             assertThatThrownBy(() -> TestCluster.queryRows(connection, "SELECT memo FROM invoice"))
                 .hasMessageContaining("memo");
-            return browser.getText("#verdict").contains("got error 1054 (unknown column) on invoice");
+            return browser
+                .getText("#verdict")
+                .contains("got error 1054 (unknown column) on invoice");
           });
     }
     assertFitsPhone();

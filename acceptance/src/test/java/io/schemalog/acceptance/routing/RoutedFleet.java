@@ -190,7 +190,8 @@ public final class RoutedFleet implements AutoCloseable {
     return connectAs("shop", target, options);
   }
 
-  public Connection connectAs(String account, String target, String... options) throws SQLException {
+  public Connection connectAs(String account, String target, String... options)
+      throws SQLException {
     String database = target.replace("@", "%40").replace(":", "%3A");
     return DriverManager.getConnection(
         "jdbc:mysql://127.0.0.1:%d/%s?%s"

@@ -1,8 +1,5 @@
 package io.schemalog.acceptance.statistics;
 
-import io.schemalog.acceptance.page.Browser;
-import io.schemalog.protocol.cluster.ClusterDirectory;
-import io.schemalog.protocol.cluster.Credential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,7 +7,10 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.acceptance.page.Browser;
 import io.schemalog.acceptance.routing.RoutedFleet;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.Credential;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -105,7 +105,8 @@ final class MysqlStatisticsTest extends StatisticsScenarios {
         SkewedLoad _ =
             startLoad("SELECT note FROM basket WHERE seller_id = %d AND note <> 'secret'")) {
       browser.openPage(
-          Browser.createUrl(directory, 0, directory.getSecret(Credential.MONITOR), "#table=basket"));
+          Browser.createUrl(
+              directory, 0, directory.getSecret(Credential.MONITOR), "#table=basket"));
       browser.waitForText("#statements", "SELECT note FROM basket WHERE seller_id = ?");
       browser.waitForText("#mysql-servers", "primary", "replica lag or delay");
 

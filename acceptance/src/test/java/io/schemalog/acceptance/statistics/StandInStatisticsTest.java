@@ -52,7 +52,8 @@ final class StandInStatisticsTest extends StatisticsScenarios {
   void failOverFirstShard() {
     NodeName primary = cluster.findPrimary(0);
     cluster.getNodes().kill(primary);
-    TestCluster.waitUntil("shard 0 has a new primary", () -> !cluster.findPrimary(0).equals(primary));
+    TestCluster.waitUntil(
+        "shard 0 has a new primary", () -> !cluster.findPrimary(0).equals(primary));
     cluster.getNodes().startAll();
     cluster.waitUntilServing();
   }

@@ -65,7 +65,8 @@ abstract class StatisticsScenarios {
   @Test
   void droppedColumnOfAReadOfAllShardsPausesUnlessOptedOutOrSentAsDdl() throws Exception {
     createTable("payout");
-    try (SkewedLoad load = startLoad("SELECT COUNT(note) FROM payout", "SELECT COUNT(code) FROM payout")) {
+    try (SkewedLoad load =
+        startLoad("SELECT COUNT(note) FROM payout", "SELECT COUNT(code) FROM payout")) {
       String id = startRollout("ALTER TABLE payout DROP note").output().strip();
       assertPausedAtFirstShard(id);
       runCommand("rollout", "cancel", id).requireSuccess();

@@ -139,7 +139,8 @@ public final class RolloutClient {
               resume.id(),
               resume.duration(),
               resume.maxReplicaLag(),
-              resume.copyMode(), resume.pausesOnHarm(),
+              resume.copyMode(),
+              resume.pausesOnHarm(),
               fetchEpoch(router, resume.id()));
       case RouterRequest.RevertRollout revert ->
           new RouterRequest.RevertRollout(

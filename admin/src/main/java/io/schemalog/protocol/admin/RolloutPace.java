@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param maxReplicaLag a shard's step waits until one of its replicas is within this; null if not
  * @param pausesOnHarm whether it pauses itself if changed shards do clearly worse than the others
  */
-public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, CopyMode copyMode, boolean pausesOnHarm) {
+public record RolloutPace(
+    Duration duration, @Nullable Duration maxReplicaLag, CopyMode copyMode, boolean pausesOnHarm) {
   public RolloutPace(Duration duration, @Nullable Duration maxReplicaLag) {
     this(duration, maxReplicaLag, CopyMode.ONLINE, /* pausesOnHarm= */ false);
   }
@@ -37,7 +38,8 @@ public record RolloutPace(Duration duration, @Nullable Duration maxReplicaLag, C
     return new RolloutPace(
         Duration.ofMillis(reader.readVarLong()),
         formatVersion == 1 ? null : decodeOptional(reader),
-        formatVersion < 3 ? CopyMode.BLOCKING : CopyMode.decode(reader), formatVersion >= 3 && reader.readBoolean());
+        formatVersion < 3 ? CopyMode.BLOCKING : CopyMode.decode(reader),
+        formatVersion >= 3 && reader.readBoolean());
   }
 
   static void encodeOptional(@Nullable Duration duration, ByteWriter writer) {

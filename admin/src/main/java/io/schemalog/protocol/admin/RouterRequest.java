@@ -165,7 +165,8 @@ public sealed interface RouterRequest {
           shards,
           /* mayQueue= */ true,
           null,
-          CopyMode.ONLINE, /* pausesOnHarm= */ true);
+          CopyMode.ONLINE,
+          /* pausesOnHarm= */ true);
     }
 
     public StartRollout withQueueing(boolean isAllowed) {
@@ -181,7 +182,8 @@ public sealed interface RouterRequest {
           shards,
           isAllowed,
           name,
-          copyMode, pausesOnHarm);
+          copyMode,
+          pausesOnHarm);
     }
 
     public StartRollout withName(@Nullable String newName) {
@@ -197,7 +199,8 @@ public sealed interface RouterRequest {
           shards,
           mayQueue,
           newName,
-          copyMode, pausesOnHarm);
+          copyMode,
+          pausesOnHarm);
     }
 
     public StartRollout withCopyMode(CopyMode mode) {
@@ -213,11 +216,25 @@ public sealed interface RouterRequest {
           shards,
           mayQueue,
           name,
-          mode, pausesOnHarm);
+          mode,
+          pausesOnHarm);
     }
 
     public StartRollout withAutomaticPause(boolean isEnabled) {
-      return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, maxReplicaLag, shards, mayQueue, name, copyMode, isEnabled);
+      return new StartRollout(
+          requestId,
+          script,
+          duration,
+          pauseAfter,
+          allowBreaking,
+          dryRun,
+          keepOldNames,
+          maxReplicaLag,
+          shards,
+          mayQueue,
+          name,
+          copyMode,
+          isEnabled);
     }
 
     private void encode(ByteWriter writer) {
@@ -249,7 +266,8 @@ public sealed interface RouterRequest {
           reader.readList(ByteReader::readVarInt),
           reader.readBoolean(),
           reader.readNullableString(),
-          CopyMode.decode(reader), reader.readBoolean());
+          CopyMode.decode(reader),
+          reader.readBoolean());
     }
   }
 
@@ -299,7 +317,8 @@ public sealed interface RouterRequest {
           reader.readString(),
           RolloutPace.decodeOptional(reader),
           RolloutPace.decodeOptional(reader),
-          reader.readNullable(CopyMode::decode), reader.readNullable(ByteReader::readBoolean),
+          reader.readNullable(CopyMode::decode),
+          reader.readNullable(ByteReader::readBoolean),
           reader.readVarLong());
     }
   }

@@ -41,8 +41,8 @@ public final class StatisticsClient {
                 Math.max(report.tables().size(), report.statements().size()) == query.limit())) {
       Set<Long> ids =
           reports.values().stream()
-              .flatMap(report ->
-                  Stream.concat(report.tables().stream(), report.statements().stream()))
+              .flatMap(
+                  report -> Stream.concat(report.tables().stream(), report.statements().stream()))
               .map(Summary::id)
               .collect(Collectors.toSet());
       StatementQuery complete =

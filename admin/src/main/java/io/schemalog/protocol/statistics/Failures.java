@@ -16,7 +16,13 @@ import java.util.Map;
  * @param shapeCount the executions of the shapes that got it, in the periods in which they did
  * @param ageMillis the time since the latest, by its own router's clock
  */
-public record Failures(List<String> tables, long count, long shapeCount, BitSet shards, Execution latest, long ageMillis) {
+public record Failures(
+    List<String> tables,
+    long count,
+    long shapeCount,
+    BitSet shards,
+    Execution latest,
+    long ageMillis) {
   public int getErrorNumber() {
     return latest.errorNumber();
   }
@@ -44,7 +50,8 @@ public record Failures(List<String> tables, long count, long shapeCount, BitSet 
         count + other.count,
         shapeCount + other.shapeCount,
         union,
-        ageMillis <= other.ageMillis ? latest : other.latest, Math.min(ageMillis, other.ageMillis));
+        ageMillis <= other.ageMillis ? latest : other.latest,
+        Math.min(ageMillis, other.ageMillis));
   }
 
   void encode(ByteWriter writer) {
@@ -62,6 +69,7 @@ public record Failures(List<String> tables, long count, long shapeCount, BitSet 
         reader.readVarLong(),
         reader.readVarLong(),
         BitSet.valueOf(reader.readBytes()),
-        Execution.decode(reader), reader.readVarLong());
+        Execution.decode(reader),
+        reader.readVarLong());
   }
 }

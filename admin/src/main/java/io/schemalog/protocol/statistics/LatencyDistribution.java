@@ -1,9 +1,9 @@
 package io.schemalog.protocol.statistics;
 
-import java.math.MathContext;
-import java.math.BigDecimal;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import java.math.BigDecimal;
+import java.math.MathContext;
 
 /**
  * Counts latencies in buckets that are at most 12.5% wide, and stores only the range of buckets in

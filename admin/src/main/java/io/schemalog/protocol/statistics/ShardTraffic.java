@@ -1,8 +1,8 @@
 package io.schemalog.protocol.statistics;
 
-import java.time.Duration;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -107,9 +107,7 @@ public final class ShardTraffic {
     for (int shapeCount = reader.readLength(); shapeCount > 0; shapeCount--) {
       Map<Integer, Outcomes> shards = new HashMap<>();
       traffic.outcomesByShape.put(
-          new Shape(
-              reader.readLong(), reader.readString(), reader.readBoolean()),
-          shards);
+          new Shape(reader.readLong(), reader.readString(), reader.readBoolean()), shards);
       for (int shardCount = reader.readLength(); shardCount > 0; shardCount--) {
         shards.put(reader.readVarInt() + Execution.NO_SHARD, Outcomes.decode(reader));
       }

@@ -77,8 +77,7 @@ public final class StatementsCommand implements Runnable {
           new StatisticsClient(loop)
               .fetchStatements(routers, new StatementQuery(window, table, order, limit), TIMEOUT);
       if (statements.silentRouters().size() == routers.size()) {
-        throw new CommandException(
-            ExitStatus.FAILURE, "no router answers; see 'schemalog status'");
+        throw new CommandException(ExitStatus.FAILURE, "no router answers; see 'schemalog status'");
       }
       if (json.isEnabled()) {
         System.out.println(toJson(statements));

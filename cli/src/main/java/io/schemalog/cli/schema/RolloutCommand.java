@@ -192,7 +192,8 @@ public final class RolloutCommand {
                       maxReplicaLag,
                       shards)
                   .withQueueing(evidence.unusedFor == null)
-                  .withName(name).withAutomaticPause(!neverPauses)
+                  .withName(name)
+                  .withAutomaticPause(!neverPauses)
                   .withCopyMode(copyOptions.getMode()));
     }
   }
@@ -263,7 +264,8 @@ public final class RolloutCommand {
     try (RolloutLauncher launcher = new RolloutLauncher(target.cluster)) {
       return launcher.launch(
           launcher.checkResume(
-              new RouterRequest.ResumeRollout(target.id, duration, maxReplicaLag, copyMode, neverPauses ? false : null, 0),
+              new RouterRequest.ResumeRollout(
+                  target.id, duration, maxReplicaLag, copyMode, neverPauses ? false : null, 0),
               unusedFor),
           wait.enabled);
     }

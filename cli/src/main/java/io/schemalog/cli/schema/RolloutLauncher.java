@@ -143,7 +143,8 @@ final class RolloutLauncher implements AutoCloseable {
               }
             });
     System.err.println(RolloutOutput.formatProgress(last));
-    return last.status() == RolloutStatus.DONE || (last.status() == RolloutStatus.PAUSED && !last.isPausedForHarm())
+    return last.status() == RolloutStatus.DONE
+            || (last.status() == RolloutStatus.PAUSED && !last.isPausedForHarm())
         ? ExitStatus.SUCCESS
         : ExitStatus.FAILURE;
   }

@@ -68,14 +68,17 @@ final class ErrorComparison {
     unchanged.addErrorsOf(current);
     recentCount = recentCount * DECAY + current.getCount();
     Map<Integer, Double> shares = new HashMap<>();
-    unchanged.getErrorCounts().forEach((number, errorCount) -> {
-      int added = current.getErrorCounts().getOrDefault(number, 0);
-      double recentErrorCount = recentErrorCounts.getOrDefault(number, 0.0) * DECAY + added;
-      recentErrorCounts.put(number, recentErrorCount);
-      double currentShare = added / Math.max(1.0, current.getCount());
-      double recentShare = Math.max(currentShare, recentErrorCount / Math.max(1e-9, recentCount));
-      shares.put(number, Math.max(recentShare, (double) errorCount / unchanged.getCount()));
-    });
+    unchanged
+        .getErrorCounts()
+        .forEach((number, errorCount) -> {
+          int added = current.getErrorCounts().getOrDefault(number, 0);
+          double recentErrorCount = recentErrorCounts.getOrDefault(number, 0.0) * DECAY + added;
+          recentErrorCounts.put(number, recentErrorCount);
+          double currentShare = added / (double) Math.max(1, current.getCount());
+          double recentShare =
+              Math.max(currentShare, recentErrorCount / Math.max(1e-9, recentCount));
+          shares.put(number, Math.max(recentShare, (double) errorCount / unchanged.getCount()));
+        });
     return shares;
   }
 
@@ -141,7 +144,11 @@ final class ErrorComparison {
         long onsetMillis = changedMillis.applyAsLong(shard);
         findings.add(
             new Attribution.Finding(
-                shard, onsetMillis, count.latestMillis, count.intervalCount, !errors.hasLoadRisen()));
+                shard,
+                onsetMillis,
+                count.latestMillis,
+                count.intervalCount,
+                !errors.hasLoadRisen()));
         excessCount += excess;
         errorCount += count.errorCount;
         executionCount += errors.afterCount;
@@ -149,7 +156,7 @@ final class ErrorComparison {
         others.add(errors);
       }
     }
-    double share = errorCount / Math.max(1.0, executionCount);
+    double share = errorCount / (double) Math.max(1, executionCount);
     int sparedCount =
         (int) others.stream().filter(each -> each.afterCount * share >= MIN_MISSED_COUNT).count();
     if (excessCount < MIN_SUSPECT_ERROR_COUNT) {

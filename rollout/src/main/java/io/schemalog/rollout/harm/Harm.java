@@ -1,8 +1,8 @@
 package io.schemalog.rollout.harm;
 
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Evidence that a change hurts one statement shape.
@@ -23,6 +23,9 @@ public record Harm(int symptom, List<Integer> shards, String evidence) {
         + String.join("; ", firstEvidence.values())
         + (otherCount == 0
             ? ""
-            : "; likewise for " + otherCount + " more " + (otherCount == 1 ? "statement" : "statements"));
+            : "; likewise for "
+                + otherCount
+                + " more "
+                + (otherCount == 1 ? "statement" : "statements"));
   }
 }

@@ -54,23 +54,26 @@ public final class HarmDetector {
         .savedShards()
         .forEach(shard -> changedMillis.putIfAbsent(shard, observation.startMillis()));
     Map<Integer, Outcomes> all = new HashMap<>();
-    observation.traffic().getOutcomesByShape().forEach((shape, outcomesByShard) -> {
-      ShapeHistory history = shapes.computeIfAbsent(shape, ShapeHistory::new);
-      history.latency.addObservation(observation, outcomesByShard);
-      if (shape.isListed()) {
-        history.errors.addObservation(observation, outcomesByShard);
-      }
-      outcomesByShard.forEach((shard, outcomes) -> {
-        history.executionCount += outcomes.getCount();
-        if (!shape.isOnOtherTables()) {
-          all.computeIfAbsent(shard, _ -> new Outcomes()).addErrorsOf(outcomes);
-        }
-        if (outcomes.getErrorCounts().keySet().stream()
-            .anyMatch(number -> ErrorCause.of(number) == ErrorCause.OUTAGE)) {
-          recordFailover(shard);
-        }
-      });
-    });
+    observation
+        .traffic()
+        .getOutcomesByShape()
+        .forEach((shape, outcomesByShard) -> {
+          ShapeHistory history = shapes.computeIfAbsent(shape, ShapeHistory::new);
+          history.latency.addObservation(observation, outcomesByShard);
+          if (shape.isListed()) {
+            history.errors.addObservation(observation, outcomesByShard);
+          }
+          outcomesByShard.forEach((shard, outcomes) -> {
+            history.executionCount += outcomes.getCount();
+            if (!shape.isOnOtherTables()) {
+              all.computeIfAbsent(shard, _ -> new Outcomes()).addErrorsOf(outcomes);
+            }
+            if (outcomes.getErrorCounts().keySet().stream()
+                .anyMatch(number -> ErrorCause.of(number) == ErrorCause.OUTAGE)) {
+              recordFailover(shard);
+            }
+          });
+        });
     allErrors.addObservation(observation, all);
     shapes.entrySet().stream()
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().executionCount))

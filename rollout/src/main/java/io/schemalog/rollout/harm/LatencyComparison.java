@@ -44,7 +44,9 @@ final class LatencyComparison {
   private final ShardTraffic.Shape shape;
   private final Map<Integer, ShardLatency> shards = new TreeMap<>();
 
-  /** In each interval, the median of the unchanged shards, on which a hot one has no more weight. */
+  /**
+   * In each interval, the median of the unchanged shards, on which a hot one has no more weight.
+   */
   private final RecentValues unchanged = new RecentValues(8);
 
   LatencyComparison(ShardTraffic.Shape shape) {
@@ -103,7 +105,11 @@ final class LatencyComparison {
             control == Control.SPARED || (control == Control.ABSENT && shape.isRead());
         findings.add(
             new Attribution.Finding(
-                shard, context.getChangedMillis(shard), latency.getLatestMillis(), latency.countEvidence(), isIsolated));
+                shard,
+                context.getChangedMillis(shard),
+                latency.getLatestMillis(),
+                latency.countEvidence(),
+                isIsolated));
       }
     }
     return Attribution.assessFindings(

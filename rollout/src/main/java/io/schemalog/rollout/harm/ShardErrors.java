@@ -40,21 +40,27 @@ final class ShardErrors {
    * @param unchangedShares for each error number, its share of the executions on unchanged shards
    * @param unchangedCount the executions from which those shares are known
    */
-  void addAfter(Outcomes outcomes, Observation observation, Map<Integer, Double> unchangedShares, long unchangedCount) {
+  void addAfter(
+      Outcomes outcomes,
+      Observation observation,
+      Map<Integer, Double> unchangedShares,
+      long unchangedCount) {
     unchangedShares.forEach((number, share) -> {
       double ownShare =
-          before.getErrorCounts().getOrDefault(number, 0) / Math.max(1.0, before.getCount());
+          before.getErrorCounts().getOrDefault(number, 0) / (double) Math.max(1, before.getCount());
       getCount(number).expectedCount += outcomes.getCount() * Math.max(share, ownShare);
     });
-    outcomes.getErrorCounts().forEach((number, errorCount) -> {
-      Count count = getCount(number);
-      if (count.errorCount == 0) {
-        count.precedingCount = afterCount;
-      }
-      count.errorCount += errorCount;
-      count.intervalCount++;
-      count.latestMillis = observation.endMillis();
-    });
+    outcomes
+        .getErrorCounts()
+        .forEach((number, errorCount) -> {
+          Count count = getCount(number);
+          if (count.errorCount == 0) {
+            count.precedingCount = afterCount;
+          }
+          count.errorCount += errorCount;
+          count.intervalCount++;
+          count.latestMillis = observation.endMillis();
+        });
     ratesAfter.addValue(outcomes.getCount() / observation.getSeconds());
     afterCount += outcomes.getCount();
     uncertainCount += outcomes.getCount() / (unchangedCount + 2.0);

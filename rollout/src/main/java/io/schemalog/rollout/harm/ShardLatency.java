@@ -45,7 +45,10 @@ final class ShardLatency {
     beganWithChange |= isSlow && after.getAddedCount() < 2;
     slowBits = slowBits << 1 | (isSlow ? 1 : 0);
     // A client that waits for one slow execution ends none in the intervals that it spans.
-    spannedCount += outcomes.getCount() > MAX_WAITING_CLIENT_COUNT ? 1 : Math.clamp((long) (micros / 1e6 / seconds), 1, 3);
+    spannedCount +=
+        outcomes.getCount() > MAX_WAITING_CLIENT_COUNT
+            ? 1
+            : Math.clamp((long) (micros / 1e6 / seconds), 1, 3);
     after.addValue((double) micros);
     ratesAfter.addValue(outcomes.getCount() / seconds);
   }

@@ -55,7 +55,8 @@ public final class StepGate {
     hasBaseline = observation.endMillis() >= startMillis;
     hasLongRunning = observation.traffic().getLongRunningCount() > 0;
     long millis = observation.endMillis() - observation.startMillis();
-    idleMillis = hasLongRunning || observation.traffic().getTotal().getCount() > 0 ? 0 : idleMillis + millis;
+    idleMillis =
+        hasLongRunning || observation.traffic().getTotal().getCount() > 0 ? 0 : idleMillis + millis;
     if (!knownShards.containsAll(observation.savedShards())) {
       samplingMillis += millis;
       sampledCount += hasSamples(observation) ? 1 : 0;

@@ -125,12 +125,16 @@ public record TrafficPlot(List<Point> points) {
   private static Point createPoint(Observation observation) {
     LatencyDistribution changed = new LatencyDistribution();
     LatencyDistribution unchanged = new LatencyDistribution();
-    observation.traffic().getOutcomesByShape().forEach((shape, outcomesByShard) ->
-        outcomesByShard.forEach((shard, outcomes) -> {
-          if (!shape.isOnOtherTables() && shard != Execution.NO_SHARD) {
-            (observation.isUnchanged(shard) ? unchanged : changed).addAll(outcomes.getLatency());
-          }
-        }));
+    observation
+        .traffic()
+        .getOutcomesByShape()
+        .forEach((shape, outcomesByShard) ->
+            outcomesByShard.forEach((shard, outcomes) -> {
+              if (!shape.isOnOtherTables() && shard != Execution.NO_SHARD) {
+                (observation.isUnchanged(shard) ? unchanged : changed)
+                    .addAll(outcomes.getLatency());
+              }
+            }));
     return new Point(
         observation.startMillis(),
         observation.endMillis(),

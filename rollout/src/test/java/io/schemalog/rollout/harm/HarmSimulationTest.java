@@ -242,7 +242,11 @@ final class HarmSimulationTest {
       // A broken deploy, one tenant's duplicates, rare ones everywhere, and an early deploy.
       rollout.effects.add(
           Effect.ofErrors(
-              deployMillis, rollout.choose(3000, 60_000), (shape, _) -> shape.equals(LOOKUP), 1054, 0.5));
+              deployMillis,
+              rollout.choose(3000, 60_000),
+              (shape, _) -> shape.equals(LOOKUP),
+              1054,
+              0.5));
       rollout.effects.add(
           Effect.ofErrors(
               -60_000, FOREVER_MILLIS, (shape, shard) -> !shape.isRead() && shard == 0, 1062, 0.4));

@@ -179,7 +179,8 @@ final class SimulatedRollout {
       long micros = (long) (shardMicros[shard] * factor * spread + addedMicros);
       int errorNumber = 0;
       for (Effect effect : applying) {
-        errorNumber = random.nextDouble() < effect.errorShare() ? effect.errorNumber() : errorNumber;
+        errorNumber =
+            random.nextDouble() < effect.errorShare() ? effect.errorNumber() : errorNumber;
       }
       traffic.getOutcomes(shape, shard).addExecution(micros, errorNumber);
       if (!shape.isOnOtherTables()) {

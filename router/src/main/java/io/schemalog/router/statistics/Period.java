@@ -1,7 +1,5 @@
 package io.schemalog.router.statistics;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
@@ -12,13 +10,15 @@ import java.time.Duration;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The statistics of one minute. Once its shapes have taken three quarters of its memory, further
+ * The statistics of one minute. Once its shapes have taken seven eighths of its memory, further
  * ones are counted under their first table, and once it is full, under no table.
  */
 final class Period {
@@ -26,7 +26,7 @@ final class Period {
   static final StatementDigest OTHER_STATEMENTS = StatementDigest.ofLabel("(other statements)");
 
   /** Estimates an entry with a wide distribution and a slow execution, without its text. */
-  private static final int ENTRY_BYTES = 700;
+  private static final int ENTRY_BYTES = 500;
 
   private static final int SET_ELEMENT_BYTES = 48;
   private static final int MAX_FAILURE_KEY_COUNT = 1000;
@@ -115,7 +115,7 @@ final class Period {
 
   /** Returns the entry that counts {@code digest}, which has its tables. */
   Entry findOrAddEntry(StatementDigest digest) {
-    Entry entry = findOrAddEntry(digest, maxBytes / 4 * 3);
+    Entry entry = findOrAddEntry(digest, maxBytes / 8 * 7);
     if (entry == null && !digest.tables().isEmpty()) {
       entry = findOrAddEntry(OTHER_STATEMENTS.forTable(digest.tables().getFirst()), maxBytes);
     }
@@ -136,7 +136,8 @@ final class Period {
 
   void addFailure(Entry shape, List<String> tables, Execution execution) {
     FailureKey key = new FailureKey(tables, execution.errorNumber());
-    if ((failures.size() >= MAX_FAILURE_KEY_COUNT || usedBytes >= maxBytes) && !failures.containsKey(key)) {
+    if ((failures.size() >= MAX_FAILURE_KEY_COUNT || usedBytes >= maxBytes)
+        && !failures.containsKey(key)) {
       key = new FailureKey(List.of(ErrorMetrics.OTHER_TABLES), execution.errorNumber());
     }
     FailureCount failure = failures.get(key);

@@ -158,8 +158,7 @@ final class RecentSamples {
       ShardTraffic.Shape other =
           digest.isRead() ? ShardTraffic.OTHER_READS : ShardTraffic.OTHER_WRITES;
       traffic
-          .getOutcomes(
-              counted == null ? other : counted.shape, Sample.getShard(sample))
+          .getOutcomes(counted == null ? other : counted.shape, Sample.getShard(sample))
           .addExecution(Sample.getMicros(sample), Sample.getErrorNumber(sample));
     }
     if (counted != null && !Sample.isPart(sample)) {

@@ -62,7 +62,10 @@ public final class RouterStatistics {
               .thenApplyAsync(
                   running ->
                       new RouterResponse.Statements(
-                          aggregator.createReport(query, running.stream().flatMap(List::stream).toList(), droppedCount.sum())),
+                          aggregator.createReport(
+                              query,
+                              running.stream().flatMap(List::stream).toList(),
+                              droppedCount.sum())),
                   thread);
       case RouterRequest.GetShardTraffic(List<String> tables, List<Long> agesMillis) -> {
         long nowNanos = System.nanoTime();

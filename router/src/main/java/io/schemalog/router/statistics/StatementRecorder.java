@@ -1,8 +1,8 @@
 package io.schemalog.router.statistics;
 
-import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.protocol.statistics.Execution;
+import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.protocol.statistics.StatementQuery;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.sql.parser.StatementDigest;
@@ -97,7 +97,8 @@ public final class StatementRecorder {
         traces.stream()
             .filter(trace -> trace.isRunning() && trace.getStartNanos() - latestNanos < 0)
             .map(trace -> trace.getRunningDigest().tables())
-            .filter(named -> named.stream().anyMatch(name -> tables.isEmpty() || tables.contains(name)))
+            .filter(
+                named -> named.stream().anyMatch(name -> tables.isEmpty() || tables.contains(name)))
             .count();
   }
 

@@ -1,11 +1,11 @@
 package io.schemalog.router.web;
 
-import io.schemalog.protocol.statistics.StatementReport;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.protocol.statistics.StatementReport;
 import io.schemalog.router.web.Sampler.Sample;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -76,7 +76,8 @@ record ClusterSample(
         && areDriftsSettled
         && readers.isCurrent()
         && requireNonNull(readers.value()).isSettled()
-        && sources.isCurrent() && statements.isCurrent();
+        && sources.isCurrent()
+        && statements.isCurrent();
   }
 
   private static void addUnknown(List<Problem> problems, String subject, Sample<?> sample) {

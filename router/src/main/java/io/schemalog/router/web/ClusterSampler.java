@@ -1,12 +1,12 @@
 package io.schemalog.router.web;
 
-import io.schemalog.protocol.statistics.StatementReport;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.ReaderSurvey;
 import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.protocol.statistics.StatementReport;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.router.web.Sampler.Sample;
 import java.time.Duration;
@@ -112,7 +112,8 @@ final class ClusterSampler {
             ? rolloutSample
             : rolloutSample.withError("shard 0, which stores them, has no primary"),
         isAnyServerUp ? readerSample : readerSample.withError("no server answers"),
-        sources.getSample(), statements.getSample());
+        sources.getSample(),
+        statements.getSample());
   }
 
   /**

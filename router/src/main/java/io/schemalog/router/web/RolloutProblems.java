@@ -37,7 +37,9 @@ final class RolloutProblems {
                 rollout,
                 Severity.CRITICAL,
                 "hurt the application, and paused at " + formatProgress(rollout),
-                List.of(rollout.detail().replaceFirst("^it ", "It "), "The changed shards keep the change until it is reverted.")));
+                List.of(
+                    rollout.detail().replaceFirst("^it ", "It "),
+                    "The changed shards keep the change until it is reverted.")));
       } else if (rollout.status() == RolloutStatus.PAUSED) {
         problems.add(
             createProblem(
@@ -64,7 +66,9 @@ final class RolloutProblems {
   }
 
   private static String formatProgress(Summary rollout) {
-    return rollout.countShards("saved") + " of " + formatCount(rollout.countShards(), "shard", "shards");
+    return rollout.countShards("saved")
+        + " of "
+        + formatCount(rollout.countShards(), "shard", "shards");
   }
 
   private static List<String> listReasons(Summary rollout, String state) {

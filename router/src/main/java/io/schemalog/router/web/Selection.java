@@ -1,11 +1,11 @@
 package io.schemalog.router.web;
 
-import java.util.function.Function;
 import io.schemalog.protocol.statistics.StatementQuery;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,10 +46,12 @@ record Selection(
     }
     return new Selection(
         parameters.get("table"),
-        parameters.get("shown"), parameters.get("known"),
+        parameters.get("shown"),
+        parameters.get("known"),
         Integer.parseInt(shard),
         parameters.get("rollout"),
-        parameters.getOrDefault("search", ""), parseOrder(parameters.getOrDefault("sort", "time")),
+        parameters.getOrDefault("search", ""),
+        parseOrder(parameters.getOrDefault("sort", "time")),
         Set.copyOf(List.of(parameters.getOrDefault("all", "").split(",", -1))));
   }
 

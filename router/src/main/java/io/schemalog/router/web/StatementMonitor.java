@@ -72,7 +72,8 @@ final class StatementMonitor {
     StatementQuery query =
         new StatementQuery(WINDOW, selection.table(), selection.order(), LIST_LENGTH);
     return samplers
-        .get(query, _ -> new Sampler<>(() -> readStatements(query), LIST_INTERVAL, System::nanoTime))
+        .get(
+            query, _ -> new Sampler<>(() -> readStatements(query), LIST_INTERVAL, System::nanoTime))
         .getSample()
         .map(statements -> {
           StatementReport report = statements.report();
@@ -81,7 +82,8 @@ final class StatementMonitor {
               query.order(),
               report.windowMillis(),
               statements.silentRouters(),
-              selection.createListing("busy-tables", report.tables().stream().map(Row::of).toList()),
+              selection.createListing(
+                  "busy-tables", report.tables().stream().map(Row::of).toList()),
               selection.createListing("shapes", report.statements().stream().map(Row::of).toList()),
               selection.createListing("slow", report.slow()),
               selection.createListing("running", report.running()));

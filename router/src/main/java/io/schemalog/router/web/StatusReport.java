@@ -1,14 +1,14 @@
 package io.schemalog.router.web;
 
-import io.schemalog.rollout.harm.TrafficPlot;
-import io.schemalog.protocol.control.SourceStatus;
-import java.util.Map;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.HistoryItem;
+import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.rollout.harm.TrafficPlot;
 import io.schemalog.router.web.Sampler.Sample;
 import io.schemalog.router.web.Selection.Listing;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,9 @@ record StatusReport(
       int availableCount,
       String unavailable,
       int selected,
-      List<ShardMonitor.Server> selectedServers, @Nullable LogPosition pruneFloor, List<SourceStatus.Server> mysqlServers) {}
+      List<ShardMonitor.Server> selectedServers,
+      @Nullable LogPosition pruneFloor,
+      List<SourceStatus.Server> mysqlServers) {}
 
   /**
    * All servers.
@@ -56,7 +58,11 @@ record StatusReport(
    * @param abnormal those that are down, recovering, lagging or delayed
    * @param applyDelaysMillis known for the selected shard, and for those that hold a rollout
    */
-  record Servers(int count, int upCount, Listing<ShardMonitor.Server> abnormal, Map<String, Long> applyDelaysMillis) {}
+  record Servers(
+      int count,
+      int upCount,
+      Listing<ShardMonitor.Server> abnormal,
+      Map<String, Long> applyDelaysMillis) {}
 
   /** {@code alternatives} are some other routers that are up, for when this one stops answering. */
   record Routers(
@@ -84,7 +90,10 @@ record StatusReport(
 
   /** {@code summary} is null if the rollouts are unknown, or none has this {@code id}. */
   record SelectedRollout(
-      String id, RolloutMonitor.@Nullable Summary summary, @Nullable Sample<Content> content, @Nullable Sample<TrafficPlot> plot) {}
+      String id,
+      RolloutMonitor.@Nullable Summary summary,
+      @Nullable Sample<Content> content,
+      @Nullable Sample<TrafficPlot> plot) {}
 
   record Content(@Nullable String revertedId, Listing<String> statements, Listing<String> tables) {}
 }

@@ -1,27 +1,27 @@
 package io.schemalog.router.web;
 
-import io.schemalog.rollout.harm.TrafficPlot;
-import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.protocol.control.SourceStatus;
-import io.schemalog.protocol.control.ServerRole;
-import java.util.stream.Stream;
-import java.util.HashMap;
-import java.util.Map;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.control.ControlResponse;
+import io.schemalog.protocol.control.ServerRole;
+import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.rollout.RolloutContent;
 import io.schemalog.rollout.RolloutService;
+import io.schemalog.rollout.harm.TrafficPlot;
 import io.schemalog.router.web.Sampler.Sample;
 import io.schemalog.router.web.ShardMonitor.Server;
 import io.schemalog.router.web.ShardMonitor.Shard;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a {@link ClusterSample} to what one browser has selected. Thread-safe. */
@@ -56,14 +56,19 @@ final class StatusReporter {
     serverDetails = new ServerDetails(control);
     clusterSampler =
         new ClusterSampler(
-            router, loop, control, shardMonitor, driftMonitor, new RolloutMonitor(rollouts), statementMonitor, clock);
+            router,
+            loop,
+            control,
+            shardMonitor,
+            driftMonitor,
+            new RolloutMonitor(rollouts),
+            statementMonitor,
+            clock);
     historyReader = new HistoryReader(control);
     tableVersions = new TableVersions(shardMonitor, historyReader);
   }
 
-  /**
-   * Blocks for at most {@link Sampler#MAX_WAIT} for each part of the report.
-   */
+  /** Blocks for at most {@link Sampler#MAX_WAIT} for each part of the report. */
   StatusReport createReport(Selection selection) {
     ClusterSample cluster = clusterSampler.sampleCluster();
     StatusReport.SelectedRollout rollout =
@@ -109,7 +114,11 @@ final class StatusReporter {
     RolloutMonitor.Rollouts current = cluster.rollouts().value();
     String known = selection.knownRollout();
     String latest = current == null ? known : current.findLatestStartedId();
-    if (selection.shownTable() == null || known == null || latest == null || latest.isEmpty() || known.equals(latest)) {
+    if (selection.shownTable() == null
+        || known == null
+        || latest == null
+        || latest.isEmpty()
+        || known.equals(latest)) {
       return new AutomaticTable(selection.shownTable(), latest);
     }
     RolloutContent content = sampleContent(latest).value();
@@ -127,24 +136,28 @@ final class StatusReporter {
   private static List<Shard> listDetailedShards(Shard selected, ClusterSample cluster) {
     RolloutMonitor.Rollouts current = cluster.rollouts().findCurrentValue();
     Stream<Shard> held =
-        Stream.ofNullable(current)
-            .flatMap(rollouts -> rollouts.summaries().stream())
-            .flatMap(summary -> summary.listGroups("held").stream())
-            .flatMap(group -> ShardRanges.parse(group.shards()).stream())
-            .map(cluster.shards()::get);
+        (current == null ? List.<RolloutMonitor.Summary>of() : current.summaries())
+            .stream()
+                .flatMap(summary -> summary.listGroups("held").stream())
+                .flatMap(group -> ShardRanges.parse(group.shards()).stream())
+                .map(cluster.shards()::get);
     return Stream.concat(Stream.of(selected), held).toList();
   }
 
   private Sample<RolloutContent> sampleContent(String id) {
     return contentSamplers
         .get(
-            id, _ -> new Sampler<>(() -> rollouts.getContent(id), CONTENT_INTERVAL, System::nanoTime))
+            id,
+            _ -> new Sampler<>(() -> rollouts.getContent(id), CONTENT_INTERVAL, System::nanoTime))
         .getSample();
   }
 
   /** Defaults to the selected rollout's first table, the one shown, or the first that differs. */
   private static @Nullable String selectTable(
-      Selection selection, @Nullable String shownTable, StatusReport.@Nullable SelectedRollout rollout, ClusterSample cluster) {
+      Selection selection,
+      @Nullable String shownTable,
+      StatusReport.@Nullable SelectedRollout rollout,
+      ClusterSample cluster) {
     if (selection.table() != null) {
       return selection.table();
     }
@@ -189,14 +202,20 @@ final class StatusReporter {
     return new StatusReport.SelectedRollout(
         id,
         summary,
-        sampleContent(id).map(found ->
-            new StatusReport.Content(
-                found.revertedId(),
-                selection.createListing("statements", found.statements()),
-                selection.createListing("rollout-tables", found.tables()))), plot);
+        sampleContent(id)
+            .map(found ->
+                new StatusReport.Content(
+                    found.revertedId(),
+                    selection.createListing("statements", found.statements()),
+                    selection.createListing("rollout-tables", found.tables()))),
+        plot);
   }
 
-  private static StatusReport.Shards describeShards(List<Shard> shards, Shard selected, Map<NodeName, ControlResponse.Status> statuses, @Nullable Map<Integer, SourceStatus> sources) {
+  private static StatusReport.Shards describeShards(
+      List<Shard> shards,
+      Shard selected,
+      Map<NodeName, ControlResponse.Status> statuses,
+      @Nullable Map<Integer, SourceStatus> sources) {
     SourceStatus source = sources == null ? null : sources.get(selected.number());
     List<Integer> unavailable =
         shards.stream().filter(shard -> !shard.hasPrimary()).map(Shard::number).toList();
@@ -205,10 +224,13 @@ final class StatusReporter {
         shards.size() - unavailable.size(),
         ShardRanges.format(unavailable),
         selected.number(),
-        selected.servers(), ServerDetails.findPruneFloor(selected, statuses), source == null ? List.of() : source.servers());
+        selected.servers(),
+        ServerDetails.findPruneFloor(selected, statuses),
+        source == null ? List.of() : source.servers());
   }
 
-  private static StatusReport.Servers describeServers(List<Shard> shards, Map<NodeName, ControlResponse.Status> statuses, Selection selection) {
+  private static StatusReport.Servers describeServers(
+      List<Shard> shards, Map<NodeName, ControlResponse.Status> statuses, Selection selection) {
     Map<String, Long> delays = new HashMap<>();
     statuses.forEach((server, status) -> {
       if (status.role() == ServerRole.REPLICA && status.applyDelayMillis() > 0) {
@@ -218,7 +240,10 @@ final class StatusReporter {
     List<Server> servers = shards.stream().flatMap(shard -> shard.servers().stream()).toList();
     List<Server> abnormal =
         servers.stream()
-            .filter(server -> !server.isServing() || server.lagsBy(LISTED_LAG_MILLIS) || delays.containsKey(server.name().toString()))
+            .filter(server ->
+                !server.isServing()
+                    || server.lagsBy(LISTED_LAG_MILLIS)
+                    || delays.containsKey(server.name().toString()))
             .sorted(Comparator.comparing(Server::state))
             .toList();
     int upCount =
@@ -254,7 +279,8 @@ final class StatusReporter {
         schemas.comparison().versionCounts().size(),
         schemas.comparison().listDifferingTables().size(),
         selection.search(),
-        selection.createListing("tables", schemas.comparison().searchTables(selection.search(), removedTables)));
+        selection.createListing(
+            "tables", schemas.comparison().searchTables(selection.search(), removedTables)));
   }
 
   private static StatusReport.Rollouts describeRollouts(

@@ -66,7 +66,8 @@ function Chart({ points, name, series, formatValue, isLogarithmic, limit }) {
   const highest = limit ?? Math.max(...values, 1);
   const lowest = isLogarithmic ? Math.min(...values, highest / 10) : 0;
   const scale = isLogarithmic ? (value) => Math.log(Math.max(value, lowest)) : (value) => value;
-  const getY = (value) => (SIZE * (scale(highest) - scale(value))) / (scale(highest) - scale(lowest));
+  const getY = (value) =>
+    (SIZE * (scale(highest) - scale(value))) / (scale(highest) - scale(lowest));
   return h(
     "figure",
     { class: `chart ${name}` },

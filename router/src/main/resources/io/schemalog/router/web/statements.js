@@ -69,7 +69,15 @@ function SummaryTable({ listing, subject, renderName }) {
       h(
         "table",
         { class: `summaries ${listing.name}` },
-        h("thead", null, h("tr", null, headings.map((heading) => h("th", null, heading)))),
+        h(
+          "thead",
+          null,
+          h(
+            "tr",
+            null,
+            headings.map((heading) => h("th", null, heading)),
+          ),
+        ),
         h("tbody", null, listing.items.map(renderRow)),
       ),
       h(ListingToggle, { listing }),

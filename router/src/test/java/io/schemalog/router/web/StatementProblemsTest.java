@@ -28,13 +28,19 @@ final class StatementProblemsTest {
     Execution latest = new Execution("SELECT ?", "router0", 1, "app@10.0.0.1", 3, 0, 1, number);
     Failures failures =
         new Failures(
-            List.of("invoice"), count, shapeCount, BitSet.valueOf(new long[] {8}), latest, ageMillis);
+            List.of("invoice"),
+            count,
+            shapeCount,
+            BitSet.valueOf(new long[] {8}),
+            latest,
+            ageMillis);
 
     List<Problem> problems = StatementProblems.findStatementProblems(List.of(failures), 60_000);
 
     assertThat(problems.stream().map(problem -> problem.severity() + " " + problem.title()))
         .isEqualTo(expected.isEmpty() ? List.of() : List.of(expected));
     assertThat(problems)
-        .allMatch(problem -> problem.details().getFirst().contains("on shard 3. The latest, from app@"));
+        .allMatch(
+            problem -> problem.details().getFirst().contains("on shard 3. The latest, from app@"));
   }
 }

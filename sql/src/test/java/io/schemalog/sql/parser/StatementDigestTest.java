@@ -77,7 +77,8 @@ final class StatementDigestTest {
 
   @Test
   void templateGetsItsTable() {
-    StatementDigest template = StatementDigest.ofTemplate("UPDATE t SET t =?, u=? WHERE id IN (?,?) LIMIT?");
+    StatementDigest template =
+        StatementDigest.ofTemplate("UPDATE t SET t =?, u=? WHERE id IN (?,?) LIMIT?");
     assertThat(template.forTable("invoice").text())
         .isEqualTo("UPDATE invoice SET t = ?, u=? WHERE id IN (...) LIMIT ?");
     assertThat(template.forTable("invoice").tables()).isEqualTo(List.of("invoice"));
