@@ -81,14 +81,6 @@ public final class CheckCommand implements Callable<Integer> {
     ServerCheck servers = new ServerCheck(mysql, serverFindings);
     servers.checkServers();
     NavigableMap<Integer, ShardSchema> shards = servers.readShards(tableFindings);
-    shards.forEach((number, shard) -> {
-      if (shard.tables().isEmpty()) {
-        tableFindings.add(
-            Findings.Severity.WARNING,
-            "shard " + number,
-            "the account sees no table in a database '" + shard.database() + "'");
-      }
-    });
     int tableCount = 0;
     if (!shards.isEmpty()) {
       try (FleetSchema schema = new FleetSchema(sources.placement(), shards)) {

@@ -11,7 +11,6 @@ import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.cli.adoption.Findings.Severity;
-import io.schemalog.cli.cluster.MysqlOption;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.MysqlSources;
@@ -32,7 +31,6 @@ import java.util.stream.IntStream;
 /** Checks the listed servers, and reads each shard's tables from one of them. */
 final class ServerCheck {
   private static final Duration SERVER_TIMEOUT = Duration.ofSeconds(60);
-  private static final int MAX_CONCURRENT_CHECKS = 32;
 
   private static final int ACCESS_DENIED_ERROR = 1045;
 
@@ -56,12 +54,14 @@ final class ServerCheck {
    * later.
    */
   void checkServers() {
-    for (String error : MysqlOption.listErrors(mysql, /* requiresAllServers= */ true)) {
-      String[] parts = error.split(": ", 2);
+    for (StartCheck.Problem problem : StartCheck.findProblems(mysql)) {
       findings.add(
-          Severity.ERROR, parts.length == 2 ? parts[0] : "the file", parts[parts.length - 1]);
+          problem.kind() == StartCheck.Kind.NO_DATABASE ? Severity.WARNING : Severity.ERROR,
+          problem.address(),
+          problem.message());
     }
-    Futures.forEachConcurrently(sources.listServers(), MAX_CONCURRENT_CHECKS, this::checkServer);
+    Futures.forEachConcurrently(
+        sources.listServers(), StartCheck.MAX_CONCURRENT_CHECKS, this::checkServer);
   }
 
   List<String> listVersions() {
@@ -79,7 +79,7 @@ final class ServerCheck {
     Map<TableDefinition, TableDefinition> definitions = new ConcurrentHashMap<>();
     Futures.forEachConcurrently(
         IntStream.range(0, sources.shards().size()).boxed().toList(),
-        MAX_CONCURRENT_CHECKS,
+        StartCheck.MAX_CONCURRENT_CHECKS,
         number -> {
           MysqlSources.Shard shard = sources.shards().get(number);
           try {
