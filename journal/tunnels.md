@@ -30,3 +30,18 @@ A server's executor already answered "unavailable", and the router tried the nex
 - The fault harness then showed writes with an unknown outcome 3 s *after* a cut: the fallback had chosen a server behind the same cut, whose idle connection looked healthy. A fallback now needs a response within the last second.
 
 **Limit.** The log is not tunneled. A replica that is cut off from its primary falls behind, and routers stop reading from it.
+
+## Measurements
+
+The longest time without a write, for each router and shard, in `bench faults` runs of 200 s with three shards. They had six cores of an overloaded machine, so these are upper bounds.
+
+| Fault | Stand-ins | MySQL |
+|---|---|---|
+| `CUT_ZONE_LINK` | 1.5 s | 3.9 s |
+| `KILL_ZONE` | 0.4 s | 0.9 s |
+| `ISOLATE_ZONE` | 0.2 s | 9.2 s, not traced; the median was 0.5 s |
+
+An earlier run on stand-ins had 4.5 s when one cut directly followed another.
+
+The first MySQL runs had gaps over 10 s, and one reported no progress. The lost zone had held the only current replica of the shard whose other replica the harness delays by 4 s, so each write waited for that.
+The same faults with `sync_relay_log = 1` and `relay_log_recovery = OFF` gave at most 1.7 s for `KILL_ZONE`. The harness now suspends the delay during a zone's fault.
