@@ -1,5 +1,7 @@
 package io.schemalog.agent;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -9,11 +11,15 @@ import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +28,9 @@ import org.slf4j.LoggerFactory;
 public final class AgentProcess {
   private static final Logger LOG = LoggerFactory.getLogger(AgentProcess.class);
   private static final long STOP_TIMEOUT_SECONDS = 10;
+
+  /** Lets the peers of a retired server learn of the retirement from its log. */
+  private static final Duration RETIREMENT_DELAY = Duration.ofSeconds(2);
 
   private AgentProcess() {}
 
@@ -34,19 +43,47 @@ public final class AgentProcess {
     }
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> halt(failure));
     ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
+    directory.keepStoredConfigSaved();
     List<NodeName> names = Arrays.stream(arguments).skip(1).map(NodeName::parse).toList();
     directory.getRoutes().setProcessName(names.getFirst());
+    Map<NodeName, Integer> addedVersions = new HashMap<>();
+    names.forEach(name -> addedVersions.put(name, directory.config().getAddedVersion(name)));
     Supplier<CompletableFuture<Void>> stop;
+    Consumer<NodeName> retire = _ -> {};
     if (names.size() > 1 || directory.config().settings().isPacked()) {
       PackedProcess process = new PackedProcess(directory, names, backends, AgentProcess::halt);
       process.start();
       stop = process::stop;
+      retire = process::retire;
     } else {
       stop = startServer(directory, names.getFirst(), backends)::handOver;
     }
     Runtime.getRuntime().addShutdownHook(new Thread(() -> awaitStop(stop.get()), "shutdown"));
     // The other threads are daemons.
-    new CountDownLatch(1).await();
+    awaitRetirement(directory, addedVersions, retire);
+    directory.saveStoredConfig();
+    System.exit(0);
+  }
+
+  /** Calls {@code retire} for each server whose shard is retired, and returns after the last. */
+  private static void awaitRetirement(
+      ClusterDirectory directory, Map<NodeName, Integer> addedVersions, Consumer<NodeName> retire)
+      throws InterruptedException {
+    Semaphore changes = new Semaphore(1);
+    directory.addConfigListener(changes::release);
+    while (!addedVersions.isEmpty()) {
+      changes.acquire();
+      List<NodeName> retired =
+          addedVersions.keySet().stream()
+              .filter(name ->
+                  directory.config().isRetired(name, requireNonNull(addedVersions.get(name))))
+              .toList();
+      if (!retired.isEmpty()) {
+        LOG.info("stopping {}, because the cluster has retired their shards", retired);
+        Thread.sleep(RETIREMENT_DELAY);
+        retired.forEach(retire.andThen(addedVersions::remove));
+      }
+    }
   }
 
   /**

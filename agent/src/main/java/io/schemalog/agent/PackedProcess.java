@@ -93,6 +93,13 @@ final class PackedProcess {
     SoftHeapLimit.start(loops.getFirst());
   }
 
+  /** Stops the server {@code name} for good, and frees its ports. */
+  void retire(NodeName name) {
+    applyToAll(server ->
+            server.name.equals(name) ? server.retire() : CompletableFuture.completedFuture(null))
+        .join();
+  }
+
   CompletableFuture<Void> stop() {
     return applyToAll(PackedServer::stopForExit).thenRun(sharedLogs::close);
   }

@@ -2,6 +2,7 @@ package io.schemalog.agent;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.codec.file.FileOwners;
@@ -35,7 +36,7 @@ final class PackedServer {
   private static final Logger LOG = LoggerFactory.getLogger(PackedServer.class);
   private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
 
-  private final NodeName name;
+  final NodeName name;
   private final NettyEventLoop processLoop;
   private final ServerExecutors.Limits limits;
   private final SharedLogs sharedLogs;
@@ -43,6 +44,7 @@ final class PackedServer {
   private final Consumer<Throwable> failureListener;
   private final HostedNode node;
   private final Path stopMarker;
+  private volatile @Nullable Channel listener;
 
   /**
    * One platform thread, which ends when idle. Virtual threads deadlocked at a start, once all
@@ -82,12 +84,21 @@ final class PackedServer {
   void listen() {
     ServiceRegistry services = new ServiceRegistry();
     ProcessRequest.PROTOCOL.register(services, this::handleRequest);
-    processLoop.listen(node, services);
+    listener = processLoop.listen(node, services);
   }
 
   /** The launcher marks the servers that a new process is not to start. */
   CompletableFuture<?> startUnlessMarked() {
     return Files.exists(stopMarker) ? CompletableFuture.completedFuture(null) : submit(this::start);
+  }
+
+  /** Also gives up the name, which a later shard may get in another process. */
+  CompletableFuture<?> retire() {
+    return submit(() -> {
+      stop(false, "its shard is retired");
+      requireNonNull(listener).close().await();
+      Files.deleteIfExists(stopMarker.resolveSibling(name + ".pid"));
+    });
   }
 
   /** Stops because the process exits, and so leaves no marker. */

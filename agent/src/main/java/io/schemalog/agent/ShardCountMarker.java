@@ -14,7 +14,9 @@ record ShardCountMarker(ClusterDirectory directory, Disk disk) {
   void checkShardCount() {
     int shardCount = directory.config().shardCount();
     String name = findFileName().orElse(PREFIX + shardCount);
-    if (!name.equals(PREFIX + shardCount)) {
+    // The count of MySQL shards can change, and the cluster then stores it.
+    if (!name.equals(PREFIX + shardCount)
+        && directory.config().revision().shards().firstCount() == 0) {
       // A packed process outlives this failure, and must be able to lock the directory again.
       disk.close();
       throw new IllegalStateException(

@@ -113,6 +113,7 @@ final class ShardMember {
       replica.close();
       throw e;
     }
+    machine.setRecordListener(new StoredConfigReader(name, loop, context)::onRecordsChanged);
     loop.setFailureHandler(failureHandler);
   }
 

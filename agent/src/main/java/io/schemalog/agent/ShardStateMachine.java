@@ -17,6 +17,7 @@ import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.stream.StreamService;
 import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.monitoring.OptimizerScheduler;
+import io.schemalog.protocol.admin.ConfigRecords;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ReaderRecord;
 import io.schemalog.replication.LogEntry;
@@ -65,6 +66,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
 
   private Duration applyDelay = Duration.ZERO;
   private boolean handedOver;
+  private Runnable recordListener = () -> {};
 
   public ShardStateMachine(
       AgentContext context, int member, ShardBackend backend, Consumer<Exception> failureHandler) {
@@ -103,6 +105,14 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     return control;
   }
 
+  /**
+   * Runs {@code listener} after a write of the stored configuration, and after a checkpoint is
+   * installed.
+   */
+  void setRecordListener(Runnable listener) {
+    recordListener = listener;
+  }
+
   SchemaPublisher getPublisher() {
     return publisher;
   }
@@ -137,6 +147,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     long timeMillis = LogRecord.getCommitMillis(record, entry.timestampMillis());
     state.apply(entry.term(), entry.index(), timeMillis, record);
     backend.applyEntry(entry, record);
+    if (record instanceof LogRecord.RecordWrites(var writes)
+        && writes.guard().key().equals(ConfigRecords.CONTENT_KEY)) {
+      recordListener.run();
+      log.announceCommit();
+    }
     if (record instanceof LogRecord.Attached attached && attached.followsGap()) {
       // Live readers must not pass the gap. When they subscribe again, they are below the floor.
       streams.onStateReplaced();
@@ -193,6 +208,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     return () -> {
       installation.run();
       backendInstallation.run();
+      recordListener.run();
       pruneLog();
       publisher.onSchemaChanged();
       streams.onStateReplaced();

@@ -215,7 +215,7 @@ final class StreamCommand implements Callable<Integer> {
 
   private String describeShards(Checkpoint start) {
     List<Integer> readShards = List.copyOf(start.shards().keySet());
-    if (readShards.size() == cluster.open().config().shardCount()) {
+    if (start.shardListVersion() > 0 || readShards.size() == cluster.open().config().shardCount()) {
       return "all shards";
     }
     return (readShards.size() == 1 ? "shard " : "shards ") + ShardRanges.format(readShards);

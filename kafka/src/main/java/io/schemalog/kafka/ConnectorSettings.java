@@ -51,6 +51,8 @@ final class ConnectorSettings extends AbstractConfig {
   /** Set by the connector for each task: its shards, separated by commas. */
   static final String TASK_SHARDS = "task.shards";
 
+  static final String TASK_SHARD_COUNT = "task.shard.count";
+
   private static final ConfigDef.Validator GLOB_VALIDATOR =
       createValidator(value -> createMatcher(toStrings(value)));
 
@@ -171,7 +173,7 @@ final class ConnectorSettings extends AbstractConfig {
 
   /** Returns whether two shards can have rows with the same primary key. */
   static boolean canShareKeys(ClusterConfig cluster) {
-    return cluster.findMysql() != null && cluster.shardCount() > 1;
+    return cluster.findMysql() != null && cluster.getJoinedShardCount() > 1;
   }
 
   ClusterDirectory openDirectory() {
@@ -193,6 +195,15 @@ final class ConnectorSettings extends AbstractConfig {
           KEY_INCLUDES_SHARD,
           hasShardInKey,
           "the topics have the other keys; use a new connector name and topic.prefix");
+    }
+    if (!hasShardInKey
+        && getBoolean(KEY_INCLUDES_SHARD) == null
+        && canShareKeys(cluster)
+        && cluster.revision().shards().firstCount() > 0) {
+      throw new ConfigException(
+          KEY_INCLUDES_SHARD,
+          null,
+          "the cluster's shards have changed, and without the shard in keys a sink can lose a moved row to its delete on the former shard; use a new connector name and topic.prefix, or accept that with false");
     }
     Predicate<String> acceptsInvalidDates = createMatcher(getList(ACCEPT_INVALID_DATES));
     return new RecordOptions(

@@ -3,6 +3,7 @@ package io.schemalog.kafka;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import io.schemalog.protocol.cluster.ClusterDirectory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.apache.kafka.connect.connector.Task;
 import org.apache.kafka.connect.errors.ConnectException;
 import org.apache.kafka.connect.source.ExactlyOnceSupport;
 import org.apache.kafka.connect.source.SourceConnector;
+import org.jspecify.annotations.Nullable;
 
 /** Divides a cluster's shards among tasks. Offsets are by shard, so the division can change. */
 public final class SchemalogSourceConnector extends SourceConnector {
@@ -23,17 +25,24 @@ public final class SchemalogSourceConnector extends SourceConnector {
           SchemalogSourceConnector.class.getPackage().getImplementationVersion(), "unknown");
 
   private Map<String, String> properties = Map.of();
-  private int shardCount;
+  private int fixedShardCount;
+
+  /** Null for stand-ins. */
+  private @Nullable ShardListMonitor monitor;
 
   @Override
   public void start(Map<String, String> connectorProperties) {
     PropertyCheck.requireNoErrors(connectorProperties);
     properties = connectorProperties;
-    shardCount = new ConnectorSettings(properties).openDirectory().config().shardCount();
+    ClusterDirectory directory = new ConnectorSettings(properties).openDirectory();
+    fixedShardCount = directory.config().shardCount();
+    monitor =
+        directory.config().findMysql() == null ? null : new ShardListMonitor(directory, context());
   }
 
   @Override
   public List<Map<String, String>> taskConfigs(int maxTasks) {
+    int shardCount = monitor == null ? fixedShardCount : monitor.getConfig().getJoinedShardCount();
     int taskCount = Math.min(maxTasks, shardCount);
     List<Map<String, String>> tasks = new ArrayList<>();
     while (tasks.size() < taskCount) {
@@ -43,6 +52,10 @@ public final class SchemalogSourceConnector extends SourceConnector {
           IntStream.iterate(tasks.size(), shard -> shard < shardCount, shard -> shard + taskCount)
               .mapToObj(Integer::toString)
               .collect(joining(",")));
+      if (monitor != null && monitor.getConfig().revision().shards().firstCount() > 0) {
+        // Every task then starts again, and checks its keys and the retired shards.
+        task.put(ConnectorSettings.TASK_SHARD_COUNT, Integer.toString(shardCount));
+      }
       tasks.add(task);
     }
     return tasks;
@@ -102,5 +115,9 @@ public final class SchemalogSourceConnector extends SourceConnector {
   }
 
   @Override
-  public void stop() {}
+  public void stop() {
+    if (monitor != null) {
+      monitor.close();
+    }
+  }
 }

@@ -6,9 +6,12 @@ import io.schemalog.kafka.record.RecordFactory;
 import io.schemalog.kafka.record.RecordOptions;
 import io.schemalog.kafka.shard.ShardOffset;
 import io.schemalog.kafka.shard.TaskRun;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Deadline;
+import io.schemalog.protocol.transport.ConfigTransfer;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.stream.StreamRefusedException;
 import io.schemalog.stream.UnloggedChangeException;
@@ -36,6 +39,10 @@ public final class SchemalogSourceTask extends SourceTask {
   /** A poll reads no further shard once it has this many records. */
   private static final int MAX_POLL_RECORDS = 2048;
 
+  private static final String SNAPSHOT_REMEDY =
+      "To start again from a snapshot, stop the connector, delete its offsets (DELETE"
+          + " /connectors/NAME/offsets), empty its sinks and resume it with start=snapshot.";
+
   private final TransactionCheck transactionCheck = new TransactionCheck();
   private boolean needsTransactions;
   private @Nullable NettyEventLoop loop;
@@ -58,20 +65,31 @@ public final class SchemalogSourceTask extends SourceTask {
         Arrays.stream(requireNonNull(properties.get(ConnectorSettings.TASK_SHARDS)).split(","))
             .map(Integer::valueOf)
             .toList();
-    Map<Integer, Map<String, Object>> offsets =
-        readOffsets(IntStream.range(0, directory.config().shardCount()).boxed().toList());
-    RecordOptions options = settings.createRecordOptions(directory.config(), parseOffsets(offsets));
-    recordFactory = new RecordFactory(options);
     loop = NettyEventLoop.start(directory, Credential.STREAM, "schemalog-source");
     loop.setFailureHandler(cause -> loopFailure = cause);
+    if (directory.config().findMysql() != null) {
+      ConfigTransfer.updateDirectory(loop);
+    }
+    ClusterConfig cluster = directory.config();
+    String omission = ShardListMonitor.findUnfinishedShard(cluster, context.offsetStorageReader());
+    if (omission != null) {
+      throw new ConnectException(
+          omission
+              + ", so its last events may be missing. "
+              + SNAPSHOT_REMEDY
+              + " Or delete only that shard's offset, to accept this.");
+    }
+    shards =
+        shards.stream()
+            .filter(shard -> !cluster.isRetired(NodeName.server(shard, 0), Integer.MAX_VALUE))
+            .toList();
+    Map<Integer, Map<String, Object>> offsets =
+        readOffsets(IntStream.range(0, cluster.getJoinedShardCount()).boxed().toList());
+    RecordOptions options = settings.createRecordOptions(cluster, parseOffsets(offsets));
+    recordFactory = new RecordFactory(options);
     run =
         new TaskRun(
-            loop,
-            directory.config(),
-            settings.createSourceSettings(options),
-            shards,
-            offsets,
-            recordFactory);
+            loop, cluster, settings.createSourceSettings(options), shards, offsets, recordFactory);
   }
 
   @Override
@@ -180,8 +198,7 @@ public final class SchemalogSourceTask extends SourceTask {
     String remedy =
         refusal instanceof UnloggedChangeException
             ? "The connector's property for --accept-unlogged is accept.unlogged."
-            : "To start again from a snapshot, stop the connector, delete its offsets (DELETE"
-                + " /connectors/NAME/offsets), empty its sinks and resume it with start=snapshot.";
+            : SNAPSHOT_REMEDY;
     return new ConnectException(refusal.getMessage() + ". " + remedy, refusal);
   }
 }

@@ -17,6 +17,8 @@ final class ClientOptionsFile {
   private static final Pattern PASSWORD =
       Pattern.compile("(?m)(?<=^user=" + ClusterDirectory.APPLICATION_USER + "\npassword=).*");
 
+  private static final Pattern ROUTER = Pattern.compile("(?m)^host=.*\nport=\\d+");
+
   private ClientOptionsFile() {}
 
   static void writeOptions(Path directory, ClusterConfig config, String password)
@@ -41,21 +43,33 @@ final class ClientOptionsFile {
 
   /** Applies a changed application secret. A failure must not keep the router from starting. */
   static void updatePassword(Path directory) {
+    Path secretFile = ClusterDirectory.getSecretFile(directory, Credential.APPLICATION);
+    replaceText(directory, PASSWORD, () -> quoteValue(Files.readString(secretFile).strip()));
+  }
+
+  /** Names the first router, since the previous one may have been removed. */
+  static void updateRouter(Path directory, ClusterConfig config) {
+    Address router = config.routers().getFirst().address();
+    replaceText(directory, ROUTER, () -> "host=" + router.host() + "\nport=" + router.port());
+  }
+
+  private interface TextSource {
+    String readText() throws IOException;
+  }
+
+  private static void replaceText(Path directory, Pattern pattern, TextSource replacement) {
     Path file = directory.resolve(FILE_NAME);
     try {
-      String secret =
-          Files.readString(ClusterDirectory.getSecretFile(directory, Credential.APPLICATION))
-              .strip();
       String options = Files.readString(file);
       String updated =
-          PASSWORD.matcher(options).replaceFirst(Matcher.quoteReplacement(quoteValue(secret)));
+          pattern.matcher(options).replaceFirst(Matcher.quoteReplacement(replacement.readText()));
       if (!updated.equals(options)) {
         PrivateFiles.write(file, updated);
       }
     } catch (NoSuchFileException _) {
       // A machine need not have the file.
     } catch (IOException e) {
-      System.err.println("warning: cannot update the password in " + file + ": " + e);
+      System.err.println("warning: cannot update " + file + ": " + e);
     }
   }
 

@@ -158,15 +158,33 @@ public final class ClusterInitializer {
     return ClusterDirectory.open(cluster.path());
   }
 
-  /** Replaces the servers and the credentials of a cluster that follows MySQL. */
+  /** Writes the adopted configuration to the files that name nodes, unless they are read-only. */
+  public static void recordStoredConfig(ClusterDirectory cluster) {
+    if (!Files.isWritable(cluster.path())
+        || Files.isSymbolicLink(ClusterDirectory.getClusterFile(cluster.path()))) {
+      return;
+    }
+    try (var _ = ClusterLock.lockDirectory(cluster.path())) {
+      ClientOptionsFile.updateRouter(
+          cluster.path(), update(cluster, cluster.reloadConfig()).config());
+    }
+  }
+
+  /**
+   * Replaces the credentials of a cluster that follows MySQL. Replaces its sources too, unless the
+   * cluster stores those or they have another shard count.
+   */
   public static ClusterDirectory updateMysql(ClusterDirectory cluster, MysqlFile.Content mysql) {
-    ClusterConfig config = cluster.config().withMysql(mysql.sources());
+    ClusterConfig config = cluster.config();
     try {
       writeMysqlLogin(cluster.path(), mysql);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot write to " + cluster.path() + ": " + e, e);
     }
-    return update(cluster, config);
+    return config.revision().version() == 0
+            && config.shardCount() == mysql.sources().shards().size()
+        ? update(cluster, config.withMysql(mysql.sources()))
+        : cluster;
   }
 
   private static void writeMysqlLogin(Path directory, MysqlFile.Content mysql) throws IOException {

@@ -7,6 +7,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.cluster.Zones;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -95,8 +96,21 @@ public record ClusterLayout(
           assignAddress(
               NodeName.router(router), routerHosts.get(router % routerHosts.size()), nextPorts));
     }
+    nodes.addAll(createServers(0, nextPorts));
+    return new ClusterConfig(clusterId, settings, nodes).withZones(zones);
+  }
+
+  /** Returns the servers from {@code firstShard} on, on ports after those of {@code existing}. */
+  public List<NodeConfig> createAddedServers(int firstShard, List<NodeConfig> existing) {
+    Map<String, Integer> nextPorts = new HashMap<>();
+    hosts.forEach(host -> nextPorts.put(host, Math.max(basePort, findFreePort(existing, host))));
+    return createServers(firstShard, nextPorts);
+  }
+
+  private List<NodeConfig> createServers(int firstShard, Map<String, Integer> nextPorts) {
+    List<NodeConfig> nodes = new ArrayList<>();
     List<List<String>> groups = groupByZone(hosts, zones);
-    for (int shard = 0; shard < shardCount; shard++) {
+    for (int shard = firstShard; shard < shardCount; shard++) {
       for (NodeName server : NodeName.serversOf(shard)) {
         int offset = server.member() * groups.size() / NodeName.MEMBER_COUNT;
         List<String> zoneHosts = groups.get((shard + offset) % groups.size());
@@ -104,7 +118,19 @@ public record ClusterLayout(
         nodes.add(assignAddress(server, host, nextPorts));
       }
     }
-    return new ClusterConfig(clusterId, settings, nodes).withZones(zones);
+    return nodes;
+  }
+
+  /**
+   * Returns the port that follows those of all nodes on {@code host}, or else the cluster's lowest.
+   */
+  public static int findFreePort(Collection<NodeConfig> nodes, String host) {
+    return nodes.stream()
+        .filter(node -> node.address().host().equals(host))
+        .mapToInt(node -> node.address().port() + NodeConfig.getPortCount(node.name()))
+        .max()
+        .orElseGet(
+            () -> nodes.stream().mapToInt(node -> node.address().port()).min().orElseThrow());
   }
 
   private NodeConfig assignAddress(NodeName name, String host, Map<String, Integer> nextPorts) {

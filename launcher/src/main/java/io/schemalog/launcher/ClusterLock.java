@@ -35,7 +35,13 @@ public final class ClusterLock implements AutoCloseable {
         var _ = channel.lock();
       }
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot lock " + directory + ": " + e, e);
+      throw new UncheckedIOException(
+          "cannot lock "
+              + directory
+              + ": "
+              + e
+              + "; if it is read-only, pass --state with a writable directory",
+          e);
     }
   }
 
@@ -47,6 +53,11 @@ public final class ClusterLock implements AutoCloseable {
   /** Waits for other rolling restarts only, since one may be waiting for a server to be started. */
   public static ClusterLock lockRestarts(Path directory) {
     return new ClusterLock(directory.toAbsolutePath(), "restart.lock");
+  }
+
+  /** Waits for no command that holds another lock, so that {@code status} never does. */
+  static ClusterLock lockLinks(Path directory) {
+    return new ClusterLock(directory.toAbsolutePath(), "links.lock");
   }
 
   @Override

@@ -107,6 +107,7 @@ public final class LocalCluster {
    */
   public void startNodes(List<NodeName> nodes, IntConsumer progressListener) {
     List<NodeName> stopped = nodes.stream().filter(node -> findProcess(node).isEmpty()).toList();
+    stopped.forEach(node -> JoiningServers.prepareDirectory(directory, node));
     Map<NodeName, ProcessHandle> hosted = findPackedProcesses(stopped);
     List<NodeName> unhosted = stopped.stream().filter(node -> !hosted.containsKey(node)).toList();
     // All at first, so that a busy port does not leave some nodes running.
@@ -202,6 +203,7 @@ public final class LocalCluster {
 
   private Process startInForeground(List<NodeName> nodes) throws IOException {
     for (NodeName node : nodes) {
+      JoiningServers.prepareDirectory(directory, node);
       runFiles.setStopped(node, false);
     }
     updateClientOptions(nodes.getFirst());
@@ -265,7 +267,13 @@ public final class LocalCluster {
   /** Stops the routers, then the servers, and returns the number of processes stopped. */
   public int stopAll() {
     List<ProcessHandle> routers = findProcesses(directory.config().routers());
-    List<ProcessHandle> servers = findProcesses(directory.config().servers());
+    // A node that was cut off when it was removed may still run.
+    List<ProcessHandle> servers =
+        runFiles.listStartedNodes().stream()
+            .flatMap(node -> runFiles.findHostProcess(node).stream())
+            .distinct()
+            .filter(process -> !routers.contains(process))
+            .toList();
     Processes.terminate(routers);
     Processes.terminate(servers);
     return routers.size() + servers.size();
@@ -277,7 +285,11 @@ public final class LocalCluster {
   }
 
   public void killAll() {
-    Processes.kill(findProcesses(directory.config().nodes()));
+    Processes.kill(
+        runFiles.listStartedNodes().stream()
+            .flatMap(node -> runFiles.findHostProcess(node).stream())
+            .distinct()
+            .toList());
   }
 
   public void pause(NodeName node) {

@@ -37,7 +37,7 @@ public final class NodePorts {
   /**
    * Like {@link #isLocal}, but false for a name that does not resolve, as that of a lost machine.
    */
-  static boolean isKnownLocal(String host) {
+  public static boolean isKnownLocal(String host) {
     return !new InetSocketAddress(host, 0).isUnresolved() && isLocal(host);
   }
 

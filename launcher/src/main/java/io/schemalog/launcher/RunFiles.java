@@ -11,7 +11,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The files in {@code run/}: each node's process id, and the markers of stopped packed servers. */
 final class RunFiles {
@@ -70,6 +72,18 @@ final class RunFiles {
   /** Returns whether {@code node} has been started from this directory. */
   boolean hasPidFile(NodeName node) {
     return Files.exists(getPidFile(node));
+  }
+
+  /**
+   * Returns the nodes that have been started from this directory, whether or not it still lists
+   * them.
+   */
+  List<NodeName> listStartedNodes() {
+    String[] names = directory.path().resolve("run").toFile().list();
+    return Stream.of(names == null ? new String[0] : names)
+        .filter(name -> name.matches("(shard\\d+-[abc]|router\\d+)\\.pid"))
+        .map(name -> NodeName.parse(name.substring(0, name.indexOf('.'))))
+        .toList();
   }
 
   void deletePidFile(NodeName node) {

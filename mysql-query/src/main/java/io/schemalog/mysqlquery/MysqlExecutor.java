@@ -8,6 +8,8 @@ import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
+import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
@@ -46,6 +48,9 @@ public final class MysqlExecutor implements StatementExecutor {
   private final Set<Mismatch> mismatches = new HashSet<>();
 
   private final Map<String, ConnectionSettings> settingsByEncoding = new HashMap<>();
+  private final ClusterDirectory directory;
+  private final NodeName firstServer;
+  private final int addedVersion;
   private boolean isStarted;
   private boolean isClosed;
   private boolean isReadingSavedSet;
@@ -62,6 +67,9 @@ public final class MysqlExecutor implements StatementExecutor {
       DdlLog ddlLog,
       Function<String, @Nullable TableDefinition> history) {
     this.versions = versions;
+    this.directory = host.directory();
+    this.firstServer = NodeName.server(shard, 0);
+    this.addedVersion = directory.config().getAddedVersion(firstServer);
     this.ddlLog = ddlLog;
     this.host = host;
     this.loop = host.loop();
@@ -84,6 +92,10 @@ public final class MysqlExecutor implements StatementExecutor {
   public void close() {
     isClosed = true;
     servers.close();
+  }
+
+  int getRuleEpoch() {
+    return directory.config().revision().ruleEpoch();
   }
 
   /** Equal settings mostly get one object, which compares at once with that of a connection. */
@@ -141,7 +153,9 @@ public final class MysqlExecutor implements StatementExecutor {
   }
 
   private void refresh() {
-    if (!isClosed) {
+    if (!isClosed && directory.config().isRetired(firstServer, addedVersion)) {
+      close();
+    } else if (!isClosed) {
       loop.schedule(REFRESH_INTERVAL, this::refresh);
       servers.refresh();
       refreshDdlLog();

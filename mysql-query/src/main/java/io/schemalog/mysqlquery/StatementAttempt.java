@@ -60,6 +60,7 @@ final class StatementAttempt implements TableGuard.Listener {
   private final MysqlChannel channel;
   private final @Nullable Transaction transaction;
   private final StatementPayload statement;
+  private final int knownRuleEpoch;
   private final TableGuard guard;
   private final Consumer<Reply> onProgress;
   private final Consumer<Outcome> onFinished;
@@ -97,6 +98,7 @@ final class StatementAttempt implements TableGuard.Listener {
     this.onProgress = onProgress;
     this.onFinished = onFinished;
     this.memory = executor.memory;
+    this.knownRuleEpoch = executor.getRuleEpoch();
     Pin.Purpose purpose = Pin.Purpose.of(statement.kind());
     this.guard =
         new TableGuard(
@@ -110,6 +112,10 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   void start() {
+    if (statement.ruleEpoch() > knownRuleEpoch) {
+      onFailure(new IOException("its server has not received the current placement rules"));
+      return;
+    }
     prepared = statement.arguments() == null ? null : connection.findStatement(statement.sql());
     isSelfGuarded =
         transaction == null

@@ -2,6 +2,7 @@ package io.schemalog.rollout;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.TableVersion;
 import io.schemalog.monitoring.OptimizerScheduler;
 import io.schemalog.protocol.admin.Rollout;
 import io.schemalog.protocol.admin.RolloutException;
@@ -14,6 +15,7 @@ import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.CopyMode;
+import io.schemalog.sql.drift.TableDrift;
 import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.time.Duration;
@@ -22,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -32,7 +35,6 @@ final class RolloutCommands {
   private final RolloutContext context;
   private final RolloutStore store;
   private final RolloutController controller;
-  private final int shardCount;
   private final @Nullable UsageRequirement usageRequirement;
 
   RolloutCommands(RolloutContext context, RolloutStore store, RolloutController controller) {
@@ -48,7 +50,6 @@ final class RolloutCommands {
     this.context = context;
     this.store = store;
     this.controller = controller;
-    this.shardCount = context.shardCount();
   }
 
   /** Returns the commands of a sender that has found {@code requirement} met. */
@@ -138,6 +139,8 @@ final class RolloutCommands {
   }
 
   private void checkShards(RouterRequest.StartRollout request) {
+    context.requireNoTransition();
+    int shardCount = context.shardCount();
     for (int shard : request.shards()) {
       if (shard < 0 || shard >= shardCount) {
         throw new RolloutException(
@@ -175,6 +178,7 @@ final class RolloutCommands {
             /* keepOldNames= */ false,
             context);
     if (shards.isEmpty()) {
+      context.requireNoTransition();
       ScriptPlacement.checkShardingColumn(context, plan);
     }
     Rollout rollout = controller.run(plan, sql, isDisconnected);
@@ -423,7 +427,9 @@ final class RolloutCommands {
 
   private RolloutPlan loadRevertiblePlan(String id) {
     store.requireNotReverted(id);
+    context.requireNoTransition();
     RolloutPlan plan = controller.loadPlan(id);
+    requireSameShards(store.get(id).rollout(), plan);
     new RolloutQueue(store, plan.spec().tables())
         .findStarted(id)
         .ifPresent(other -> {
@@ -431,6 +437,38 @@ final class RolloutCommands {
               "rollout " + other.id() + " is changing the same table; cancel or revert it first");
         });
     return plan;
+  }
+
+  /** A shard that has got the table later has no record of the rollout to revert. */
+  private void requireSameShards(Rollout rollout, RolloutPlan plan) {
+    List<Integer> shards = rollout.shards().stream().map(ShardProgress::shard).toList();
+    // The shard after those of a rollout on all shards.
+    int nextShard = shards.size();
+    boolean missesAddedShard =
+        context.layout().get().revision().shards().addedVersions().containsKey(nextShard)
+            && nextShard < context.shardCount()
+            && !shards.contains(nextShard)
+            && hasSameTables(0, nextShard, plan.spec().tables());
+    if (missesAddedShard || shards.stream().anyMatch(shard -> shard >= context.shardCount())) {
+      throw new RolloutException(
+          "cannot revert rollout %s: it ran on the shards %s, and its tables' shards have changed since; start a rollout with the opposite change"
+              .formatted(rollout.id(), ShardRanges.format(shards)));
+    }
+  }
+
+  private boolean hasSameTables(int firstShard, int secondShard, List<String> names) {
+    List<String> spread =
+        names.stream().filter(table -> context.placement().findHomeShard(table) < 0).toList();
+    List<Map<String, TableVersion>> tables =
+        List.of(
+            context.describeTables(firstShard, spread).tables(),
+            context.describeTables(secondShard, spread).tables());
+    return TableDrift.countVariants(
+            spread,
+            tables,
+            (versions, name) ->
+                Optional.ofNullable(versions.get(name)).map(TableVersion::definition).orElse(null))
+        .containsValue(1);
   }
 
   private RevertCheck checkRevert(

@@ -7,6 +7,8 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.placement.Placement;
+import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +40,55 @@ record RolloutContext(
     IntFunction<Map<NodeName, ControlResponse.Status>> serverStatuses,
     Function<Fingerprint, @Nullable TableDefinition> knownDefinitions,
     Scheduler scheduler,
-    int shardCount,
     @Nullable String mysqlDatabase,
-    Placement placement) {
+    Supplier<Layout> layout) {
+
+  /** The cluster's shards at one time, which can change if they are MySQL's. */
+  record Layout(int shardCount, Placement placement, ConfigRevision revision) {
+    static Layout of(ClusterConfig config) {
+      return new Layout(config.getJoinedShardCount(), config.getPlacement(), config.revision());
+    }
+  }
+
+  /** Creates the context of a cluster whose shards and placement never change. */
+  RolloutContext(
+      PrimaryCaller control,
+      IntFunction<Map<NodeName, ControlResponse.Status>> serverStatuses,
+      Function<Fingerprint, @Nullable TableDefinition> knownDefinitions,
+      Scheduler scheduler,
+      int shardCount,
+      @Nullable String mysqlDatabase,
+      Placement placement) {
+    this(
+        control,
+        serverStatuses,
+        knownDefinitions,
+        scheduler,
+        mysqlDatabase,
+        () -> new Layout(shardCount, placement, ConfigRevision.NONE));
+  }
+
   private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(200);
+
+  int shardCount() {
+    return layout.get().shardCount();
+  }
+
+  Placement placement() {
+    return layout.get().placement();
+  }
+
+  /**
+   * A table's shards are in doubt during a transition, and the rows' check needs its definitions to
+   * stay.
+   */
+  void requireNoTransition() {
+    if (layout.get().revision().transition() != null) {
+      throw new SqlException(
+          SqlError.SCHEMA_MISMATCH,
+          "The placement is being changed; retry when 'cluster up --mysql' has finished that");
+    }
+  }
 
   boolean followsMysql() {
     return mysqlDatabase != null;
@@ -49,7 +97,7 @@ record RolloutContext(
   DdlRules createRules(Collation defaultCollation) {
     return followsMysql()
         ? DdlRules.forMysql(defaultCollation)
-        : DdlRules.forCluster(shardCount, defaultCollation);
+        : DdlRules.forCluster(shardCount(), defaultCollation);
   }
 
   SourceStatus fetchSourceStatus(int shard) {
@@ -84,7 +132,7 @@ record RolloutContext(
                     ? mapper.apply(changes)
                     : request);
     return new RolloutContext(
-        caller, serverStatuses, knownDefinitions, scheduler, shardCount, mysqlDatabase, placement);
+        caller, serverStatuses, knownDefinitions, scheduler, mysqlDatabase, layout);
   }
 
   /**
@@ -106,13 +154,7 @@ record RolloutContext(
           }
         };
     return new RolloutContext(
-        repeating,
-        serverStatuses,
-        knownDefinitions,
-        scheduler,
-        shardCount,
-        mysqlDatabase,
-        placement);
+        repeating, serverStatuses, knownDefinitions, scheduler, mysqlDatabase, layout);
   }
 
   /** Runs the changes of {@code request} in order, up to the first that is refused. */

@@ -80,9 +80,8 @@ public final class RolloutService implements SchemaChangeService {
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
             new VirtualThreadScheduler(),
-            controlLoop.getDirectory().config().shardCount(),
             mysql == null ? null : mysql.database(),
-            controlLoop.getDirectory().config().getPlacement());
+            () -> RolloutContext.Layout.of(controlLoop.getDirectory().config()));
     store = new RolloutStore(context);
     StatisticsClient statistics = new StatisticsClient(controlLoop);
     controller =

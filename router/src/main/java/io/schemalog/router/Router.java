@@ -53,11 +53,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -90,7 +90,7 @@ final class Router {
     NettyEventLoop controlLoop = createLoop(directory, name, "control");
     TunnelSelector tunnels = new TunnelSelector(controlLoop);
     tunnels.addLoop(controlLoop);
-    SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.shardCount());
+    SchemaSubscriber tracker = new SchemaSubscriber(controlLoop, config.getJoinedShardCount());
     SchemaTimestamps timestamps = recordTimestamps(tracker.view());
     ShardMonitor shardMonitor =
         new ShardMonitor(tracker.view(), controlLoop, InstantSource.system());
@@ -115,12 +115,6 @@ final class Router {
 
     MysqlSources sources = config.findMysql();
     PlanCache plans = new PlanCache();
-    RoutingSettings settings =
-        RoutingSettings.of(
-            config.getDatabase(),
-            config.shardCount(),
-            config.settings(),
-            shard -> config.findLocalMember(shard, name));
     RoutingMetrics metrics = new RoutingMetrics();
     RouterStatistics statistics =
         new RouterStatistics(name.toString(), Runtime.getRuntime().maxMemory());
@@ -135,10 +129,10 @@ final class Router {
         new MetadataService(
             name + "-metadata",
             MetadataService.Limits.forHeap(
-                settings.queryTimeout(), Runtime.getRuntime().maxMemory()));
+                config.settings().get(Settings.QUERY_TIMEOUT), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
-    Map<Integer, DdlLog> ddlLogs = new HashMap<>();
+    Map<Integer, DdlLog> ddlLogs = new ConcurrentHashMap<>();
     ReservationBudget reservations = new ReservationBudget(getQueryThreadCount(config));
 
     for (int index = 0; index < getQueryThreadCount(config); index++) {
@@ -155,7 +149,11 @@ final class Router {
               DatagramEndpoint.open(loop, name),
               tracker,
               plans,
-              settings,
+              RoutingSettings.of(
+                  config.getDatabase(),
+                  config.getJoinedShardCount(),
+                  config.settings(),
+                  shard -> findLocalMember(directory.config(), shard, name)),
               metrics,
               mysql.getBufferBudget(),
               resultWorker);
@@ -180,12 +178,19 @@ final class Router {
                   sources)));
     }
     CompletableFuture<Void> warmUp = new CompletableFuture<>();
-    if (sources == null || !sources.accounts().isEmpty()) {
-      routers.forEach(QueryRouter::start);
-    }
-    if (sources != null) {
+    RuleFollower rules =
+        sources == null
+            ? null
+            : new RuleFollower(
+                controlLoop,
+                config,
+                tracker,
+                queryLoops.stream().map(ClientAcceptor.QueryLoop::sessions).toList());
+    if (rules != null) {
+      rules.start();
       warmUp.complete(null);
     } else {
+      routers.forEach(QueryRouter::start);
       new WarmUp(tracker.view(), queryLoops, () -> mysql.getConnectionCount() > 0, warmUp).start();
     }
     if (sources == null) {
@@ -211,6 +216,7 @@ final class Router {
         () ->
             health
                 .findProblem()
+                .or(() -> rules == null ? Optional.empty() : rules.findProblem())
                 .or(() -> warmUp.isDone() ? Optional.empty() : Optional.of("warming up"));
     ClientAcceptor acceptor = ClientAcceptor.listen(address.resolve(), mysql, queryLoops);
     usage.startSaving();
@@ -240,7 +246,7 @@ final class Router {
     DriftMonitor driftMonitor =
         new DriftMonitor(
             tracker.view(),
-            controlLoop.getDirectory().config().getPlacement(),
+            () -> directory.config().getPlacement(),
             rollouts.getMetrics()::getUnfinished,
             rollouts::readStep,
             rollouts::findEqualTables,
@@ -281,6 +287,13 @@ final class Router {
                     : LocalExecutors.chooseLoopCount(config.routers().size(), coreCount)));
   }
 
+  /** The router or the shard may have been removed, and is then about to stop. */
+  private static int findLocalMember(ClusterConfig config, int shard, NodeName router) {
+    return config.hasNode(router) && shard < config.shardCount()
+        ? config.findLocalMember(shard, router)
+        : -1;
+  }
+
   /** Skips the shutdown hook, which would go on answering from the lost history. */
   private static void haltAfterRestore(String notice) {
     LOG.error("exiting, because {}; start this router again to load the restored schema", notice);
@@ -302,7 +315,7 @@ final class Router {
       NettyEventLoop controlLoop, ClusterConfig config, NodeName name) {
     RolloutClient client = new RolloutClient(controlLoop, config);
     return new SessionRegistry(request ->
-        config.routers().stream()
+        controlLoop.getDirectory().config().routers().stream()
             .map(NodeConfig::name)
             .filter(router -> !router.equals(name))
             .map(router -> client.interruptQuery(router, request))
@@ -316,12 +329,10 @@ final class Router {
 
   private static MysqlServer createMysqlServer(ClusterDirectory directory, Executor resultWorker) {
     String applicationPassword = directory.getSecret(Credential.APPLICATION);
-    MysqlSources sources = directory.config().findMysql();
-    List<String> accounts = sources == null ? List.of() : sources.accounts();
     SslContext ssl = directory.usesTls() ? directory.getServerSslContext() : null;
     return new MysqlServer(
         user ->
-            accounts.contains(user)
+            directory.config().listAccounts().contains(user)
                 ? directory.listAccountPasswords(user)
                 : user.equals(ClusterDirectory.APPLICATION_USER)
                     ? List.of(applicationPassword)

@@ -62,6 +62,9 @@ public final class AcknowledgementTracker {
 
   /** Must be called for every batch, in the order in which the consumer receives the events. */
   public synchronized void add(EventBatch batch) {
+    if (!acknowledged.hasShard(batch.shard())) {
+      acknowledged.followShardList(polled);
+    }
     for (ChangeEvent event : batch.events()) {
       addedCount++;
       if (event instanceof ChangeEvent.RowChanged row && row.gtid() != null) {
@@ -129,6 +132,7 @@ public final class AcknowledgementTracker {
   public synchronized Checkpoint getCheckpoint() {
     // Without it, a start of now would move when the checkpoint is resumed after a reboot.
     Optional.ofNullable(polled.findStartTime()).ifPresent(acknowledged::setStartTime);
+    acknowledged.followShardList(polled);
     return acknowledged.toCheckpoint();
   }
 

@@ -1,8 +1,13 @@
 package io.schemalog.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.cluster.ShardRanges;
+import io.schemalog.protocol.transport.ConfigTransfer;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
@@ -10,16 +15,23 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Reads the committed changes of a cluster's shards. It moves between servers by itself, with no
@@ -56,31 +68,47 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   private final List<ShardReaderGroup> groups = new ArrayList<>();
   private final List<NettyEventLoop> ownedLoops = new ArrayList<>();
-  private final List<PollProgress> shardProgress = new ArrayList<>();
+  private final Map<Integer, ShardReader> shardReaders = new TreeMap<>();
+  private final Set<DeliveryQueue> finishedQueues = ConcurrentHashMap.newKeySet();
+
+  /** Gives the cluster's configuration, which a handshake can update. */
+  private final Supplier<ClusterConfig> configSource;
+
+  private final boolean selectsShards;
+  private ClusterConfig followedConfig;
   private final ProgressEstimator estimator = new ProgressEstimator();
   private final List<String> incompleteMessages = new ArrayList<>();
   private final AtomicInteger unfinishedShardCount = new AtomicInteger();
   private volatile Delivery.@Nullable Failure failure;
 
   private ChangeStreamReader(
-      List<? extends EventLoop> loops, Checkpoint start, ReaderOptions options) {
+      List<? extends EventLoop> loops,
+      ClusterConfig config,
+      Checkpoint start,
+      ReaderOptions options) {
     ReaderOptions.Subscription subscription = options.resolveSubscription(start);
     consumed = new ConsumedState(start, subscription.coverage());
+    followedConfig = config;
+    selectsShards = options.selectsShards();
+    configSource =
+        loops.getFirst() instanceof NettyEventLoop loop && options.checksResume()
+            ? loop.getDirectory()::config
+            : () -> config;
     EventDecoder decoder = new EventDecoder(subscription.filter());
     loops.forEach(loop -> groups.add(new ShardReaderGroup(loop, subscription, decoder, groups)));
-    start
-        .shards()
-        .forEach((shard, from) -> {
-          ShardReaderGroup group =
-              groups.get(unfinishedShardCount.getAndIncrement() % groups.size());
-          shardProgress.add(group.addShard(shard, from, new DeliveryQueue(readyQueues)));
-        });
+    start.shards().forEach(this::addShard);
+  }
+
+  private void addShard(int shard, StartPoint start) {
+    unfinishedShardCount.incrementAndGet();
+    ShardReaderGroup group = groups.get(shardReaders.size() % groups.size());
+    shardReaders.put(shard, group.addShard(shard, start, new DeliveryQueue(readyQueues)));
   }
 
   /**
-   * Opens a reader with threads of its own, without waiting for any server. {@code
-   * clusterDirectory} needs only the cluster file, the stream or admin secret and, with TLS, the
-   * authority's certificate.
+   * Opens a reader with threads of its own. It waits for no server, except for up to 2 s to learn
+   * the current shards of a cluster that follows MySQL. {@code clusterDirectory} needs only the
+   * cluster file, the stream or admin secret and, with TLS, the authority's certificate.
    *
    * @throws ForeignPositionException if the checkpoint is from another cluster
    * @throws IllegalArgumentException if it does not cover the selected shards or tables
@@ -88,21 +116,27 @@ public final class ChangeStreamReader implements AutoCloseable {
   public static ChangeStreamReader open(Path clusterDirectory, ReaderOptions options)
       throws ForeignPositionException {
     ClusterDirectory directory = ClusterDirectory.open(clusterDirectory);
-    Checkpoint start = options.resolveStart(directory.config());
-    int loopCount =
-        Math.min(
-            Math.ceilDiv(start.shards().size(), MIN_SHARDS_PER_LOOP),
-            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
     Credential credential =
         Stream.of(Credential.STREAM, Credential.ADMIN)
             .filter(held -> Files.exists(ClusterDirectory.getSecretFile(clusterDirectory, held)))
             .findFirst()
             .orElse(Credential.STREAM);
+    if (directory.config().findMysql() != null) {
+      try (NettyEventLoop loop = NettyEventLoop.start(directory, credential, "stream-reader")) {
+        ConfigTransfer.updateDirectory(loop);
+      }
+    }
+    ClusterConfig config = directory.config();
+    Checkpoint start = options.resolveStart(config);
+    int loopCount =
+        Math.min(
+            Math.ceilDiv(start.shards().size(), MIN_SHARDS_PER_LOOP),
+            Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2));
     List<NettyEventLoop> loops = new ArrayList<>();
     while (loops.size() < loopCount) {
       loops.add(NettyEventLoop.start(directory, credential, "stream-reader"));
     }
-    ChangeStreamReader reader = new ChangeStreamReader(loops, start, options);
+    ChangeStreamReader reader = new ChangeStreamReader(loops, config, start, options);
     DeliveryQueue failures = new DeliveryQueue(reader.readyQueues);
     loops.forEach(
         loop -> loop.setFailureHandler(cause -> failures.add(new Delivery.Failed(cause))));
@@ -115,7 +149,7 @@ public final class ChangeStreamReader implements AutoCloseable {
   public static ChangeStreamReader open(EventLoop loop, ClusterConfig config, ReaderOptions options)
       throws ForeignPositionException {
     ChangeStreamReader reader =
-        new ChangeStreamReader(List.of(loop), options.resolveStart(config), options);
+        new ChangeStreamReader(List.of(loop), config, options.resolveStart(config), options);
     reader.groups.forEach(ShardReaderGroup::start);
     return reader;
   }
@@ -204,12 +238,59 @@ public final class ChangeStreamReader implements AutoCloseable {
 
   /** Returns how far the reader is behind. Costs O(shards). */
   public CatchUpProgress getProgress() {
-    return estimator.estimate(shardProgress);
+    return estimator.estimate(
+        shardReaders.values().stream().map(ShardReader::getProgress).toList());
   }
 
   /** Returns whether every shard has reached the end set by {@link ReaderOptions#untilNow}. */
   public boolean isFinished() {
+    // A server's handshake precedes its end, so no shard that it knows of can be missed.
+    followShardList();
     return unfinishedShardCount.get() == 0;
+  }
+
+  /** Starts the shards that the cluster has added, and ends those that it has retired. */
+  private void followShardList() {
+    ClusterConfig config = configSource.get();
+    ConfigRevision.ShardHistory history = config.revision().shards();
+    ConfigRevision.ShardHistory previous = followedConfig.revision().shards();
+    if (failure != null || config.equals(followedConfig) || history.equals(previous)) {
+      followedConfig = config;
+      return;
+    }
+    try {
+      consumed.followShardList(config, selectsShards);
+    } catch (ForeignPositionException e) {
+      unfinishedShardCount.incrementAndGet();
+      failure = new Delivery.Refused(e);
+      return;
+    }
+    Map<Integer, StartPoint> starts = consumed.toCheckpoint().shards();
+    for (int shard : List.copyOf(shardReaders.keySet())) {
+      // The number of a retired shard may have been given to another already.
+      if (!starts.containsKey(shard)
+          || (!selectsShards
+              && starts.get(shard) instanceof StartPoint.Snapshot
+              && !Objects.equals(
+                  history.addedVersions().get(shard), previous.addedVersions().get(shard)))) {
+        ShardReader retired = requireNonNull(shardReaders.remove(shard));
+        retired.retire();
+        unfinishedShardCount.addAndGet(finishedQueues.contains(retired.deliveries) ? 0 : -1);
+      }
+    }
+    starts.forEach((shard, start) -> {
+      if (!shardReaders.containsKey(shard)) {
+        addShard(shard, start);
+      }
+    });
+    if (config.getJoinedShardCount() != followedConfig.getJoinedShardCount()) {
+      LoggerFactory.getLogger(ChangeStreamReader.class)
+          .warn(
+              "the cluster now has {} shards, of which this reader reads {}",
+              config.getJoinedShardCount(),
+              ShardRanges.format(List.copyOf(starts.keySet())));
+    }
+    followedConfig = config;
   }
 
   @Override
@@ -224,7 +305,7 @@ public final class ChangeStreamReader implements AutoCloseable {
   }
 
   private @Nullable DeliveryQueue awaitReadyQueue(Duration timeout) throws InterruptedException {
-    return failure != null || isFinished()
+    return isFinished() || failure != null
         ? null
         : readyQueues.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
@@ -233,7 +314,9 @@ public final class ChangeStreamReader implements AutoCloseable {
   private int handleDelivery(DeliveryQueue queue, Consumer<EventBatch> consumer) {
     int cost = 0;
     try {
-      switch (queue.remove()) {
+      Delivery delivery = queue.remove();
+      switch (delivery) {
+        case Delivery _ when queue.isDiscarded() -> {}
         case Delivery.Events events -> {
           EventBatch batch = events.decoder().get();
           consumer.accept(batch);
@@ -248,7 +331,10 @@ public final class ChangeStreamReader implements AutoCloseable {
             consumed.setStartTime(start.serverTime());
           }
         }
-        case Delivery.Finished _ -> endShard(null);
+        case Delivery.Finished _ -> {
+          finishedQueues.add(queue);
+          endShard(null);
+        }
         case Delivery.Incomplete(String message) -> endShard(message);
         case Delivery.Failure shardFailure -> failure = shardFailure;
       }

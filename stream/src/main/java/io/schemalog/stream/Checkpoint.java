@@ -24,13 +24,30 @@ import org.jspecify.annotations.Nullable;
  * @param tables the globs of the tables that were read, or null if they are not recorded
  * @param readerId a random value by which unnamed readers of this checkpoint fence each other, or
  *     null if its reader has a name or fences no other
+ * @param shardListVersion the version of the cluster's configuration whose shards it all covers;
+ *     {@link #FIXED_SHARDS}; or 0 if the cluster's shards had never changed
  */
 public record Checkpoint(
     String clusterId,
     SortedMap<Integer, StartPoint> shards,
     Map<String, PartlyPassedChange> pendingChanges,
     @Nullable List<String> tables,
-    @Nullable String readerId) {
+    @Nullable String readerId,
+    int shardListVersion) {
+
+  /** The {@link #shardListVersion} of a reader that has selected its shards. */
+  public static final int FIXED_SHARDS = -1;
+
+  /** Creates a checkpoint of a cluster whose shards have never changed. */
+  public Checkpoint(
+      String clusterId,
+      SortedMap<Integer, StartPoint> shards,
+      Map<String, PartlyPassedChange> pendingChanges,
+      @Nullable List<String> tables,
+      @Nullable String readerId) {
+    this(clusterId, shards, pendingChanges, tables, readerId, 0);
+  }
+
   /** Creates a checkpoint that records neither its tables nor its reader. */
   public Checkpoint(
       String clusterId,

@@ -44,11 +44,17 @@ final class CheckpointJson {
     StringWriter output = new StringWriter();
     try (JsonGenerator json = FACTORY.createGenerator(output)) {
       json.writeStartObject();
-      boolean hasOnlyPositions = checkpoint.tables() == null && checkpoint.readerId() == null;
+      boolean hasOnlyPositions =
+          checkpoint.tables() == null
+              && checkpoint.readerId() == null
+              && checkpoint.shardListVersion() == 0;
       json.writeNumberField("version", hasOnlyPositions ? VERSION_WITHOUT_TABLES : FORMAT_VERSION);
       json.writeStringField("cluster_id", checkpoint.clusterId());
       if (checkpoint.readerId() != null) {
         json.writeStringField("reader_id", checkpoint.readerId());
+      }
+      if (checkpoint.shardListVersion() != 0) {
+        json.writeNumberField("shard_list_version", checkpoint.shardListVersion());
       }
       if (checkpoint.tables() != null) {
         json.writeArrayFieldStart("tables");
@@ -125,6 +131,7 @@ final class CheckpointJson {
     int version = 0;
     String clusterId = null;
     String readerId = null;
+    int shardListVersion = 0;
     List<String> tables = null;
     SortedMap<Integer, StartPoint> shards = new TreeMap<>();
     Map<String, PartlyPassedChange> pendingChanges = new LinkedHashMap<>();
@@ -141,6 +148,10 @@ final class CheckpointJson {
         }
         case "cluster_id" -> clusterId = readString(json);
         case "reader_id" -> readerId = readString(json);
+        case "shard_list_version" -> {
+          expectToken(json, JsonToken.VALUE_NUMBER_INT);
+          shardListVersion = json.getIntValue();
+        }
         case "tables" -> tables = readGlobs(json);
         case "shards" -> readShardValues(json, CheckpointJson::parseStart, shards);
         case "checksums" -> readShardValues(json, HexFormat::fromHexDigitsToLong, checksums);
@@ -167,7 +178,7 @@ final class CheckpointJson {
     if (!checksums.isEmpty() || !notBeforeTimes.isEmpty()) {
       throw new IllegalArgumentException("checksums or not_before has a shard without a position");
     }
-    return new Checkpoint(clusterId, shards, pendingChanges, tables, readerId);
+    return new Checkpoint(clusterId, shards, pendingChanges, tables, readerId, shardListVersion);
   }
 
   private static List<String> readGlobs(JsonParser json) throws IOException {

@@ -2,6 +2,7 @@ package io.schemalog.stream;
 
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.LogPosition;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.LinkedHashMap;
@@ -23,11 +24,16 @@ final class ConsumedState {
   private final @Nullable String readerId;
   final TableCoverage coverage;
   private volatile @Nullable Instant startTime;
+  private int shardListVersion;
+
+  /** The argument of the latest {@link #followShardList}. */
+  private volatile @Nullable ClusterConfig followedConfig;
 
   ConsumedState(Checkpoint start, TableCoverage coverage) {
     clusterId = start.clusterId();
     readerId = start.readerId();
     this.coverage = coverage;
+    shardListVersion = start.shardListVersion();
     shards = new TreeMap<>(start.shards());
     pendingChanges = new LinkedHashMap<>(start.pendingChanges());
   }
@@ -74,8 +80,38 @@ final class ConsumedState {
     return startTime;
   }
 
+  boolean hasShard(int shard) {
+    return shards.containsKey(shard);
+  }
+
   Checkpoint toCheckpoint() {
-    return new Checkpoint(clusterId, shards, pendingChanges, coverage.findTables(), readerId);
+    return new Checkpoint(
+        clusterId, shards, pendingChanges, coverage.findTables(), readerId, shardListVersion);
+  }
+
+  /** See {@link ShardListFollower#follow}. After an exception nothing has changed. */
+  void followShardList(ClusterConfig config, boolean isFixed) throws ForeignPositionException {
+    Checkpoint next = ShardListFollower.follow(toCheckpoint(), config, isFixed);
+    shards.clear();
+    shards.putAll(next.shards());
+    pendingChanges.putAll(next.pendingChanges());
+    shardListVersion = next.shardListVersion();
+    followedConfig = config;
+  }
+
+  /**
+   * Follows the shards that {@code leader} has followed, once this state has passed the retired
+   * ones.
+   */
+  void followShardList(ConsumedState leader) {
+    ClusterConfig config = leader.followedConfig;
+    try {
+      if (config != null) {
+        followShardList(config, leader.shardListVersion == Checkpoint.FIXED_SHARDS);
+      }
+    } catch (ForeignPositionException _) {
+      // The last events of a retired shard are not acknowledged yet.
+    }
   }
 
   /**

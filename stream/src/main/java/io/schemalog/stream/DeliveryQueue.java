@@ -15,6 +15,7 @@ final class DeliveryQueue {
   private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
   private final AtomicInteger size = new AtomicInteger();
   private volatile boolean hasDeliveredBatch;
+  private volatile boolean isDiscarded;
 
   DeliveryQueue(Deque<DeliveryQueue> readyQueues) {
     this.readyQueues = readyQueues;
@@ -34,6 +35,15 @@ final class DeliveryQueue {
       hasDeliveredBatch = true;
     }
     return delivery;
+  }
+
+  /** Marks the deliveries as not to be handled, also later ones. */
+  void discard() {
+    isDiscarded = true;
+  }
+
+  boolean isDiscarded() {
+    return isDiscarded;
   }
 
   /** Ends the claim. */

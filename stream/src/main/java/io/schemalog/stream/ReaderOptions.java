@@ -104,8 +104,9 @@ public final class ReaderOptions {
   }
 
   /**
-   * Pass false for a consumer that itself fences its instances and snapshots added tables, as the
-   * Kafka connector does. The reader then fences no other, and its checkpoints list no tables.
+   * Pass false for a consumer that itself fences its instances and follows added tables and shards,
+   * as the Kafka connector does. The reader then fences no other, and its checkpoints list no
+   * tables.
    */
   public ReaderOptions checkResume(boolean checksResume) {
     this.checksResume = checksResume;
@@ -230,7 +231,7 @@ public final class ReaderOptions {
   /** Returns the checkpoint at which a reader of the given cluster starts. */
   Checkpoint resolveStart(ClusterConfig config) throws ForeignPositionException {
     String clusterId = config.clusterId();
-    int shardCount = config.shardCount();
+    int shardCount = config.getJoinedShardCount();
     if (checkpoint != null && !checkpoint.clusterId().equals(clusterId)) {
       throw new ForeignPositionException(
           "the checkpoint",
@@ -240,13 +241,22 @@ public final class ReaderOptions {
         checkpoint != null
             ? prepareResume(checkpoint)
             : new Checkpoint(
-                clusterId, positions != null ? positions : createStarts(shardCount), Map.of());
+                clusterId,
+                positions != null ? positions : createStarts(shardCount),
+                Map.of(),
+                null,
+                null,
+                config.revision().shards().firstCount() == 0 || !checksResume
+                    ? 0
+                    : config.revision().version());
     Set<Integer> resolvedShards = resolved.shards().keySet();
     if (shards != null && !shards.equals(resolvedShards)) {
       throw new IllegalArgumentException(
           "shards %s differ from those of the %s, %s"
               .formatted(shards, checkpoint != null ? "checkpoint" : "positions", resolvedShards));
     }
+    resolved =
+        checksResume ? ShardListFollower.follow(resolved, config, selectsShards()) : resolved;
     int highestShard = resolved.shards().lastKey();
     if (highestShard >= shardCount) {
       throw new ForeignPositionException(
@@ -262,7 +272,17 @@ public final class ReaderOptions {
         checksResume ? filter.listGlobs() : null,
         fencesReaders() && !isNamed()
             ? Objects.requireNonNullElseGet(resolved.readerId(), ReaderOptions::createReaderId)
-            : null);
+            : null,
+        resolved.shardListVersion());
+  }
+
+  boolean checksResume() {
+    return checksResume;
+  }
+
+  /** Returns whether the reader is to keep its shards when the cluster adds one. */
+  boolean selectsShards() {
+    return shards != null || (checkpoint == null && positions != null);
   }
 
   /** A shard without a position has delivered nothing that the consumer may keep. */
@@ -290,7 +310,8 @@ public final class ReaderOptions {
         starts,
         checkpoint.pendingChanges(),
         checkpoint.tables(),
-        checkpoint.readerId());
+        checkpoint.readerId(),
+        checkpoint.shardListVersion());
   }
 
   private SortedMap<Integer, StartPoint> createStarts(int shardCount) {

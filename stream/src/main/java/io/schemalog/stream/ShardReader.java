@@ -53,7 +53,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
   private final EventLoop loop;
   private final int shard;
 
-  private final DeliveryQueue deliveries;
+  final DeliveryQueue deliveries;
   private final ReceiveWindow window;
   private final ShardCursor cursor;
   private final ServerRotation rotation;
@@ -119,6 +119,12 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private boolean needsClaim() {
     return group.options.claim() != null && heldClaim == null;
+  }
+
+  /** Ends the shard, which the cluster has retired. May be called from any thread. */
+  void retire() {
+    deliveries.discard();
+    loop.execute(this::stop);
   }
 
   void stop() {

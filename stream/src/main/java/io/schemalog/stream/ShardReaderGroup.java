@@ -38,6 +38,7 @@ final class ShardReaderGroup {
   private int connectedCountAtLastTick;
   private int messageCount;
   private boolean connecting = true;
+  private volatile boolean isStarted;
   private volatile boolean closed;
 
   ShardReaderGroup(
@@ -51,14 +52,23 @@ final class ShardReaderGroup {
     this.decoder = decoder;
   }
 
-  /** Precedes {@link #start}. */
-  PollProgress addShard(int shard, StartPoint start, DeliveryQueue deliveries) {
-    readers.add(new ShardReader(this, shard, start, deliveries));
-    return readers.getLast().getProgress();
+  /** May be called from any thread. The shard connects once the group has started. */
+  ShardReader addShard(int shard, StartPoint start, DeliveryQueue deliveries) {
+    ShardReader reader = new ShardReader(this, shard, start, deliveries);
+    if (isStarted) {
+      loop.execute(() -> {
+        readers.add(reader);
+        reader.connect();
+      });
+    } else {
+      readers.add(reader);
+    }
+    return reader;
   }
 
   /** May be called from any thread. */
   void start() {
+    isStarted = true;
     loop.execute(() -> {
       readers.forEach(ShardReader::connect);
       loop.schedule(TICK_INTERVAL, this::tick);

@@ -1,9 +1,10 @@
 package io.schemalog.tracker;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,8 +14,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +26,19 @@ public final class ClusterView {
   /** A connected shard's view has every change that was saved longer ago than this. */
   public static final Duration MAX_STALENESS = Duration.ofSeconds(10);
 
+  /** What is known of one shard. */
+  private static final class Entry {
+    volatile long connectedUntilNanos;
+    volatile @Nullable ShardView view;
+    volatile @Nullable ShardStatus status;
+  }
+
   private final LongSupplier nanoClock;
-  private final AtomicLongArray connectedUntilNanos;
-  private final AtomicReferenceArray<@Nullable ShardView> views;
-  private final AtomicReferenceArray<ShardStatus> statuses;
+
+  /** Never shrinks, so that a reader with an earlier shard count stays within it. */
+  private final List<Entry> entries = new CopyOnWriteArrayList<>();
+
+  private volatile int shardCount;
   private final Map<Fingerprint, TableDefinition> definitions;
   private final List<IntConsumer> listeners = new CopyOnWriteArrayList<>();
   private final AtomicInteger loadedShardCount = new AtomicInteger();
@@ -46,11 +54,8 @@ public final class ClusterView {
   ClusterView(
       int shardCount, Map<Fingerprint, TableDefinition> definitions, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
-    long[] deadlines = new long[shardCount];
-    Arrays.fill(deadlines, nanoClock.getAsLong());
-    this.connectedUntilNanos = new AtomicLongArray(deadlines);
-    this.views = new AtomicReferenceArray<>(shardCount);
-    this.statuses = new AtomicReferenceArray<>(shardCount);
+    reserveShards(shardCount);
+    this.shardCount = shardCount;
     this.definitions = definitions;
   }
 
@@ -60,7 +65,7 @@ public final class ClusterView {
   }
 
   public int getShardCount() {
-    return views.length();
+    return shardCount;
   }
 
   public int getLoadedShardCount() {
@@ -71,11 +76,11 @@ public final class ClusterView {
    * Returns null until the shard's primary has confirmed a first view. Later results never go back.
    */
   public @Nullable ShardView getShardView(int shard) {
-    return views.get(shard);
+    return entries.get(shard).view;
   }
 
   public ShardStatus getShardStatus(int shard) {
-    return statuses.get(shard);
+    return requireNonNull(entries.get(shard).status);
   }
 
   /**
@@ -84,7 +89,7 @@ public final class ClusterView {
    */
   public boolean isConnected(int shard) {
     return getShardStatus(shard).primary() != null
-        && connectedUntilNanos.get(shard) - nanoClock.getAsLong() > 0;
+        && entries.get(shard).connectedUntilNanos - nanoClock.getAsLong() > 0;
   }
 
   /** Returns the distinct definitions that the views have for {@code table}, from a cache. */
@@ -95,8 +100,8 @@ public final class ClusterView {
       return cached;
     }
     Set<TableDefinition> distinct = new LinkedHashSet<>();
-    for (int shard = 0; shard < views.length(); shard++) {
-      ShardView view = views.get(shard);
+    for (int shard = 0; shard < shardCount; shard++) {
+      ShardView view = entries.get(shard).view;
       TableDefinition definition = view == null ? null : view.findTable(table);
       if (definition != null) {
         distinct.add(definition);
@@ -139,21 +144,42 @@ public final class ClusterView {
     return restoreNotice;
   }
 
+  /** Lets the subscriptions of shards below {@code count} publish, before readers count them. */
+  void reserveShards(int count) {
+    while (entries.size() < count) {
+      Entry entry = new Entry();
+      entry.connectedUntilNanos = nanoClock.getAsLong();
+      entries.add(entry);
+    }
+  }
+
+  /** Discards the views of the shards from {@code count} on. */
+  void setShardCount(int count) {
+    int previousCount = shardCount;
+    shardCount = count;
+    for (Entry entry : entries.subList(Math.min(count, previousCount), previousCount)) {
+      loadedShardCount.addAndGet(entry.view == null ? 0 : -1);
+      entry.view = null;
+    }
+    definitionsByTable = new ConcurrentHashMap<>();
+  }
+
   void setShardView(int shard, ShardView view) {
-    ShardView previous = views.get(shard);
+    ShardView previous = entries.get(shard).view;
     if (!view.getMisplacedTables()
         .equals(previous == null ? Map.of() : previous.getMisplacedTables())) {
       // This precedes the view, so that no statement finds the table without its former name.
       Map<String, String> union = new HashMap<>(view.getMisplacedTables());
-      for (int other = 0; other < views.length(); other++) {
-        ShardView otherView = views.get(other);
+      for (int other = 0; other < shardCount; other++) {
+        ShardView otherView = entries.get(other).view;
         if (other != shard && otherView != null) {
           union.putAll(otherView.getMisplacedTables());
         }
       }
       misplacedTables = union;
     }
-    if (views.getAndSet(shard, view) == null) {
+    entries.get(shard).view = view;
+    if (previous == null) {
       loadedShardCount.incrementAndGet();
     }
     definitionsByTable = new ConcurrentHashMap<>();
@@ -162,11 +188,11 @@ public final class ClusterView {
 
   /** Records that the shard's view has every change that was saved before {@code nanos}. */
   void setCompleteAt(int shard, long nanos) {
-    connectedUntilNanos.set(shard, nanos + MAX_STALENESS.toNanos());
+    entries.get(shard).connectedUntilNanos = nanos + MAX_STALENESS.toNanos();
   }
 
   void setShardStatus(int shard, ShardStatus status) {
-    statuses.set(shard, status);
+    entries.get(shard).status = status;
   }
 
   void notifyListeners(int shard) {

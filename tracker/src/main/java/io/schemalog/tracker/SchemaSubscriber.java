@@ -11,6 +11,7 @@ import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 
 /**
@@ -27,7 +28,11 @@ public final class SchemaSubscriber {
   private final ObjectFetcher fetcher = new ObjectFetcher(store);
   private final ClusterView view;
   private final ConnectionQueue connectionQueue;
+  private final SubscriptionMode mode;
+
+  /** Ends with the closed subscriptions of retired shards, whose futures never complete. */
   private final List<ShardSubscription> shards;
+
   private boolean closed;
 
   public SchemaSubscriber(EventLoop loop, int shardCount) {
@@ -38,11 +43,14 @@ public final class SchemaSubscriber {
     this.loop = loop;
     this.view = new ClusterView(shardCount, store.getDefinitions(), loop::nanoTime);
     this.connectionQueue = new ConnectionQueue(loop, view);
+    this.mode = mode;
     this.shards =
-        IntStream.range(0, shardCount)
-            .mapToObj(shard ->
-                new ShardSubscription(shard, loop, mode, view, store, fetcher, connectionQueue))
-            .toList();
+        new CopyOnWriteArrayList<>(
+            IntStream.range(0, shardCount).mapToObj(this::createSubscription).toList());
+  }
+
+  private ShardSubscription createSubscription(int shard) {
+    return new ShardSubscription(shard, loop, mode, view, store, fetcher, connectionQueue);
   }
 
   public ClusterView view() {
@@ -51,12 +59,7 @@ public final class SchemaSubscriber {
 
   public void start() {
     loop.execute(() -> {
-      shards.forEach(ShardSubscription::start);
-      for (int member = 0; member < NodeName.MEMBER_COUNT; member++) {
-        for (ShardSubscription shard : shards) {
-          connectionQueue.addLink(shard.getLink(member));
-        }
-      }
+      startSubscriptions(shards);
       loop.schedule(TICK_INTERVAL, this::onTick);
     });
   }
@@ -127,13 +130,40 @@ public final class SchemaSubscriber {
     });
   }
 
+  /**
+   * Follows the shards below {@code count} from now on. Called on the loop, after {@link #start}.
+   */
+  public void setShardCount(int count) {
+    int previousCount = view.getShardCount();
+    shards.subList(Math.min(count, previousCount), previousCount).forEach(ShardSubscription::close);
+    view.reserveShards(count);
+    for (int shard = previousCount; shard < count; shard++) {
+      if (shard < shards.size()) {
+        shards.set(shard, createSubscription(shard));
+      } else {
+        shards.add(createSubscription(shard));
+      }
+    }
+    view.setShardCount(count);
+    startSubscriptions(shards.subList(Math.min(count, previousCount), count));
+  }
+
+  private void startSubscriptions(List<ShardSubscription> subscriptions) {
+    subscriptions.forEach(ShardSubscription::start);
+    for (int member = 0; member < NodeName.MEMBER_COUNT; member++) {
+      for (ShardSubscription shard : subscriptions) {
+        connectionQueue.addLink(shard.getLink(member));
+      }
+    }
+  }
+
   private void onTick() {
     if (closed) {
       return;
     }
     loop.schedule(TICK_INTERVAL, this::onTick);
     fetcher.onTick();
-    shards.forEach(ShardSubscription::onTick);
+    shards.subList(0, view.getShardCount()).forEach(ShardSubscription::onTick);
     store.sweep(view, fetcher.isFetching());
   }
 }

@@ -66,8 +66,8 @@ public final class RoutedFleet implements AutoCloseable {
     return this;
   }
 
-  /** Runs {@code statements} on each shard, and then starts the cluster. */
-  public void start(String... statements) throws Exception {
+  /** Runs {@code statements} on each shard, and writes the password files. */
+  void startMysql(String... statements) throws Exception {
     for (ReplicaSet shard : shards) {
       shard.start("orders");
       shard
@@ -93,6 +93,11 @@ public final class RoutedFleet implements AutoCloseable {
     }
     Files.writeString(directory.resolve("mysql.secret"), ReplicaSet.PASSWORD);
     Files.writeString(directory.resolve("shop.secret"), PASSWORD);
+  }
+
+  /** Runs {@code statements} on each shard, and then starts the cluster. */
+  public void start(String... statements) throws Exception {
+    startMysql(statements);
     Path file =
         Files.writeString(
             directory.resolve("mysql.yaml"),

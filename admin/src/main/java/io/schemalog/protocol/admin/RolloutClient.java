@@ -1,6 +1,7 @@
 package io.schemalog.protocol.admin;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
@@ -18,7 +19,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** Blocking rollout commands, through a router that reaches the shards. Thread-safe. */
 public final class RolloutClient {
@@ -32,12 +32,13 @@ public final class RolloutClient {
   private static final Duration OUTAGE_TIMEOUT = Duration.ofMinutes(2);
 
   private final RpcClient<RouterRequest, RouterResponse> rpc;
-  private final int routerCount;
-  private volatile int preferredRouter;
+  private final List<NodeName> listedRouters;
+  private volatile NodeName preferredRouter;
 
   public RolloutClient(EventLoop loop, ClusterConfig config) {
     rpc = new RpcClient<>(loop, RouterRequest.PROTOCOL);
-    routerCount = config.routerCount();
+    listedRouters = config.routers().stream().map(NodeConfig::name).toList();
+    preferredRouter = listedRouters.getFirst();
   }
 
   /** Asks all {@code routers} at once; those that do not answer are absent from the result. */
@@ -174,13 +175,12 @@ public final class RolloutClient {
 
   /** Prefers a router that serves every shard, then one that can read the rollouts in shard 0. */
   private Optional<NodeName> findRouter() {
-    NodeName preferred = NodeName.router(preferredRouter);
+    NodeName preferred = preferredRouter;
     RouterResponse.Status status = getRouterStatuses(List.of(preferred)).get(preferred);
-    if (status != null && (status.problem() == null || routerCount == 1)) {
+    if (status != null && (status.problem() == null || listedRouters.size() == 1)) {
       return Optional.of(preferred);
     }
-    Map<NodeName, RouterResponse.Status> statuses =
-        getRouterStatuses(IntStream.range(0, routerCount).mapToObj(NodeName::router).toList());
+    Map<NodeName, RouterResponse.Status> statuses = getRouterStatuses(listedRouters);
 
     if (statuses.isEmpty()) {
       return Optional.empty();
@@ -199,7 +199,7 @@ public final class RolloutClient {
       candidates = statuses.keySet();
     }
     NodeName router = candidates.contains(preferred) ? preferred : Collections.min(candidates);
-    preferredRouter = router.number();
+    preferredRouter = router;
     return Optional.of(router);
   }
 

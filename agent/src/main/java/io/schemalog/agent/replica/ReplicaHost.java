@@ -93,7 +93,10 @@ public final class ReplicaHost {
 
   /** Returns a log's id. The cluster id is random, and each shard's log is created only once. */
   public static long computeLogId(ClusterConfig cluster, int shard) {
-    return (long) cluster.clusterId().hashCode() << Integer.SIZE | shard;
+    // An added shard must not take the log of a retired one with its number.
+    long addedVersion = cluster.revision().shards().getAddedVersion(shard);
+    return ((long) cluster.clusterId().hashCode() << Integer.SIZE | shard)
+        ^ (addedVersion << Integer.SIZE);
   }
 
   /** Makes a copy of the shard's files the data directory of server {@code name}. */

@@ -3,6 +3,7 @@ package io.schemalog.catalog.placement;
 import io.schemalog.catalog.value.WildcardSyntax;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,20 @@ public record Placement(List<Entry> entries, int shardCount) {
 
   /** No table has a rule, so each is expected on all shards. */
   public static final Placement NONE = new Placement(List.of(), 0);
+
+  /** Routers compare a placement with itself for every statement. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return this == other
+        || (other instanceof Placement placement
+            && shardCount == placement.shardCount
+            && entries.equals(placement.entries));
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(entries, shardCount);
+  }
 
   /** Returns the rule of {@code table}. With one shard, every table is on that shard. */
   public @Nullable PlacementRule findRule(String table) {
@@ -28,6 +43,15 @@ public record Placement(List<Entry> entries, int shardCount) {
       }
     }
     return null;
+  }
+
+  /** Returns whether {@code other} puts every row of {@code table} on the same shards. */
+  public boolean placesAlike(String table, Placement other) {
+    PlacementRule rule = findRule(table);
+    return Objects.equals(rule, other.findRule(table))
+        && (shardCount == other.shardCount
+            || rule == null
+            || rule instanceof PlacementRule.OnShard);
   }
 
   /** Returns the distinct lookup functions of the rules. */

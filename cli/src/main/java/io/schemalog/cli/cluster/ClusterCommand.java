@@ -3,6 +3,7 @@ package io.schemalog.cli.cluster;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.cli.ProgressReporter;
 import io.schemalog.cli.adoption.CheckCommand;
+import io.schemalog.cli.reconfigure.MysqlChange;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.ClusterLock;
@@ -25,6 +26,7 @@ import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -38,6 +40,8 @@ import picocli.CommandLine.Parameters;
     footer = "%nExample:%n  schemalog cluster up --shards 4 --routers 2",
     subcommands = {
       CheckCommand.class,
+      RouterCommands.Add.class,
+      RouterCommands.Remove.class,
       ReplaceCommand.class,
       SpareCommand.class,
       ReissueCommand.class,
@@ -98,6 +102,7 @@ public final class ClusterCommand {
       @Mixin ClusterOption cluster,
       @Mixin LayoutOptions layout,
       @Mixin MysqlOption mysql,
+      @Mixin MysqlChange change,
       @Option(
               names = "--host",
               paramLabel = "HOST",
@@ -105,21 +110,50 @@ public final class ClusterCommand {
           @Nullable String host) {
     boolean isNew =
         host == null && Files.notExists(ClusterDirectory.getClusterFile(cluster.getPath()));
+    if (change.hasOptions() && (isNew || !mysql.isGiven())) {
+      throw new IllegalArgumentException(
+          "--pause, --retire-shards, --shard-hosts and --shard-port need --mysql and an existing cluster");
+    }
     if (isNew) {
       createOnLoopback(cluster, layout, mysql.readAndCheck(/* requiresAllServers= */ true));
     }
     List<NodeName> nodes;
     LocalCluster local;
+    MysqlFile.Content file;
+    boolean wereRunning;
     try (var _ = cluster.lock()) {
-      requirePortsFree(cluster.open(), host);
-      ClusterDirectory directory =
-          isNew ? cluster.open() : mysql.applyTo(updateSettings(cluster.open(), layout));
-      nodes = selectNodes(directory.config(), host);
+      requirePortsFree(isNew ? cluster.open() : cluster.openCurrent(), host);
+      file = isNew ? null : mysql.applyTo(updateSettings(cluster.open(), layout), change);
+      ClusterDirectory directory = cluster.open();
+      // A machine without nodes can change the configuration too.
+      nodes =
+          file != null
+                  && host == null
+                  && directory.config().nodes().stream()
+                      .noneMatch(node -> node.address().isLoopback())
+              ? List.of()
+              : selectNodes(directory.config(), host);
       ProgressReporter progress = new ProgressReporter();
       local = new LocalCluster(directory);
+      wereRunning = nodes.stream().map(local::findProcess).allMatch(Optional::isPresent);
       AotTraining.prepareCache(local);
       local.startNodes(
           nodes, count -> progress.report("Started " + count + " of " + nodes.size() + " nodes"));
+    }
+    // The first machine to start cannot wait for a leader.
+    if (file != null
+        && (host == null
+            || !MysqlChange.isApplied(local.getDirectory().config(), file.sources()))) {
+      try (NettyEventLoop loop = cluster.startAdminLoop()) {
+        // A router that is paused or cut off must not hold up a command that has started nothing.
+        if (change.apply(loop, file) && wereRunning) {
+          SourceOutput.waitUntilFollowing(
+              new ControlClient(loop),
+              loop.getDirectory().config(),
+              Deadline.after(STARTUP_TIMEOUT));
+          return;
+        }
+      }
     }
     if (host != null) {
       System.out.println(
@@ -128,7 +162,12 @@ public final class ClusterCommand {
               + host
               + ". 'cluster wait' returns once every shard serves.");
     } else {
-      waitAndReport(cluster, STARTUP_TIMEOUT, () -> local.requireRunning(nodes));
+      waitAndReport(
+          cluster,
+          STARTUP_TIMEOUT,
+          () ->
+              local.requireRunning(
+                  nodes.stream().filter(cluster.open().config()::hasNode).toList()));
     }
   }
 
@@ -156,7 +195,7 @@ public final class ClusterCommand {
       @Parameters(paramLabel = "NODE", description = "Such as shard17-a or router3.")
           NodeName node) {
     try (var _ = cluster.lock()) {
-      new LocalCluster(cluster.open()).startNodes(List.of(node), _ -> {});
+      new LocalCluster(cluster.openWithNode(node)).startNodes(List.of(node), _ -> {});
     }
     System.out.println(node + " is running.");
   }

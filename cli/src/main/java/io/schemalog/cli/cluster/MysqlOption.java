@@ -3,6 +3,7 @@ package io.schemalog.cli.cluster;
 import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.adoption.StartCheck;
+import io.schemalog.cli.reconfigure.MysqlChange;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlFile;
@@ -31,26 +32,29 @@ final class MysqlOption {
     return mysql;
   }
 
-  /** Gives an existing cluster the file's servers and credentials. Running members use them. */
-  ClusterDirectory applyTo(ClusterDirectory directory) {
+  /** Gives this machine of an existing cluster the file's credentials, and returns its content. */
+  MysqlFile.@Nullable Content applyTo(ClusterDirectory directory, MysqlChange change) {
     if (file == null) {
-      return directory;
+      return null;
     }
     MysqlFile.Content mysql = MysqlFile.read(file);
     MysqlSources existing = directory.config().findMysql();
-    if (existing == null
-        || !existing.database().equals(mysql.sources().database())
-        || existing.shards().size() != mysql.sources().shards().size()) {
+    if (existing == null || !existing.database().equals(mysql.sources().database())) {
       throw new IllegalArgumentException(
           "the existing cluster "
               + (existing == null
                   ? "does not follow MySQL"
-                  : "follows %d shard(s) of database '%s'"
-                      .formatted(existing.shards().size(), existing.database()))
+                  : "follows the database '" + existing.database() + "'")
               + "; pass another --cluster DIR");
     }
     checkServers(mysql, /* requiresAllServers= */ false);
-    return ClusterInitializer.updateMysql(directory, mysql);
+    change.checkShardList(directory.config(), existing, mysql.sources());
+    var _ = ClusterInitializer.updateMysql(directory, mysql);
+    return mysql;
+  }
+
+  boolean isGiven() {
+    return file != null;
   }
 
   private static void checkServers(MysqlFile.Content mysql, boolean requiresAllServers) {

@@ -10,6 +10,7 @@ import io.schemalog.protocol.admin.RolloutException;
 import io.schemalog.protocol.admin.RouterResponse;
 import io.schemalog.protocol.admin.UsageSubject;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -80,6 +81,10 @@ final class UsageReport {
       for (int index = 0; index < page.size(); index++) {
         report.addSubject(page.get(index), usages.get(index));
       }
+    }
+    if (config.revision().lastRemovedRouter()
+        instanceof ConfigRevision.RemovedRouter(var name, long millis)) {
+      report.completeSinceMillis.merge(name, millis, Math::max);
     }
     subjects.stream()
         .map(UsageSubject::table)

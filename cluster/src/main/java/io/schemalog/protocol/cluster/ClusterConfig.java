@@ -1,12 +1,14 @@
 package io.schemalog.protocol.cluster;
 
 import io.schemalog.catalog.placement.Placement;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The content of the cluster file: the cluster's id, its settings and its nodes. Immutable. */
@@ -19,11 +21,12 @@ public final class ClusterConfig {
   private final @Nullable MysqlSources mysql;
   private final RestoreIds restoreIds;
   private final Zones zones;
+  private final ConfigRevision revision;
   private volatile @Nullable ProcessLayout processes;
 
-  /** Requires routers and shards numbered from 0 without gaps, and three servers a shard. */
+  /** Requires a router, shards numbered from 0 without gaps, and three servers a shard. */
   public ClusterConfig(String clusterId, Settings settings, Collection<NodeConfig> nodeConfigs) {
-    this(clusterId, settings, nodeConfigs, null, RestoreIds.NONE, Zones.NONE);
+    this(clusterId, settings, nodeConfigs, null, RestoreIds.NONE, Zones.NONE, ConfigRevision.NONE);
   }
 
   private ClusterConfig(
@@ -32,29 +35,33 @@ public final class ClusterConfig {
       Collection<NodeConfig> nodeConfigs,
       @Nullable MysqlSources mysql,
       RestoreIds restoreIds,
-      Zones zones) {
+      Zones zones,
+      ConfigRevision revision) {
+    this.revision = revision;
     this.zones = zones;
     this.restoreIds = restoreIds;
     this.mysql = mysql;
     this.clusterId = clusterId;
     this.settings = settings;
     int lastShard = 0;
-    int lastRouter = 0;
     for (NodeConfig node : nodeConfigs) {
       nodes.put(node.name(), node);
       if (node.name().isServer()) {
         lastShard = Math.max(lastShard, node.name().number());
-      } else {
-        lastRouter = Math.max(lastRouter, node.name().number());
       }
     }
     shardCount = lastShard + 1;
-    routerCount = lastRouter + 1;
+    routerCount = (int) nodes.keySet().stream().filter(name -> !name.isServer()).count();
     for (int shard = 0; shard < shardCount; shard++) {
       NodeName.serversOf(shard).forEach(this::getNode);
     }
-    IntStream.range(0, routerCount).mapToObj(NodeName::router).forEach(this::getNode);
-    if (mysql != null && mysql.shards().size() != shardCount) {
+    if (routerCount == 0) {
+      throw new IllegalArgumentException(
+          "the cluster file does not list router0 or another router");
+    }
+    if (mysql != null
+        && (mysql.shards().size() < shardCount
+            || (mysql.shards().size() > shardCount && revision.shards().firstCount() == 0))) {
       throw new IllegalArgumentException(
           "the cluster has " + shardCount + " shard(s), and MySQL " + mysql.shards().size());
     }
@@ -82,6 +89,11 @@ public final class ClusterConfig {
     return mysql == null ? Placement.NONE : mysql.placement();
   }
 
+  /** Returns the MySQL accounts that routers accept. */
+  public List<String> listAccounts() {
+    return mysql == null ? List.of() : mysql.accounts();
+  }
+
   /** Returns the name of the database that events give. */
   public String getDatabase() {
     return mysql == null ? ClusterDirectory.DATABASE : mysql.database();
@@ -89,6 +101,16 @@ public final class ClusterConfig {
 
   public int shardCount() {
     return shardCount;
+  }
+
+  /** Returns how many shards, from 0, routers and readers follow. The others are being added. */
+  public int getJoinedShardCount() {
+    return shardCount - revision.shards().joiningCount();
+  }
+
+  /** Returns the name of the lock that a change of the placement holds on the MySQL servers. */
+  public String getChangeLockName() {
+    return "schemalog-" + UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8));
   }
 
   public int routerCount() {
@@ -139,16 +161,29 @@ public final class ClusterConfig {
         || !nodes.values().stream().allMatch(node -> node.address().isLoopback());
   }
 
+  /**
+   * Throws if this change of {@code previous} turns TLS on or off, which running nodes cannot
+   * follow.
+   */
+  public void requireSameTls(ClusterConfig previous) {
+    if (usesTls() != previous.usesTls()) {
+      throw new IllegalArgumentException(
+          "the change would turn TLS on or off; start the cluster with --set tls=always first");
+    }
+  }
+
   public ClusterConfig withSettings(Settings newSettings) {
-    return new ClusterConfig(clusterId, newSettings, nodes.values(), mysql, restoreIds, zones);
+    return new ClusterConfig(
+        clusterId, newSettings, nodes.values(), mysql, restoreIds, zones, revision);
   }
 
   public ClusterConfig withMysql(@Nullable MysqlSources newMysql) {
-    return new ClusterConfig(clusterId, settings, nodes.values(), newMysql, restoreIds, zones);
+    return new ClusterConfig(
+        clusterId, settings, nodes.values(), newMysql, restoreIds, zones, revision);
   }
 
   public ClusterConfig withRestoreIds(RestoreIds ids) {
-    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, ids, zones);
+    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, ids, zones, revision);
   }
 
   public Zones zones() {
@@ -177,12 +212,101 @@ public final class ClusterConfig {
   }
 
   public ClusterConfig withZones(Zones newZones) {
-    return new ClusterConfig(clusterId, settings, nodes.values(), mysql, restoreIds, newZones);
+    return new ClusterConfig(
+        clusterId, settings, nodes.values(), mysql, restoreIds, newZones, revision);
   }
 
   public ClusterConfig withNode(NodeConfig node) {
     Map<NodeName, NodeConfig> updated = new HashMap<>(nodes);
     updated.put(node.name(), node);
-    return new ClusterConfig(clusterId, settings, updated.values(), mysql, restoreIds, zones);
+    return new ClusterConfig(
+        clusterId, settings, updated.values(), mysql, restoreIds, zones, revision);
+  }
+
+  /**
+   * Appends the MySQL shards that only {@code previous} has to {@link #findMysql}, so that the
+   * threads which follow a retired shard need not stop at the moment of its retirement.
+   */
+  ClusterConfig keepRetiredSources(ClusterConfig previous) {
+    if (mysql == null
+        || previous.mysql == null
+        || previous.mysql.shards().size() <= shardCount
+        || revision.shards().firstCount() == 0) {
+      return this;
+    }
+    List<MysqlSources.Shard> shards = new ArrayList<>(mysql.shards().subList(0, shardCount));
+    shards.addAll(previous.mysql.shards().subList(shardCount, previous.mysql.shards().size()));
+    return withMysql(mysql.withShards(shards));
+  }
+
+  /**
+   * Returns whether {@code server}, whose shard had that {@code addedVersion}, has left the cluster
+   * with it.
+   */
+  public boolean isRetired(NodeName server, int addedVersion) {
+    return server.isServer()
+        && revision.shards().firstCount() > 0
+        && (!hasNode(server) || addedVersion < getAddedVersion(server));
+  }
+
+  /** See {@link ConfigRevision.ShardHistory#getAddedVersion}. */
+  public int getAddedVersion(NodeName server) {
+    return revision.shards().getAddedVersion(server.shard());
+  }
+
+  public boolean hasNode(NodeName name) {
+    return nodes.containsKey(name);
+  }
+
+  public ConfigRevision revision() {
+    return revision;
+  }
+
+  public ClusterConfig withRevision(ConfigRevision newRevision) {
+    return new ClusterConfig(
+        clusterId, settings, nodes.values(), mysql, restoreIds, zones, newRevision);
+  }
+
+  /** Replaces both at once, since they must have the same shards. */
+  public ClusterConfig withNodes(Collection<NodeConfig> newNodes, @Nullable MysqlSources newMysql) {
+    return new ClusterConfig(clusterId, settings, newNodes, newMysql, restoreIds, zones, revision);
+  }
+
+  /** Returns the placement, and during a transition also its target. */
+  public List<Placement> listPlacements() {
+    ConfigRevision.Transition transition = revision.transition();
+    return transition == null
+        ? List.of(getPlacement())
+        : List.of(getPlacement(), transition.target());
+  }
+
+  /** A restored log has the stored configuration of the backup, whose addresses may be others. */
+  public boolean hasIdentityOf(ClusterConfig other) {
+    return clusterId.equals(other.clusterId)
+        && restoreIds.current().equals(other.restoreIds.current());
+  }
+
+  /**
+   * Returns this machine's file with the changes of {@code stored}. The file keeps its settings and
+   * zone labels, and its servers their identities: a replaced process must not take its successor's
+   * generation.
+   */
+  ClusterConfig applyStored(ClusterConfig stored) {
+    List<NodeConfig> merged = new ArrayList<>(stored.routers());
+    for (NodeConfig server : stored.servers()) {
+      NodeConfig own = nodes.get(server.name());
+      // The file may list a retired shard whose number has been used again.
+      boolean isOwn =
+          own != null && !stored.isRetired(server.name(), getAddedVersion(server.name()));
+      merged.add(isOwn ? own : server);
+    }
+    return new ClusterConfig(
+        clusterId,
+        settings,
+        merged,
+        stored.mysql,
+        restoreIds,
+        stored.zones.withLabels(zones),
+        stored.revision);
   }
 }

@@ -19,6 +19,8 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,19 @@ public final class ClusterDirectory {
   /** Not this object's monitor, which event loops take. */
   private final Object reloadLock = new Object();
 
+  /** Guards the two sources of {@link #config}, and is never held during I/O. */
+  private final Object configLock = new Object();
+
+  private final List<Runnable> configListeners = new CopyOnWriteArrayList<>();
+
+  /**
+   * Every server that was listed before a change, so that this process can still dial a retired
+   * one.
+   */
+  private final Map<NodeName, NodeConfig> formerServers = new ConcurrentHashMap<>();
+
+  private ClusterConfig fileConfig;
+  private @Nullable ClusterConfig storedConfig;
   private volatile ClusterConfig config;
   private FileTime configModifiedTime;
   private List<String> reloadProblems = List.of();
@@ -59,7 +74,12 @@ public final class ClusterDirectory {
   private ClusterDirectory(Path path) throws IOException {
     this.path = path;
     this.configModifiedTime = Files.getLastModifiedTime(getClusterFile(path));
-    this.config = readConfig(path);
+    this.fileConfig = readConfig(path);
+    this.config = fileConfig;
+    ClusterConfig stored = new StoredConfigFile(path).read();
+    if (stored != null) {
+      adoptStoredConfig(stored);
+    }
     this.usesTls = config.usesTls();
     this.routes = Routes.read(path);
   }
@@ -136,14 +156,73 @@ public final class ClusterDirectory {
     return path;
   }
 
-  /** Returns the configuration as last read. */
+  /** Returns the cluster file as last read, with the latest known changes of the cluster. */
   public ClusterConfig config() {
     return config;
   }
 
+  /** Applies a configuration that the cluster has stored, unless a later one is known. */
+  public void adoptStoredConfig(ClusterConfig stored) {
+    synchronized (configLock) {
+      int version = stored.revision().version();
+      if (!stored.hasIdentityOf(fileConfig)
+          || version == 0
+          || (storedConfig != null
+              && storedConfig.hasIdentityOf(stored)
+              && storedConfig.revision().version() >= version)) {
+        return;
+      }
+      storedConfig = stored;
+      mergeConfigs();
+    }
+    configListeners.forEach(Runnable::run);
+  }
+
+  /** Runs {@code listener}, on any thread, after each change of {@link #config}. */
+  public void addConfigListener(Runnable listener) {
+    configListeners.add(listener);
+  }
+
+  /** Makes later processes of this machine start with the adopted configuration. Blocks. */
+  public void saveStoredConfig() {
+    ClusterConfig stored;
+    synchronized (configLock) {
+      stored = storedConfig;
+    }
+    if (stored != null) {
+      new StoredConfigFile(path).write(stored);
+    }
+  }
+
+  /** Calls {@link #saveStoredConfig} in the background after each change. */
+  public void keepStoredConfigSaved() {
+    addConfigListener(
+        () -> Thread.ofPlatform().name("config-writer").daemon().start(this::saveStoredConfig));
+  }
+
+  private void mergeConfigs() {
+    config.servers().forEach(server -> formerServers.put(server.name(), server));
+    ClusterConfig stored =
+        storedConfig != null
+                && storedConfig.hasIdentityOf(fileConfig)
+                && storedConfig.revision().version() >= fileConfig.revision().version()
+            ? storedConfig
+            : fileConfig;
+    ClusterConfig merged = stored.equals(fileConfig) ? fileConfig : fileConfig.applyStored(stored);
+    for (NodeConfig server : stored.servers()) {
+      if (merged.getAddedVersion(server.name()) != config.getAddedVersion(server.name())) {
+        learnedAddresses.removeReport(server.name());
+      }
+      learnedAddresses.addReport(merged.getNode(server.name()), server);
+    }
+    config = merged.keepRetiredSources(config);
+  }
+
   /** Returns where to reach {@code node}, which a shard may know better than the cluster file. */
   public NodeConfig locateNode(NodeName node) {
-    return learnedAddresses.getCurrent(config.getNode(node));
+    ClusterConfig current = config;
+    NodeConfig retired = current.hasNode(node) ? null : formerServers.get(node);
+    return learnedAddresses.getCurrent(retired != null ? retired : current.getNode(node));
   }
 
   public LearnedAddresses getLearnedAddresses() {
@@ -172,11 +251,20 @@ public final class ClusterDirectory {
           if (config.findMysql() != null && parsed.findMysql() == null) {
             throw new ClusterConfigException(getClusterFile(path) + " has no mysql section");
           }
-          if (parsed.shardCount() != config.shardCount()) {
+          if (parsed.shardCount() != config.shardCount()
+              && parsed.revision().version() == config.revision().version()) {
             throw new ClusterConfigException(
                 getClusterFile(path) + " does not list " + config.shardCount() + " shards");
           }
-          config = parsed;
+          synchronized (configLock) {
+            // An older file must not undo the changes that the previous one had.
+            if (config.revision().version() > parsed.revision().version()) {
+              storedConfig = config;
+            }
+            fileConfig = parsed;
+            mergeConfigs();
+          }
+          configListeners.forEach(Runnable::run);
         }
       } catch (IOException | ClusterConfigException e) {
         problems.add(e.toString());

@@ -22,6 +22,7 @@ public final class ClusterFile {
   private String restoreId = RestoreIds.NO_ID;
   private final List<String> formerRestoreIds = new ArrayList<>();
   private Zones zones = Zones.NONE;
+  private ConfigRevision revision = ConfigRevision.NONE;
   private boolean hasVersion;
 
   private ClusterFile(String fileName) {
@@ -64,8 +65,15 @@ public final class ClusterFile {
         text.append("  " + node.name() + ": " + node.generation() + "\n");
       }
     }
+    if (config.revision().version() > 0) {
+      text.append(RevisionSection.format(config.revision()));
+    }
     MysqlSources mysql = config.findMysql();
-    return mysql == null ? text.toString() : text + MysqlFile.formatSection(mysql);
+    return mysql == null
+        ? text.toString()
+        : text
+            + MysqlFile.formatSection(
+                mysql.withShards(mysql.shards().subList(0, config.shardCount())));
   }
 
   private ClusterConfig parseRoot(Node root) {
@@ -76,6 +84,7 @@ public final class ClusterFile {
     return new ClusterConfig(clusterId, settings, nodes.values())
         .withMysql(mysql)
         .withZones(zones)
+        .withRevision(revision)
         .withRestoreIds(RestoreIds.of(restoreId, formerRestoreIds));
   }
 
@@ -102,12 +111,13 @@ public final class ClusterFile {
       case "nodes" -> document.forEachEntry(value, this::parseNode);
       case "zones" -> zones = Zones.parse(document, value);
       case "generations" -> document.forEachEntry(value, this::parseGeneration);
+      case "revision" -> revision = RevisionSection.parse(document, value);
       case "mysql" -> mysql = new MysqlFile(document).parseSection(value);
       default ->
           throw new IllegalArgumentException(
               "unknown key '"
                   + key
-                  + "'; expected version, cluster_id, restore_id, former_restore_ids, settings, nodes, zones, generations or mysql");
+                  + "'; expected version, cluster_id, restore_id, former_restore_ids, settings, nodes, zones, generations, revision or mysql");
     }
   }
 

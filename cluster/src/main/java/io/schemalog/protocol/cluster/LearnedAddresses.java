@@ -25,6 +25,12 @@ public final class LearnedAddresses {
     }
   }
 
+  /** Forgets a server of a retired shard, whose name another has now. */
+  synchronized void removeReport(NodeName server) {
+    servers.remove(server);
+    version++;
+  }
+
   /** Returns a number that changes whenever a report is recorded. */
   public synchronized long getVersion() {
     return version;

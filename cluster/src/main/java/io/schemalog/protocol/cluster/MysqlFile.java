@@ -103,6 +103,9 @@ public final class MysqlFile {
               ? "    - " + servers + "\n"
               : "    - {servers: " + servers + ", database: " + quote(shard.database()) + "}\n");
     }
+    if (sources.placement().shardCount() < sources.shards().size()) {
+      text.append("  routed_shard_count: " + sources.placement().shardCount() + "\n");
+    }
     if (!sources.placement().entries().isEmpty()) {
       text.append("  placement:\n");
       for (Placement.Entry entry : sources.placement().entries()) {
@@ -182,6 +185,9 @@ public final class MysqlFile {
     List<String> keys = new ArrayList<>(textKeys);
     keys.addAll(
         List.of("shards", "placement", "accounts", "confirmations", "ignored_servers", "zones"));
+    if (file == null) {
+      keys.add("routed_shard_count");
+    }
     document.forEachEntry(
         node,
         (key, value) -> {
@@ -204,6 +210,11 @@ public final class MysqlFile {
       throw new IllegalArgumentException("shards is missing or empty");
     }
     Node placement = sections.get("placement");
+    Node routed = sections.get("routed_shard_count");
+    int routedCount =
+        routed == null
+            ? shards.size()
+            : YamlDocument.getInteger(routed, "routed_shard_count", 1, shards.size());
     Node confirmations = sections.get("confirmations");
     Node ignored = sections.get("ignored_servers");
     List<Address> ignoredServers = ignored == null ? List.of() : parseServers(ignored);
@@ -223,8 +234,8 @@ public final class MysqlFile {
         getValue("user"),
         List.copyOf(shards),
         placement == null
-            ? new Placement(List.of(), shards.size())
-            : PlacementSection.parse(document, placement, shards.size()),
+            ? new Placement(List.of(), routedCount)
+            : PlacementSection.parse(document, placement, routedCount),
         List.copyOf(accountPasswords.keySet()),
         confirmations == null
             ? MysqlSources.DEFAULT_CONFIRMATION_COUNT

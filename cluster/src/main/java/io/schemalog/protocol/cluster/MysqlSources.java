@@ -49,6 +49,23 @@ public record MysqlSources(
         Zones.NONE);
   }
 
+  public MysqlSources withShards(List<Shard> newShards) {
+    return new MysqlSources(
+        database,
+        user,
+        List.copyOf(newShards),
+        placement,
+        accounts,
+        confirmationCount,
+        ignoredServers,
+        zones);
+  }
+
+  public MysqlSources withPlacement(Placement newPlacement) {
+    return new MysqlSources(
+        database, user, shards, newPlacement, accounts, confirmationCount, ignoredServers, zones);
+  }
+
   /** Returns the listed servers of all shards, each once. */
   public List<Address> listServers() {
     return shards.stream().flatMap(shard -> shard.servers().stream()).distinct().toList();

@@ -62,6 +62,13 @@ public final class Zones {
     return new Zones(extended);
   }
 
+  /** Returns these labels with those of {@code overrides}, which win for a host that has both. */
+  Zones withLabels(Zones overrides) {
+    Map<String, String> merged = new LinkedHashMap<>(zonesByHost);
+    merged.putAll(overrides.zonesByHost);
+    return new Zones(merged);
+  }
+
   public boolean isEmpty() {
     return zonesByHost.isEmpty();
   }

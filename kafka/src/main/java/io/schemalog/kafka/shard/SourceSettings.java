@@ -52,4 +52,18 @@ public record SourceSettings(
         .handleUnloggedStatements(rules.acceptsDdlChange().negate())
         .acceptUnloggedChanges(unloggedGlobs);
   }
+
+  SourceSettings withSnapshotStart() {
+    return new SourceSettings(
+        connectorName,
+        topicPrefix,
+        StartPoint.SNAPSHOT,
+        globs,
+        acceptedGlobs,
+        unloggedGlobs,
+        takesNewNames,
+        hasShardInKey,
+        heartbeatInterval,
+        rules);
+  }
 }

@@ -40,12 +40,25 @@ public final class TaskRun implements AutoCloseable {
     String registryName = SourceSettings.getFieldRegistryName(settings.topicPrefix());
     fields = new FieldRegistry(new Registry(registryLeader, registryName), settings.rules());
     barrier = new ImportBarrier(fields, settings.connectorName(), offsets);
-    int bufferBytes = ReaderOptions.DEFAULT_BUFFER_BYTES / shards.size();
+    int bufferBytes = ReaderOptions.DEFAULT_BUFFER_BYTES / Math.max(1, shards.size());
     for (int shard : shards) {
       LeaderClient leader = new LeaderClient(loop, shard);
+      // Rows that the topics have may have moved to an added shard before its log began.
+      boolean isAdded =
+          !offsets.isEmpty()
+              && !offsets.containsKey(shard)
+              && cluster.revision().shards().addedVersions().containsKey(shard);
       var context =
           new ShardContext(
-              loop, cluster, shard, settings, bufferBytes, leader, fields, output, activity);
+              loop,
+              cluster,
+              shard,
+              isAdded ? settings.withSnapshotStart() : settings,
+              bufferBytes,
+              leader,
+              fields,
+              output,
+              activity);
       runs.put(shard, new ShardRun(context, barrier, offsets.get(shard)));
     }
   }

@@ -11,6 +11,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.transport.AddressResolver;
@@ -186,5 +187,9 @@ public final class MysqlDialer {
       cause = cause.getCause();
     }
     return cause instanceof IOException io ? io : new IOException(cause.toString(), cause);
+  }
+
+  public ClusterConfig getConfig() {
+    return directory.config();
   }
 }

@@ -21,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  *     change because it was queried after the sentinel was prepared
  * @param version null until a statement needs it; see {@link PlannedTable#version}
  * @param sideEffects the sentinel also covers the tables that these reach
+ * @param ruleVersion that of the placement rules from before its side effects were checked, or
+ *     {@link #NO_RULES}
  */
 public record Pin(
     int statementId,
@@ -28,8 +30,11 @@ public record Pin(
     boolean isTransactional,
     @Nullable ExecutedSet unreadSet,
     @Nullable Fingerprint version,
-    SideEffects sideEffects) {
+    SideEffects sideEffects,
+    int ruleVersion) {
   static final String SQL_MODE = "'HIGH_NOT_PRECEDENCE'";
+
+  static final int NO_RULES = -1;
 
   /** What a connection pins. */
   public record Key(String table, Purpose purpose) {}
@@ -56,15 +61,18 @@ public record Pin(
   }
 
   Pin withVersion(Fingerprint resolved) {
-    return new Pin(statementId, fingerprint, isTransactional, unreadSet, resolved, sideEffects);
+    return new Pin(
+        statementId, fingerprint, isTransactional, unreadSet, resolved, sideEffects, ruleVersion);
   }
 
   Pin withSideEffects(SideEffects effects) {
-    return new Pin(statementId, fingerprint, isTransactional, unreadSet, version, effects);
+    return new Pin(
+        statementId, fingerprint, isTransactional, unreadSet, version, effects, ruleVersion);
   }
 
   Pin withoutUnreadSet() {
-    return new Pin(statementId, fingerprint, isTransactional, null, version, sideEffects);
+    return new Pin(
+        statementId, fingerprint, isTransactional, null, version, sideEffects, ruleVersion);
   }
 
   /** {@code DO} is answered without a result set. */

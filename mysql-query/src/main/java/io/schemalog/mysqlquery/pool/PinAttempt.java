@@ -82,7 +82,10 @@ record PinAttempt(
               table.isTransactional(),
               ExecutedSet.decode(executed),
               null,
-              SideEffects.NONE));
+              SideEffects.NONE,
+              key.purpose() == Pin.Purpose.PLACED_WRITE
+                  ? connection.pool.sideEffects.getRuleVersion()
+                  : Pin.NO_RULES));
     } else if (preparation.findFailure() == null) {
       connection.getChannel().sendCloseStatement(preparation.getStatementId());
     }

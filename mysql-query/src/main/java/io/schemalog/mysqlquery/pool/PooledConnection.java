@@ -222,9 +222,11 @@ public final class PooledConnection {
     statements.putPin(key, pin.withoutUnreadSet());
   }
 
-  /** Returns whether the history has changed a table on which {@code pin} depends. */
+  /** Returns whether a table or a placement rule on which {@code pin} depends has changed. */
   public boolean isOutdated(Pin pin) {
-    return !pin.sideEffects().isCurrent(getDatabase().history);
+    return !pin.sideEffects().isCurrent(getDatabase().history)
+        || (pin.ruleVersion() != Pin.NO_RULES
+            && pin.ruleVersion() != pool.sideEffects.getRuleVersion());
   }
 
   public void discardPin(Pin.Key key) {

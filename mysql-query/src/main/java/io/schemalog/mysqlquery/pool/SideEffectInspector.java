@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toCollection;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysql.wire.FieldType;
@@ -13,6 +14,7 @@ import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.transport.EventLoop;
 import java.io.IOException;
@@ -98,6 +100,12 @@ final class SideEffectInspector {
         SideEffectWalk.formatTriggerQuery(database.name, table),
         triggers -> onRead.accept(SideEffectWalk.summarizeTriggers(triggers)),
         onFailure);
+  }
+
+  /** Returns a number that changes with the cluster's placement rules. */
+  int getRuleVersion() {
+    ConfigRevision revision = dialer.getConfig().revision();
+    return 2 * revision.ruleEpoch() + (revision.transition() == null ? 1 : 0);
   }
 
   void disconnect(IOException cause) {
@@ -190,7 +198,8 @@ final class SideEffectInspector {
   private void send(MysqlChannel open, Check check) {
     Reply grants = open.sendQuery("SHOW GRANTS", _ -> {});
     if (presenceStatementId == null
-        || sources.placement().findRule(check.table) instanceof PlacementRule.Reference) {
+        || dialer.getConfig().getPlacement().findRule(check.table)
+            instanceof PlacementRule.Reference) {
       startWalk(open, check, grants);
       return;
     }
@@ -217,13 +226,23 @@ final class SideEffectInspector {
   }
 
   private void startWalk(MysqlChannel open, Check check, Reply grants) {
-    new SideEffectWalk(sources, check.database.name, check.database.history)
+    startWalk(open, check, grants, dialer.getConfig().listPlacements().reversed());
+  }
+
+  /** During a transition, the side effects must keep to both {@code placements}. */
+  private void startWalk(MysqlChannel open, Check check, Reply grants, List<Placement> placements) {
+    new SideEffectWalk(
+            sources.withPlacement(placements.getFirst()),
+            check.database.name,
+            check.database.history)
         .start(
             open,
             check.table,
             effects -> {
               if (grants.findFailure() != null) {
                 check.onFailure.accept(grants.findFailure());
+              } else if (placements.size() > 1 && effects.escape() == null) {
+                startWalk(open, check, grants, placements.subList(1, placements.size()));
               } else if (hasGrants(grants, "TRIGGER")) {
                 check.onChecked.accept(effects);
               } else {

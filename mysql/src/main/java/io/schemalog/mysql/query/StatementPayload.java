@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param argumentVariables the user variables that are the arguments of a text statement with
  *     placeholders, as in {@code EXECUTE ... USING}
  * @param lacksGapLocks whether it changes one copy of a reference table below REPEATABLE READ
+ * @param ruleEpoch that of the placement rules of a placed write, which its executor must know
  */
 public record StatementPayload(
     Kind kind,
@@ -24,7 +25,8 @@ public record StatementPayload(
     byte @Nullable [] arguments,
     List<String> argumentVariables,
     ProgramUse programs,
-    boolean lacksGapLocks) {
+    boolean lacksGapLocks,
+    int ruleEpoch) {
   private static final List<Kind> KINDS = List.of(Kind.values());
 
   /** What the executor does with the statement. */
@@ -51,12 +53,31 @@ public record StatementPayload(
   }
 
   public StatementPayload withSql(byte[] text) {
-    return new StatementPayload(kind, text, arguments, argumentVariables, programs, lacksGapLocks);
+    return new StatementPayload(
+        kind, text, arguments, argumentVariables, programs, lacksGapLocks, ruleEpoch);
+  }
+
+  public StatementPayload(
+      Kind kind,
+      byte[] sql,
+      byte @Nullable [] arguments,
+      List<String> argumentVariables,
+      ProgramUse programs,
+      boolean lacksGapLocks) {
+    this(kind, sql, arguments, argumentVariables, programs, lacksGapLocks, /* ruleEpoch= */ 0);
+  }
+
+  /** Only the checks of a placed write depend on the rules. */
+  public StatementPayload withRuleEpoch(int epoch) {
+    return kind == Kind.PLACED_WRITE || kind == Kind.PLACED_INSERT
+        ? new StatementPayload(
+            kind, sql, arguments, argumentVariables, programs, lacksGapLocks, epoch)
+        : this;
   }
 
   public StatementPayload withoutGapLocks() {
     return new StatementPayload(
-        kind, sql, arguments, argumentVariables, programs, /* lacksGapLocks= */ true);
+        kind, sql, arguments, argumentVariables, programs, /* lacksGapLocks= */ true, ruleEpoch);
   }
 
   public byte[] encode() {
@@ -68,6 +89,7 @@ public record StatementPayload(
     ProgramUse.writeNames(argumentVariables, writer);
     writer.writeNullable(programs.equals(ProgramUse.NONE) ? null : programs, ProgramUse::writeTo);
     writer.writeBoolean(lacksGapLocks);
+    writer.writeVarInt(ruleEpoch);
     return writer.toByteArray();
   }
 
@@ -83,6 +105,7 @@ public record StatementPayload(
         reader.readNullable(ByteReader::readBytes),
         ProgramUse.readNames(reader),
         requireNonNullElse(reader.readNullable(ProgramUse::readFrom), ProgramUse.NONE),
-        reader.readBoolean());
+        reader.readBoolean(),
+        reader.readVarInt());
   }
 }

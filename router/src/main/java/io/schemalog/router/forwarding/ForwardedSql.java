@@ -2,6 +2,7 @@ package io.schemalog.router.forwarding;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.catalog.placement.Placement;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
@@ -39,6 +40,12 @@ public final class ForwardedSql implements ClientStatement {
 
   /** Created when the statement first reads several shards. */
   @Nullable MergePlanner mergePlanner;
+
+  /** The placement of {@link #mergePlanner}. */
+  @Nullable Placement mergePlacement;
+
+  /** Like {@link #plans}, under the target of a transition. */
+  PlacementRouter.@Nullable Plans targetPlans;
 
   /** The latest result of {@link ColumnAliases#useOldNames}. */
   ColumnAliases.@Nullable Result withOldNames;

@@ -1,11 +1,15 @@
 package io.schemalog.router.forwarding;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.catalog.placement.ShardFunction;
+import io.schemalog.plan.PlanKind;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.merge.MergePlanner;
 import io.schemalog.sql.merge.WritePlanner;
@@ -16,6 +20,7 @@ import io.schemalog.tracker.ClusterView;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -27,7 +32,8 @@ public final class PlacementRouter {
   private static final int MAX_PLAN_COUNT = 64;
 
   /** A plan for each combination of {@code definitions}, which lists the versions of each table. */
-  record Plans(List<List<TableDefinition>> definitions, List<RoutingPlan> plans) {}
+  record Plans(
+      Placement placement, List<List<TableDefinition>> definitions, List<RoutingPlan> plans) {}
 
   /** Where a statement runs, if each of its tables has one of its {@code definitions}. */
   public record Route(
@@ -41,7 +47,25 @@ public final class PlacementRouter {
   /** The shards that have tables which no other has. */
   private final List<Integer> homeShards;
 
+  private final RoutingRules rules;
+
+  /** Routes by the target of a transition, or is null. */
+  private final @Nullable PlacementRouter target;
+
+  private @Nullable PlacementRouter successor;
+
   public PlacementRouter(String database, Placement placement, ClusterView view) {
+    this(database, RoutingRules.ofFixed(placement), placement, view);
+  }
+
+  private PlacementRouter(
+      String database, RoutingRules rules, Placement placement, ClusterView view) {
+    ConfigRevision.Transition transition = rules.transition();
+    this.rules = rules;
+    this.target =
+        transition == null || transition.target().equals(placement)
+            ? null
+            : new PlacementRouter(database, rules, transition.target(), view);
     this.database = database;
     this.placement = placement;
     this.view = view;
@@ -54,6 +78,58 @@ public final class PlacementRouter {
                     : Stream.empty())
             .distinct()
             .toList();
+  }
+
+  /** Returns the router of {@code newRules}, to which {@link #getLatest} leads from now on. */
+  public PlacementRouter replaceRules(RoutingRules newRules) {
+    successor = new PlacementRouter(database, newRules, newRules.placement(), view);
+    return successor;
+  }
+
+  public PlacementRouter getLatest() {
+    return successor == null ? this : successor.getLatest();
+  }
+
+  public RoutingRules getRules() {
+    return rules;
+  }
+
+  /**
+   * Returns the router by which the statement is right also after the transition, if there is one.
+   * Returns null if it must wait for the transition's end. {@code route} is this router's.
+   */
+  public @Nullable PlacementRouter findTransitionRouter(
+      ForwardedSql sql, @Nullable Object[] arguments, Route route) {
+    if (target == null
+        || sql.getTables().stream()
+            .allMatch(table -> placement.placesAlike(table, target.placement))) {
+      return this;
+    }
+    Destination other;
+    try {
+      other = target.findRoute(sql, arguments, route.definitions(), route.lookup()).destination();
+    } catch (SqlException _) {
+      return null;
+    }
+    if (!(route.destination() instanceof Destination.ManyShards own)) {
+      return other.equals(route.destination())
+              && !(other instanceof Destination.OneShard(int shard)
+                  && shard >= rules.getMinShardCount())
+          ? this
+          : null;
+    }
+    // No row is being moved, so a query only has to reach the shards of both placements.
+    if (other instanceof Destination.ManyShards many
+        && sql.getKind() == PlanKind.SELECT
+        && requireNonNull(rules.transition()).phase() == ConfigRevision.Phase.CHECKING
+        && sql.getTables().stream()
+            .allMatch(table ->
+                Objects.equals(placement.findRule(table), target.placement.findRule(table)))) {
+      return own.shards().containsAll(many.shards())
+          ? this
+          : many.shards().containsAll(own.shards()) ? target : null;
+    }
+    return null;
   }
 
   /**
@@ -117,7 +193,8 @@ public final class PlacementRouter {
 
   /** Returns the planner of the query {@code sql}, whose bytes are {@code text}. */
   public MergePlanner getMergePlanner(ForwardedSql sql, byte[] text) {
-    if (sql.mergePlanner == null) {
+    if (sql.mergePlanner == null || !placement.equals(sql.mergePlacement)) {
+      sql.mergePlacement = placement;
       sql.mergePlanner = new MergePlanner(sql.getStatement(), text, database, placement);
     }
     return sql.mergePlanner;
@@ -199,20 +276,8 @@ public final class PlacementRouter {
       @Nullable Object[] arguments,
       int shard,
       List<List<TableDefinition>> definitions) {
-    Statement.Insert insert = sql.findInsert();
-    if (insert == null
-        || insert.query() != null
-        || sql.getTables().size() > 1
-        || !isPlacedByColumn(sql.getTables().getFirst())) {
-      return;
-    }
-    Destination destination;
-    try {
-      destination = findRoute(sql, arguments, definitions, ShardLookup.UNREAD).destination();
-    } catch (SqlException _) {
-      return; // Naming a shard is the way to store a row whose placement is not evident.
-    }
-    if (!destination.equals(new Destination.OneShard(shard))) {
+    if (misplacesRows(sql, arguments, shard, definitions)
+        && (target == null || target.misplacesRows(sql, arguments, shard, definitions))) {
       throw new SqlException(
           SqlError.CROSS_SHARD_WRITE,
           "The statement stores a row of table '%s' that does not belong on shard %d"
@@ -220,16 +285,45 @@ public final class PlacementRouter {
     }
   }
 
+  private boolean misplacesRows(
+      ForwardedSql sql,
+      @Nullable Object[] arguments,
+      int shard,
+      List<List<TableDefinition>> definitions) {
+    Statement.Insert insert = sql.findInsert();
+    if (insert == null
+        || insert.query() != null
+        || sql.getTables().size() > 1
+        || !isPlacedByColumn(sql.getTables().getFirst())) {
+      return false;
+    }
+    try {
+      return !findRoute(sql, arguments, definitions, ShardLookup.UNREAD)
+          .destination()
+          .equals(new Destination.OneShard(shard));
+    } catch (SqlException _) {
+      return false; // Naming a shard is the way to store a row whose placement is not evident.
+    }
+  }
+
   private Plans getPlans(ForwardedSql sql, List<List<TableDefinition>> definitions) {
     checkFormerNames(sql);
-    Plans cached = sql.plans;
-    if (cached == null || !cached.definitions().equals(definitions)) {
+    boolean isTarget = target == null && rules.transition() != null;
+    Plans cached = isTarget ? sql.targetPlans : sql.plans;
+    if (cached == null
+        || !placement.equals(cached.placement())
+        || !cached.definitions().equals(definitions)) {
       cached =
           new Plans(
+              placement,
               definitions,
               requireAgreement(
                   sql, listCombinations(sql, definitions), versions -> createPlan(sql, versions)));
-      sql.plans = cached;
+      if (isTarget) {
+        sql.targetPlans = cached;
+      } else {
+        sql.plans = cached;
+      }
     }
     return cached;
   }

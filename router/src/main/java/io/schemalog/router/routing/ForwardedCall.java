@@ -12,6 +12,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.query.ShardKeyLimits;
+import io.schemalog.router.forwarding.RuleLease;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -45,6 +46,14 @@ final class ForwardedCall extends ShardCall {
   private final long shortCommandBytes;
   private final ForwardedQuery.Receiver receiver;
   private final byte[] payload;
+  private final RuleLease ruleLease;
+
+  /** Whether the rules were still current when the first rows arrived. */
+  private boolean hasTimelyRows;
+
+  /** The end of a query's reply, which waits for the rules to be confirmed. */
+  private QueryResponse.@Nullable LastChunk heldReply;
+
   private boolean readsReplica;
   private int triedMembers;
   private int replanCount;
@@ -72,8 +81,14 @@ final class ForwardedCall extends ShardCall {
     this.session = options.session();
     this.shortCommandBytes = options.shortCommandBytes();
     this.receiver = receiver;
-    this.payload = query.payload().encode();
+    this.payload =
+        query.payload().withRuleEpoch(planner.getPlacement().getRules().epoch()).encode();
     this.readsReplica = options.target().replica();
+    RuleLease lease = planner.getPlacement().getRules().lease();
+    if (transaction != null && transaction.lease.equals(RuleLease.UNLIMITED)) {
+      transaction.lease = lease;
+    }
+    this.ruleLease = transaction == null ? lease : transaction.lease;
   }
 
   /**
@@ -109,6 +124,12 @@ final class ForwardedCall extends ShardCall {
 
   @Override
   void attempt() {
+    if (heldReply != null) {
+      if (checkRuleLease()) {
+        handleResponse(getLatestLink(), heldReply);
+      }
+      return;
+    }
     Transaction.Branch branch = null;
     if (transaction != null) {
       transaction.discardUnestablishedBranch(shard.getNumber());
@@ -127,7 +148,7 @@ final class ForwardedCall extends ShardCall {
       fail(RoutingErrors.createExecutorLost(shard.getNumber(), "The result is incomplete"));
     } else if (interrupted) {
       fail(Refusals.createInterrupted());
-    } else if (getTickCount() >= nextAttemptTick) {
+    } else if (getTickCount() >= nextAttemptTick && checkRuleLease()) {
       Transaction.Branch owner = branch != null ? branch : reservation;
       ServerLink link = owner != null ? owner.link : shard.chooseExecutor(triedMembers);
       if (link == null) {
@@ -177,6 +198,7 @@ final class ForwardedCall extends ShardCall {
 
   @Override
   public void onChunk(byte[] content, Runnable onConsumed) {
+    hasTimelyRows = hasTimelyRows || ruleLease.isValid(shard.getContext().loop());
     hasChunks = true;
     receiver.onChunk(content, onConsumed);
   }
@@ -188,6 +210,12 @@ final class ForwardedCall extends ShardCall {
           fail(
               RoutingErrors.createExecutorLost(
                   shard.getNumber(), "The transaction was rolled back"));
+      case QueryResponse.LastChunk last when mayMissMovedRows() -> heldReply = last;
+      case QueryResponse.Failed failed
+          when failed.error().error() == SqlError.QUERY_INTERRUPTED
+              && !interrupted
+              && ruleLease.isRevoked(shard.getContext().loop()) ->
+          fail(ruleLease.createError());
       case QueryResponse.LastChunk last -> {
         updateTransaction(source, last);
         if (session != null && last.report().length > 0) {
@@ -238,6 +266,19 @@ final class ForwardedCall extends ShardCall {
         && hasEstablishedBranch()
         && !isDirect()
         && (hasChunks || !ROLLBACK_ERRORS.contains(ResultPackets.readErrorNumber(last.content())));
+  }
+
+  /** A request that was delayed after its check of the lease can run after rows have moved. */
+  private boolean mayMissMovedRows() {
+    return !query.payload().kind().isWrite()
+        && planner.hasRoute()
+        && !hasTimelyRows
+        && !ruleLease.isValid(shard.getContext().loop());
+  }
+
+  @Override
+  RuleLease getRuleLease() {
+    return ruleLease;
   }
 
   private void updateTransaction(ServerLink source, QueryResponse.LastChunk last) {

@@ -4,15 +4,21 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.forwarding.RuleLease;
 import java.util.function.Consumer;
 
 /** Commits one branch on MySQL. It is sent once, since no server could tell its outcome later. */
 final class ForwardedCommit extends ShardCall {
   private final Transaction.Branch branch;
+  private final RuleLease ruleLease;
   private boolean isLost;
   private boolean isCommitted;
 
-  ForwardedCommit(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener) {
+  ForwardedCommit(
+      Transaction.Branch branch,
+      RuleLease ruleLease,
+      long deadlineNanos,
+      Consumer<CallOutcome> listener) {
     super(
         branch.shard,
         deadlineNanos,
@@ -22,6 +28,7 @@ final class ForwardedCommit extends ShardCall {
                     ? new Outcome.Written(0, 0, false, /* hasChangedRow= */ branch.hasWritten)
                     : outcome));
     this.branch = branch;
+    this.ruleLease = ruleLease;
   }
 
   @Override
@@ -30,7 +37,7 @@ final class ForwardedCommit extends ShardCall {
       fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
     } else if (branch.isLost()) {
       fail(RoutingErrors.createExecutorLost(shard.getNumber(), "The transaction was rolled back"));
-    } else {
+    } else if (checkRuleLease()) {
       branch.link.send(new QueryRequest.Commit(beginAttempt(branch.link), branch.id, null));
     }
   }
@@ -47,6 +54,11 @@ final class ForwardedCommit extends ShardCall {
     } else {
       handleCommonResponse(response);
     }
+  }
+
+  @Override
+  RuleLease getRuleLease() {
+    return ruleLease;
   }
 
   @Override

@@ -9,6 +9,7 @@ import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.router.forwarding.ColumnAliases;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One statement for MySQL, from routing to the end of its reply. */
 final class ForwardedStatement extends AdmittedStatement implements ForwardedQuery.Receiver {
 
-  private final PlacementRouter placement;
+  private PlacementRouter placement;
   private ForwardedQuery query;
   private final ForwardedQuery.Receiver receiver;
 
@@ -82,7 +83,11 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       if (interrupted) {
         throw Refusals.createInterrupted();
       }
-      route();
+      if (placement.getRules().lease().isValid(context.loop())) {
+        route();
+      } else {
+        awaitLatestRules(placement.getRules().lease().createError());
+      }
     } catch (SqlException e) {
       fail(e);
     }
@@ -100,6 +105,34 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
             query.payload().withSql(renamed.text()));
   }
 
+  /**
+   * Starts again after a tick, by the rules of that time, or throws {@code error} at the deadline.
+   */
+  private void awaitLatestRules(SqlException error) {
+    if (context.loop().nanoTime() - getDeadlineNanos() >= 0) {
+      throw error;
+    }
+    context
+        .loop()
+        .schedule(
+            QueryRouter.TICK,
+            () -> {
+              PlacementRouter latest = placement.getLatest();
+              // With one shard, its session has prepared it for no placement.
+              if (placement.getRules().getMaxShardCount() == 1
+                  && latest.getRules().getMaxShardCount() > 1) {
+                fail(RoutingErrors.createPlacementChange(query.sql().getTables()));
+                return;
+              } else if (!latest.equals(placement)) {
+                placement = latest;
+                lookupRead = null;
+                lookup = ShardLookup.UNREAD;
+                hasExcludedMoves = false;
+              }
+              runGuarded(this::start);
+            });
+  }
+
   private void route() {
     if (query.sql().findAliases() == null
         && ColumnAliases.arePresent(query.sql(), context.view())) {
@@ -109,8 +142,8 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     Target target = options.target();
     boolean usesRows =
         !sql.getTables().isEmpty() && query.payload().kind() != StatementPayload.Kind.DESCRIBE;
-    if (context.settings().shardCount() == 1) {
-      runOnShard(0, null);
+    if (placement.getRules().getMaxShardCount() == 1) {
+      runOnShard(Math.max(0, target.shard()), null);
       return;
     }
     if (!usesRows) {
@@ -143,6 +176,20 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       return;
     }
     PlacementRouter.Route route = placement.findRoute(sql, query.arguments(), definitions, lookup);
+    PlacementRouter chosen = placement.findTransitionRouter(sql, query.arguments(), route);
+    if (chosen == null) {
+      SqlException error = RoutingErrors.createPlacementChange(sql.getTables());
+      // A pause can last for hours, and waiting statements would take the clients' connections.
+      if (requireNonNull(placement.getRules().transition()).phase()
+          != ConfigRevision.Phase.CHECKING) {
+        throw error;
+      }
+      awaitLatestRules(error);
+      return;
+    } else if (!chosen.equals(placement)) {
+      placement = chosen;
+      route = placement.findRoute(sql, query.arguments(), definitions, lookup);
+    }
     if (options.session() != null && route.destination() instanceof Destination.ManyShards many) {
       options.session().checkSeveralShards(many.reason());
     }

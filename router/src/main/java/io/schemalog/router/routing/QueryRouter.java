@@ -7,6 +7,8 @@ import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.router.executor.LocalExecutors;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.forwarding.RoutingRules;
+import io.schemalog.router.forwarding.RuleLease;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.time.Duration;
@@ -15,7 +17,9 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +39,13 @@ public final class QueryRouter {
   private final LegacyRenames legacyRenames = new LegacyRenames();
   private final TableStates tableStates = new TableStates(this);
   private final PollInterval pollInterval;
+  private final IntFunction<ShardClient> shardFactory;
   private final List<ShardClient> shards;
+  private final AtomicBoolean isStarted = new AtomicBoolean();
+  private @Nullable LocalExecutors localExecutors;
+
+  /** How many shards, from 0, certainly have the reference tables. */
+  private int anyShardCount;
 
   private long lastTransactionId;
   private int definitionShard;
@@ -58,33 +68,71 @@ public final class QueryRouter {
     ReceiverTable receivers = new ReceiverTable();
     AdaptiveTimeout pingDelay = ServerLink.createPingDelay();
     FoundVersions foundVersions = new FoundVersions();
+    this.shardFactory =
+        shard ->
+            new ShardClient(context, shard, sessionId, hedges, receivers, pingDelay, foundVersions);
     this.shards =
-        IntStream.range(0, context.settings().shardCount())
-            .mapToObj(shard ->
-                new ShardClient(
-                    context, shard, sessionId, hedges, receivers, pingDelay, foundVersions))
-            .toList();
+        new ArrayList<>(
+            IntStream.range(0, context.settings().shardCount()).mapToObj(shardFactory).toList());
+    this.anyShardCount = shards.size();
     this.lastAnyShard = Math.floorMod(sessionId, shards.size());
   }
 
-  /** Starts to follow the tracker. Callable from any thread. */
+  /** Starts to follow the tracker, unless it does already. Callable from any thread. */
   public void start() {
-    context.view().addListener(shard -> context.loop().execute(shards.get(shard)::onTrackerUpdate));
-    context.loop().execute(() -> shards.forEach(ShardClient::onTrackerUpdate));
+    if (isStarted.compareAndSet(false, true)) {
+      context.view().addListener(shard -> context.loop().execute(() -> onTrackerUpdate(shard)));
+      context.loop().execute(() -> shards.forEach(ShardClient::onTrackerUpdate));
+    }
+  }
+
+  private void onTrackerUpdate(int shard) {
+    if (shard < shards.size()) {
+      shards.get(shard).onTrackerUpdate();
+    }
   }
 
   /**
    * Runs statements for MySQL in this loop, not on the shards' servers. Called before the start.
    */
   public void useLocalExecutors(LocalExecutors executors) {
-    for (ShardClient shard : shards) {
-      int number = shard.getNumber();
-      shard.setLocalExecutor(
-          executors.createExecutor(
-              number,
-              new HistoryCall.Resolver(() -> getShardForCall(number)),
-              table -> context.findTable(number, table)),
-          () -> executors.isCutOff(number));
+    localExecutors = executors;
+    shards.forEach(shard -> addLocalExecutor(executors, shard));
+  }
+
+  private void addLocalExecutor(LocalExecutors executors, ShardClient shard) {
+    int number = shard.getNumber();
+    shard.setLocalExecutor(
+        executors.createExecutor(
+            number,
+            new HistoryCall.Resolver(() -> getShardForCall(number)),
+            table -> context.findTable(number, table)),
+        () -> executors.isCutOff(number));
+  }
+
+  /**
+   * Follows a change of the cluster's shards or rules. The tracker has all joined shards already.
+   *
+   * @param keptCount how many shards, from 0, are the same as before
+   * @param previous the lease of the rules that {@code rules} replace
+   */
+  public void applyRules(RoutingRules rules, RuleLease previous, int keptCount, int joinedCount) {
+    while (shards.size() > keptCount) {
+      shards.removeLast().close();
+    }
+    while (shards.size() < joinedCount) {
+      shards.add(shardFactory.apply(shards.size()));
+      if (localExecutors != null) {
+        addLocalExecutor(localExecutors, shards.getLast());
+      }
+      if (isStarted.get()) {
+        shards.getLast().onTrackerUpdate();
+      }
+    }
+    anyShardCount = rules.getMinShardCount();
+    context.settings().shardCounts().set(rules.getMaxShardCount(), joinedCount);
+    if (!previous.equals(rules.lease())) {
+      shards.forEach(shard -> shard.onLeaseSuperseded(previous));
     }
   }
 
@@ -206,7 +254,7 @@ public final class QueryRouter {
         Consumer<CallOutcome> part = gatherer.createPartListener(index);
         ShardCall call =
             transaction.isForwarded()
-                ? new ForwardedCommit(written.get(index), deadlineNanos, part)
+                ? new ForwardedCommit(written.get(index), transaction.lease, deadlineNanos, part)
                 : new CommitCall(written.get(index), deadlineNanos, part);
         call.start();
       }
@@ -311,8 +359,8 @@ public final class QueryRouter {
   /** Returns the shards in turn, skipping those without a working primary. */
   int chooseAnyShard() {
     int fallback = -1;
-    for (int tried = 0; tried < shards.size(); tried++) {
-      lastAnyShard = (lastAnyShard + 1) % shards.size();
+    for (int tried = 0; tried < anyShardCount; tried++) {
+      lastAnyShard = (lastAnyShard + 1) % anyShardCount;
       ShardClient shard = shards.get(lastAnyShard);
       if (!shard.isAvoided()) {
         if (shard.findPrimary() != null && shard.isPrimaryAnnounced()) {
@@ -344,6 +392,9 @@ public final class QueryRouter {
 
   /** Returns a shard on which a call is about to start, and schedules the tick. */
   ShardClient getShardForCall(int shard) {
+    if (shard >= shards.size()) {
+      throw RoutingErrors.createRetired(shard);
+    }
     admission.recordCall();
     scheduleTick();
     return shards.get(shard);

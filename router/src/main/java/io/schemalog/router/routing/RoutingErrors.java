@@ -4,6 +4,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.rpc.Futures;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -111,5 +112,16 @@ public final class RoutingErrors {
   static SqlException createUnexpectedResponse(QueryResponse response) {
     return new SqlException(
         SqlError.INTERNAL_ERROR, "Unexpected response " + response.getClass().getSimpleName());
+  }
+
+  static SqlException createRetired(int shard) {
+    return new SqlException(SqlError.UNKNOWN_DATABASE, "Shard " + shard + " has been retired");
+  }
+
+  static SqlException createPlacementChange(List<String> tables) {
+    return new SqlException(
+        SqlError.SCHEMA_MISMATCH,
+        "The statement's shards depend on the placement of %s, which is being changed; retry when 'cluster up --mysql' has finished the change"
+            .formatted(tables));
   }
 }

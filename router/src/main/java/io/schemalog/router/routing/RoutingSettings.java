@@ -11,18 +11,43 @@ import java.util.function.IntUnaryOperator;
  */
 public record RoutingSettings(
     String database,
-    int shardCount,
+    ShardCounts shardCounts,
     Duration queryTimeout,
     Duration maxReplicaLag,
     Duration maxPollInterval,
     boolean usesDatagrams,
     boolean allowsMultiShardWrites,
     IntUnaryOperator localMembers) {
+  /** The numbers of shards, which change with one loop's rules. Other threads may read them. */
+  public static final class ShardCounts {
+    private volatile int routedCount;
+    private volatile int joinedCount;
+
+    private ShardCounts(int count) {
+      set(count, count);
+    }
+
+    void set(int newRoutedCount, int newJoinedCount) {
+      routedCount = newRoutedCount;
+      joinedCount = newJoinedCount;
+    }
+  }
+
+  /** Returns how many shards, from 0, may have routed rows. */
+  public int shardCount() {
+    return shardCounts.routedCount;
+  }
+
+  /** Returns how many a session can name, which includes those being added or retired. */
+  public int getJoinedShardCount() {
+    return shardCounts.joinedCount;
+  }
+
   public static RoutingSettings of(
       String database, int shardCount, Settings settings, IntUnaryOperator localMembers) {
     return new RoutingSettings(
         database,
-        shardCount,
+        new ShardCounts(shardCount),
         settings.get(Settings.QUERY_TIMEOUT),
         settings.get(Settings.MAX_REPLICA_LAG),
         settings.get(Settings.ROUTER_POLL_BATCHING) == Settings.PollBatchingMode.AUTO

@@ -182,6 +182,12 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
   }
 
+  void close() {
+    if (connection != null) {
+      connection.close();
+    }
+  }
+
   /** Returns the correlation id for a request whose response goes to {@code receiver}. */
   long addReceiver(Receiver receiver) {
     receiverCount++;

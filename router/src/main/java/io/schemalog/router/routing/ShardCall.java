@@ -6,6 +6,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.Refusals;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.RequestId;
+import io.schemalog.router.forwarding.RuleLease;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,30 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
    */
   boolean needsCommitLease() {
     return false;
+  }
+
+  /** Returns the lease of the placement rules by which the request has come to this shard. */
+  RuleLease getRuleLease() {
+    return RuleLease.UNLIMITED;
+  }
+
+  /** Returns whether an attempt may begin. If not, the call stays held or has failed. */
+  final boolean checkRuleLease() {
+    if (getRuleLease().isValid(shard.getContext().loop())) {
+      return true;
+    } else if (getRuleLease().isRevoked(shard.getContext().loop())) {
+      fail(getRuleLease().createError());
+    }
+    return false;
+  }
+
+  /** Keeps the attempt in flight from committing, if its rules may no longer be used. */
+  final void cancelIfRevoked() {
+    if (state == State.IN_FLIGHT
+        && needsCommitLease()
+        && getRuleLease().isRevoked(shard.getContext().loop())) {
+      requireNonNull(link).cancelRead(correlationId);
+    }
   }
 
   /** Returns the error of a call without effect that no server has answered by its deadline. */
@@ -188,6 +213,8 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
       fail(RoutingErrors.createOutcomeUnknown(shard.getNumber()));
     } else if (serverAnswers) {
       failAsOverloaded("the statement did not finish within query_timeout");
+    } else if (!getRuleLease().isValid(shard.getContext().loop())) {
+      fail(getRuleLease().createError());
     } else {
       fail(createTimeoutError());
     }
@@ -195,8 +222,12 @@ abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
 
   private void renewCommitLease() {
     if (needsCommitLease()) {
-      requireNonNull(link).renewCommitLease();
-      fenceNanos = link.getFenceNanos();
+      ServerLink target = requireNonNull(link);
+      shard.cancelRevokedCalls();
+      if (getRuleLease().isValid(shard.getContext().loop())) {
+        target.renewCommitLease();
+      }
+      fenceNanos = target.getFenceNanos();
     }
   }
 

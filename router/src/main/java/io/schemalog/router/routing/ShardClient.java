@@ -6,6 +6,7 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.TunnelSelector;
+import io.schemalog.router.forwarding.RuleLease;
 import io.schemalog.tracker.ServerStatus;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +62,10 @@ final class ShardClient {
   private long nextReportNanos;
   private long waitingBytes;
   private boolean hasLateCall;
+  private boolean isClosed;
+
+  /** A lease of earlier rules, while calls may still use it. */
+  private @Nullable RuleLease formerLease;
 
   ShardClient(
       RoutingContext context,
@@ -268,6 +273,34 @@ final class ShardClient {
     unavailableSinceNanos = AVAILABLE;
   }
 
+  void onLeaseSuperseded(RuleLease lease) {
+    cancelRevokedCalls();
+    formerLease = lease;
+  }
+
+  /** An executor's commit lease is shared by all calls, so this precedes each of its renewals. */
+  void cancelRevokedCalls() {
+    if (formerLease != null && formerLease.isRevoked(context.loop())) {
+      formerLease = null;
+      calls.copy().forEach(ShardCall::cancelIfRevoked);
+    }
+  }
+
+  /** Ends the calls and connections of a retired shard. */
+  void close() {
+    isClosed = true;
+    for (ShardCall call : calls.copy()) {
+      call.fail(
+          call.needsCommitLease()
+              ? RoutingErrors.createOutcomeUnknown(number)
+              : RoutingErrors.createRetired(number));
+    }
+    links.forEach(ServerLink::close);
+    if (localExecutor != null) {
+      localExecutor.close();
+    }
+  }
+
   void onTrackerUpdate() {
     ServerStatus announced = context.view().getShardStatus(number).primary();
     if (announced != null) {
@@ -280,6 +313,9 @@ final class ShardClient {
 
   /** Opens connections before a query needs them. */
   void connectToReachableServers() {
+    if (isClosed) {
+      return;
+    }
     for (ServerStatus server : context.view().getShardStatus(number).servers()) {
       if (server.reachable()) {
         links.get(server.node().member()).connectIfIdle();

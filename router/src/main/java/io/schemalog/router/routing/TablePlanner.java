@@ -65,6 +65,10 @@ final class TablePlanner {
     this.requiresVersions = route != null && route.destination() instanceof Destination.ManyShards;
   }
 
+  boolean hasRoute() {
+    return route != null;
+  }
+
   PlacementRouter getPlacement() {
     return placement;
   }

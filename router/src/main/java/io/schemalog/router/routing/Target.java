@@ -26,14 +26,14 @@ public record Target(int shard, boolean replica) {
     Matcher matcher = SUFFIX.matcher(name);
     if (name.startsWith(database) && matcher.region(database.length(), name.length()).matches()) {
       int shard = matcher.group(1) == null ? ALL_SHARDS : Integer.parseInt(matcher.group(1));
-      if (shard < settings.shardCount()) {
+      if (shard < settings.getJoinedShardCount()) {
         return new Target(shard, "replica".equals(matcher.group(2)));
       }
     }
     throw new SqlException(
         SqlError.UNKNOWN_DATABASE,
         "Unknown database '%s'; expected %s[:SHARD][@replica], with a shard from 0 to %d"
-            .formatted(name, database, settings.shardCount() - 1));
+            .formatted(name, database, settings.getJoinedShardCount() - 1));
   }
 
   /** Returns the target of a table that is qualified with {@code database}, or not at all. */

@@ -4,6 +4,7 @@ import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.forwarding.RuleLease;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -85,6 +86,9 @@ public final class Transaction {
 
   /** Null until it has had a statement on MySQL. */
   @Nullable PlacementRouter placement;
+
+  /** That of the rules of its first statement on MySQL, which no later lease ends before. */
+  RuleLease lease = RuleLease.UNLIMITED;
 
   /** Whether it has taken the snapshots of the lookup tables. */
   boolean hasLookupSnapshots;

@@ -10,6 +10,7 @@ import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.forwarding.RoutingRules;
 import io.schemalog.router.forwarding.ServerDefaults;
 import io.schemalog.router.forwarding.ShapeCache;
 import io.schemalog.router.routing.ForwardedQuery;
@@ -35,7 +36,7 @@ final class ForwardingContext {
   private final SessionRegistry sessions;
   final ShapeCache shapes = new ShapeCache();
   private final SchemaChangeService schemaChanges;
-  private final PlacementRouter placement;
+  private PlacementRouter placement;
   private @Nullable ServerDefaults defaults;
   private long defaultsNanos;
 
@@ -60,6 +61,14 @@ final class ForwardingContext {
             router.getContext().settings().database(),
             placement,
             router.getContext().tracker().view());
+  }
+
+  /** See {@link QueryRouter#applyRules}. */
+  void applyRules(RoutingRules rules, int keptCount, int joinedCount) {
+    router.applyRules(rules, placement.getRules().lease(), keptCount, joinedCount);
+    if (!rules.equals(placement.getRules())) {
+      placement = placement.replaceRules(rules);
+    }
   }
 
   QueryRouter getRouter() {

@@ -16,6 +16,7 @@ import io.schemalog.mysql.server.SessionHandler;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.rollout.SchemaChangeService;
+import io.schemalog.router.forwarding.RoutingRules;
 import io.schemalog.router.metadata.MetadataService;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.RoutingSettings;
@@ -40,7 +41,7 @@ public final class SessionContext {
   private final MetadataService metadata;
   private final UsageRecorder usage;
   private final StatementRecorder statistics;
-  private final @Nullable MysqlSources mysql;
+  private @Nullable MysqlSources mysql;
   private final @Nullable ForwardingContext forwarding;
   private final SessionRegistry sessions;
   private NameListIds nameListIds = new NameListIds();
@@ -83,8 +84,20 @@ public final class SessionContext {
         mysql);
   }
 
+  /** Follows a change of the cluster's MySQL shards; see {@link QueryRouter#applyRules}. */
+  public void applyRules(MysqlSources sources, RoutingRules rules, int keptCount, int joinedCount) {
+    mysql = sources;
+    requireNonNull(forwarding).applyRules(rules, keptCount, joinedCount);
+    if (!sources.accounts().isEmpty()) {
+      router.start();
+    }
+  }
+
   public SessionHandler createSession(ClientConnection connection) {
-    return mysql != null && mysql.accounts().contains(connection.getUser())
+    String user = connection.getUser();
+    // The login may know of an account before this loop does.
+    return mysql != null
+            && (mysql.accounts().contains(user) || !user.equals(ClusterDirectory.APPLICATION_USER))
         ? new ForwardingSession(requireNonNull(forwarding), statistics, usage, connection)
         : new Session(this, statistics, connection);
   }
@@ -99,7 +112,7 @@ public final class SessionContext {
     }
   }
 
-  QueryRouter getRouter() {
+  public QueryRouter getRouter() {
     return router;
   }
 

@@ -68,7 +68,7 @@ public final class DriftMonitor {
   private record StepKey(String rolloutId, int shard) {}
 
   private final ClusterView view;
-  private final Placement placement;
+  private final Supplier<Placement> placement;
   private final Supplier<Map<Rollout, List<String>>> unfinishedRollouts;
   private final Function<Collection<TableDrift>, Set<String>> equalTableFinder;
   private final InstantSource clock;
@@ -91,7 +91,7 @@ public final class DriftMonitor {
    */
   public DriftMonitor(
       ClusterView view,
-      Placement placement,
+      Supplier<Placement> placement,
       Supplier<Map<Rollout, List<String>>> unfinishedRollouts,
       BiFunction<String, Integer, ShardStep> stepReader,
       Function<Collection<TableDrift>, Set<String>> equalTableFinder,
@@ -252,7 +252,7 @@ public final class DriftMonitor {
             .sum();
     ShardView shardView = requireNonNull(view.getShardView(shard));
     for (String table : tables) {
-      if (placement.findHomeShard(table) >= 0) {
+      if (placement.get().findHomeShard(table) >= 0) {
         continue;
       }
       TableDefinition current = saved.firstEntry().getValue().find(table);
@@ -316,7 +316,7 @@ public final class DriftMonitor {
     SequencedSet<Catalog> distinct = new LinkedHashSet<>(catalogs);
     Set<String> tables = new HashSet<>();
     distinct.forEach(catalog -> tables.addAll(distinct.getFirst().findDifferences(catalog)));
-    tables.removeIf(table -> placement.findHomeShard(table) >= 0);
+    tables.removeIf(table -> placement.get().findHomeShard(table) >= 0);
     Map<String, Integer> variantCounts = TableDrift.countVariants(tables, distinct, Catalog::find);
     variantCounts.values().removeIf(count -> count == 1);
     return variantCounts.keySet();

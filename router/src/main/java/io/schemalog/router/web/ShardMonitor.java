@@ -12,7 +12,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,13 +93,12 @@ public final class ShardMonitor {
   private final InstantSource clock;
 
   /** Each shard at its last change of state. Only the states and their times are read. */
-  private final AtomicReferenceArray<@Nullable Shard> transitions;
+  private final Map<Integer, Shard> transitions = new ConcurrentHashMap<>();
 
   /** Must be called before the view's subscriber starts. */
   public ShardMonitor(ClusterView view, EventLoop controlLoop, InstantSource clock) {
     this.view = view;
     this.clock = clock;
-    transitions = new AtomicReferenceArray<>(view.getShardCount());
     recordPeriodically(controlLoop);
     view.addListener(this::recordTransition);
   }
@@ -117,7 +116,7 @@ public final class ShardMonitor {
   }
 
   private void recordTransition(int number) {
-    transitions.set(number, describeShard(number, null));
+    transitions.put(number, describeShard(number, null));
   }
 
   private Shard describeShard(int number, @Nullable ShardView currentView) {

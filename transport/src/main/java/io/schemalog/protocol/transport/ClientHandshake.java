@@ -19,6 +19,8 @@ final class ClientHandshake implements FrameReceiver {
   private final ClusterDirectory directory;
   private final NodeName node;
   private final NettyConnection<?> connection;
+  private final ConfigTransfer configTransfer;
+  private int peerVersion;
 
   ClientHandshake(
       Channel channel,
@@ -26,7 +28,9 @@ final class ClientHandshake implements FrameReceiver {
       String secret,
       ClusterDirectory directory,
       NodeName node,
-      NettyConnection<?> connection) {
+      NettyConnection<?> connection,
+      ConfigTransfer configTransfer) {
+    this.configTransfer = configTransfer;
     this.channel = channel;
     this.hello = hello;
     this.secret = secret;
@@ -43,13 +47,39 @@ final class ClientHandshake implements FrameReceiver {
 
   @Override
   public FrameReceiver onFrame(ByteReader frame) {
-    answerChallenge(frame);
-    connection.open();
+    byte[] serverNonce = verifyChallenge(frame);
+    Runnable open =
+        () -> {
+          sendProof(serverNonce);
+          connection.open();
+        };
+    if (peerVersion <= directory.config().revision().version()
+        || hello.service() == Service.CONFIGURATION
+        || hello.service() == Service.PROCESS) {
+      open.run();
+    } else {
+      // So nobody uses a node's answer without knowing of the shards that this node knows of.
+      var _ =
+          configTransfer
+              .awaitVersion(node, peerVersion)
+              .whenComplete((_, failure) -> {
+                if (failure == null && channel.isActive()) {
+                  open.run();
+                } else {
+                  channel.close();
+                }
+              });
+    }
     return connection;
   }
 
   /** Verifies the server's answer to the hello, and sends this side's proof. */
   void answerChallenge(ByteReader frame) {
+    sendProof(verifyChallenge(frame));
+  }
+
+  /** Returns the server's nonce. */
+  private byte[] verifyChallenge(ByteReader frame) {
     if (!frame.readBoolean()) {
       throw hello.createRefusalError(frame.readString());
     }
@@ -61,7 +91,8 @@ final class ClientHandshake implements FrameReceiver {
     }
 
     int peerShardCount = frame.readVarInt();
-    if (peerShardCount != config.shardCount()) {
+    peerVersion = frame.readVarInt();
+    if (peerVersion == config.revision().version() && peerShardCount != config.shardCount()) {
       throw new HandshakeException(
           "the cluster.yaml of %s lists %d shards, but this one lists %d; copy the complete file"
               .formatted(hello.serverName(), peerShardCount, config.shardCount()));
@@ -76,6 +107,10 @@ final class ClientHandshake implements FrameReceiver {
           "%s is older than its generation %d in this cluster.yaml; it has been replaced"
               .formatted(hello.serverName(), generation));
     }
+    return serverNonce;
+  }
+
+  private void sendProof(byte[] serverNonce) {
     Hello.sendFrame(
         channel,
         writer -> {

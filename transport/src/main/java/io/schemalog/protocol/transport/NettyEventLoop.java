@@ -3,6 +3,7 @@ package io.schemalog.protocol.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.epoll.Epoll;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -11,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Future;
@@ -35,6 +37,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private final Queue<Runnable> stopListeners = new ConcurrentLinkedQueue<>();
   private final Map<Class<?>, Object> attachments = new ConcurrentHashMap<>();
   private final AddressMonitor addressMonitor = new AddressMonitor(this);
+  private final ConfigTransfer configTransfer = new ConfigTransfer(this);
   private volatile Consumer<Throwable> failureHandler =
       failure -> LOG.error("event loop task failed", failure);
   private volatile boolean stopped;
@@ -195,8 +198,11 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
       Protocol<M> protocol,
       ConnectionHandler<M> handler) {
     assertInLoop();
-    // Throws if the cluster has no such node.
-    directory.config().getNode(node);
+    ClusterConfig config = directory.config();
+    if (!config.isRetired(node, 0)) {
+      // Throws if the cluster has no such node. A connection to a retired one fails instead.
+      config.getNode(node);
+    }
     NettyConnection<M> connection =
         new NettyConnection<>(scope, protocol, handler, node.toString());
     connection.setRoute(node, gateway);
@@ -261,14 +267,15 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     connection.attach(channel);
     String secret = directory.getSecret(credential);
     ClientHandshake handshake =
-        new ClientHandshake(channel, hello, secret, directory, node, connection);
+        new ClientHandshake(channel, hello, secret, directory, node, connection, configTransfer);
     FrameReceiver receiver = handshake;
     if (gateway != null) {
       Hello gatewayHello = createHello(Service.TUNNEL, gateway);
       receiver =
           new TunnelHandshake(
               channel,
-              new ClientHandshake(channel, gatewayHello, secret, directory, gateway, connection),
+              new ClientHandshake(
+                  channel, gatewayHello, secret, directory, gateway, connection, configTransfer),
               node.member(),
               handshake);
     }
@@ -322,6 +329,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  /**
+   * Closes the connections of {@code services}, whose owners then connect again. Called on the
+   * loop.
+   */
+  public void closeConnections(Set<Service> services) {
+    scope.closeConnections(services);
   }
 
   ConnectionScope getScope() {

@@ -2,6 +2,7 @@ package io.schemalog.protocol.transport;
 
 import io.netty.channel.Channel;
 import io.schemalog.codec.ByteReader;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import java.io.IOException;
 import java.security.MessageDigest;
@@ -95,7 +96,9 @@ final class ServerHandshake implements FrameReceiver {
           writer.writeRaw(nonce);
           writer.writeBytes(hello.computeProof(Hello.Side.SERVER, secret, nonce));
 
-          writer.writeVarInt(loop.getDirectory().config().shardCount());
+          ClusterConfig current = loop.getDirectory().config();
+          writer.writeVarInt(current.shardCount());
+          writer.writeVarInt(current.revision().version());
           writer.writeString(instance.cluster().restoreIds().current());
           writer.writeVarInt(instance.cluster().getNode(node).generation());
           ShardAddresses.writeReport(loop.getDirectory(), node, writer);
@@ -105,9 +108,12 @@ final class ServerHandshake implements FrameReceiver {
 
   private NettyConnection<?> createConnection(HostedNode.Instance instance, Hello hello) {
     ServiceRegistry.Binding<?> binding =
-        hello.service() == Service.TUNNEL
-            ? new ServiceRegistry.Binding<>(Tunnel.PROTOCOL, () -> new Tunnel(loop, node, channel))
-            : instance.services().find(hello.service());
+        switch (hello.service()) {
+          case TUNNEL ->
+              new ServiceRegistry.Binding<>(Tunnel.PROTOCOL, () -> new Tunnel(loop, node, channel));
+          case CONFIGURATION -> ConfigTransfer.createBinding(loop.getDirectory());
+          default -> instance.services().find(hello.service());
+        };
     if (binding == null || !hello.service().accepts(hello.credential())) {
       throw new HandshakeException(
           "service "

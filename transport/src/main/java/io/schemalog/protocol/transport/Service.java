@@ -15,6 +15,8 @@ public enum Service {
 
   /** Offered by a packed process at the address of each of its servers, running or not. */
   PROCESS(Credential.NODE, Credential.ADMIN),
+  /** Sends the node's configuration to a peer that has an earlier version. */
+  CONFIGURATION(Credential.NODE, Credential.ADMIN, Credential.STREAM),
   BACKUP(Credential.ADMIN),
   /** Offered by every server; see {@link Tunnel}. */
   TUNNEL(Credential.NODE);

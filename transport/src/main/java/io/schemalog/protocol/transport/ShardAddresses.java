@@ -3,6 +3,7 @@ package io.schemalog.protocol.transport;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeConfig;
 import io.schemalog.protocol.cluster.NodeName;
@@ -29,7 +30,10 @@ final class ShardAddresses {
     for (NodeName name : listNames(node)) {
       NodeConfig reported =
           new NodeConfig(name, Address.parse(reader.readString()), reader.readVarInt());
-      directory.getLearnedAddresses().addReport(directory.config().getNode(name), reported);
+      ClusterConfig config = directory.config();
+      if (config.hasNode(name)) {
+        directory.getLearnedAddresses().addReport(config.getNode(name), reported);
+      }
     }
   }
 
