@@ -37,7 +37,7 @@ in µs a query, in three successive intervals of 10 s. Compilation had not ended
 
 The wrong guess was that smaller references and huge pages must help a profile made of cache misses. Both collectors that offer them were slower.
 
-`ReplyWriter` sends directly only while the channel's queue is empty, and hands it whatever the socket does not take, so backpressure and the budgets are unchanged. With TLS it does nothing:
+`SocketWriter` sends directly only while the channel's queue is empty, and hands it whatever the socket does not take, so backpressure and the budgets are unchanged. With TLS it does nothing:
 `TlsHandler` already writes its records straight to the socket. It costs 16 KB for each loop.
 
 ## Not built

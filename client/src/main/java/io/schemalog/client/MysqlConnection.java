@@ -1,5 +1,6 @@
 package io.schemalog.client;
 
+import io.schemalog.mysql.wire.SocketWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -50,6 +51,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   private final IdentityHashMap<SqlTemplate, Integer> statementIds = new IdentityHashMap<>();
   private State state = State.LOGIN;
   private @Nullable Channel channel;
+  private @Nullable SocketWriter socketWriter;
   private @Nullable ResponseHandler handler;
   private @Nullable SqlTemplate preparingTemplate;
   private long[] preparingParameters = {};
@@ -139,6 +141,7 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
   @Override
   public void channelActive(ChannelHandlerContext context) {
     channel = context.channel();
+    socketWriter = new SocketWriter(channel, /* isEncrypted= */ endpoint.tls() != null);
     Runnable enforceLoginTimeout =
         () -> {
           if (state == State.LOGIN) {
@@ -185,9 +188,8 @@ public final class MysqlConnection extends ChannelInboundHandlerAdapter {
     this.state = nextState;
     this.binaryResult = binaryResult;
     this.handler = handler;
-    Channel target = requireNonNull(channel);
     writer.endPacket();
-    target.writeAndFlush(writer.drain(target.alloc()), target.voidPromise());
+    requireNonNull(socketWriter).writePackets(writer);
   }
 
   private void handlePacket(PacketReader packet) throws IOException {

@@ -58,10 +58,15 @@ public final class PollScheduler {
   public static void addLoop(NettyEventLoop loop) {
     Settings settings = loop.getDirectory().config().settings();
     if (settings.get(Settings.ROUTER_POLL_BATCHING) == Settings.PollBatchingMode.AUTO) {
-      loop.execute(() -> INSTANCE.loops.putIfAbsent(loop.getThread(), new LoopState()));
-      if (!INSTANCE.isStarted.getAndSet(true)) {
-        Thread.ofPlatform().name("poll-scheduler").daemon().start(INSTANCE::run);
-      }
+      addThread(loop.getThread());
+    }
+  }
+
+  public static void addThread(IoThread thread) {
+    thread.getNettyLoop().execute(() -> INSTANCE.loops.putIfAbsent(thread, new LoopState()));
+    thread.getNettyLoop().terminationFuture().addListener(_ -> INSTANCE.loops.remove(thread));
+    if (!INSTANCE.isStarted.getAndSet(true)) {
+      Thread.ofPlatform().name("poll-scheduler").daemon().start(INSTANCE::run);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import io.schemalog.mysql.wire.SocketWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -50,7 +51,7 @@ public final class ClientConnection {
       };
 
   private final Channel channel;
-  private final ReplyWriter replyWriter;
+  private final SocketWriter replyWriter;
   private final int id;
   private final HandshakeResponse handshake;
   private final ConnectionBudget budget;
@@ -89,7 +90,7 @@ public final class ClientConnection {
     this.budget = server.getBufferBudget();
     this.encodingExecutor = server.getEncodingExecutor();
     this.channel = channel;
-    this.replyWriter = new ReplyWriter(channel, server.getTlsHandlers() != null);
+    this.replyWriter = new SocketWriter(channel, server.getTlsHandlers() != null);
     this.id = id;
     this.handshake = handshake;
     this.commands = commands;

@@ -1,5 +1,6 @@
 package io.schemalog.workload.load;
 
+import io.schemalog.monitoring.PollScheduler;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.transport.IoThread;
@@ -62,6 +63,8 @@ final class GeneratorThread implements AutoCloseable {
 
   void openConnections() {
     TimeSlice.shorten(loop.getNettyLoop());
+    // A late send or read counts as latency, so the interval hides nothing.
+    PollScheduler.addThread(loop);
     tracker.openConnections().join();
   }
 

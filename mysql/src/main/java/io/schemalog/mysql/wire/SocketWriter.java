@@ -1,4 +1,4 @@
-package io.schemalog.mysql.server;
+package io.schemalog.mysql.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -7,17 +7,16 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.unix.Socket;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.util.concurrent.FastThreadLocal;
-import io.schemalog.mysql.wire.PacketWriter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes one connection's replies in order. A short one goes straight to the socket, since the
+ * Writes one connection's packets in order. A short write goes straight to the socket, since the
  * channel's pipeline, allocator and queue are each a cache miss among thousands of connections.
  * Owned by the channel's event loop. See journal/client-socket-path.md.
  */
-final class ReplyWriter {
+public final class SocketWriter {
   private static final int MAX_DIRECT_BYTES = 16 << 10;
 
   private static final FastThreadLocal<ByteBuffer> BUFFERS =
@@ -35,7 +34,7 @@ final class ReplyWriter {
 
   private boolean mayHaveQueuedBytes = true;
 
-  ReplyWriter(Channel channel, boolean isEncrypted) {
+  public SocketWriter(Channel channel, boolean isEncrypted) {
     this.channel = channel;
     this.socket =
         !isEncrypted && channel instanceof UnixChannel unix && unix.fd() instanceof Socket fd
@@ -44,7 +43,7 @@ final class ReplyWriter {
   }
 
   /** Writes the content of {@code writer}, and empties it. Nothing reports a failure. */
-  void writePackets(PacketWriter writer) {
+  public void writePackets(PacketWriter writer) {
     int size = writer.size();
     int sentBytes = size <= MAX_DIRECT_BYTES ? sendDirectly(writer) : 0;
     if (sentBytes == size) {
@@ -54,13 +53,13 @@ final class ReplyWriter {
     }
   }
 
-  void writeBuffer(ByteBuf buffer, ChannelPromise promise) {
+  public void writeBuffer(ByteBuf buffer, ChannelPromise promise) {
     mayHaveQueuedBytes = true;
     channel.writeAndFlush(buffer, promise);
   }
 
   /** Called when the pipeline gains a handler with a queue of its own. */
-  void disableDirectWrites() {
+  public void disableDirectWrites() {
     socket = null;
   }
 
