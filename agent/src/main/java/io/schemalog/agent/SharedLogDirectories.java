@@ -36,9 +36,9 @@ final class SharedLogDirectories {
   private static final Logger LOG = LoggerFactory.getLogger(SharedLogDirectories.class);
 
   /** A full file makes every server sync once, so a larger process needs a larger file. */
-  private static final int FILE_BYTES_PER_SERVER = 128 << 10;
+  private static final int FILE_BYTES_PER_SERVER = 512 << 10;
 
-  private static final int MAX_FILE_BYTES = 32 << 20;
+  private static final int MAX_FILE_BYTES = 128 << 20;
 
   private final ClusterDirectory directory;
   private final long ownId = new SecureRandom().nextLong();

@@ -233,7 +233,7 @@ public final class SegmentLog implements RaftLog {
                   bytes,
                   new SharedCommit(sync, listener));
     }
-    writer.clearUnsyncedBytes();
+    writer.clearUnsyncedBytes(isShared);
     if (!isShared) {
       listener.submitSync(sync);
     }

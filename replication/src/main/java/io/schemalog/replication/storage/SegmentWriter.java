@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Appends to the active segment. Owned by the event loop, or by a file operation. The file is
- * extended with zeros ahead of the records, so that most syncs change no file system metadata.
+ * extended with zeros ahead of the records, so that most syncs change no file system metadata,
+ * unless the shared log takes their place.
  */
 final class SegmentWriter {
   private static final byte[] ZEROS = new byte[64 << 10];
@@ -32,6 +33,7 @@ final class SegmentWriter {
   private long unsyncedOffset;
   private long writtenBytes;
   private long allocatedBytes;
+  private boolean preallocates = true;
   private long lastIndex;
   private long lastTimestampMillis;
 
@@ -73,7 +75,9 @@ final class SegmentWriter {
     return unsyncedOffset;
   }
 
-  void clearUnsyncedBytes() {
+  /** {@code isShared} tells that the shared log has taken the bytes, so that no sync follows. */
+  void clearUnsyncedBytes(boolean isShared) {
+    preallocates = !isShared;
     unsyncedCopy.clear();
     unsyncedOffset = writtenBytes;
   }
@@ -149,7 +153,7 @@ final class SegmentWriter {
   /** Passes the appended records to the operating system and shows them to readers. */
   void write() {
     writeBuffer();
-    if (writtenBytes > allocatedBytes) {
+    if (preallocates && writtenBytes > allocatedBytes) {
       preallocate();
     }
     segment.sizeBytes = writtenBytes;
