@@ -45,8 +45,7 @@ public final class ClusterView {
   private final CompletableFuture<String> restoreNotice = new CompletableFuture<>();
 
   /** Replaced after every change of a view, so that no entry outlives the views that gave it. */
-  private volatile Map<String, List<TableDefinition>> definitionsByTable =
-      new ConcurrentHashMap<>();
+  private volatile DistinctDefinitions distinctDefinitions = new DistinctDefinitions(this);
 
   /** The union of the views' misplaced tables. */
   private volatile Map<String, String> misplacedTables = Map.of();
@@ -94,24 +93,7 @@ public final class ClusterView {
 
   /** Returns the distinct definitions that the views have for {@code table}, from a cache. */
   public List<TableDefinition> listDefinitions(String table) {
-    Map<String, List<TableDefinition>> cache = definitionsByTable;
-    List<TableDefinition> cached = cache.get(table);
-    if (cached != null) {
-      return cached;
-    }
-    Set<TableDefinition> distinct = new LinkedHashSet<>();
-    for (int shard = 0; shard < shardCount; shard++) {
-      ShardView view = entries.get(shard).view;
-      TableDefinition definition = view == null ? null : view.findTable(table);
-      if (definition != null) {
-        distinct.add(definition);
-      }
-    }
-    List<TableDefinition> found = List.copyOf(distinct);
-    if (!found.isEmpty()) {
-      cache.put(table, found);
-    }
-    return found;
+    return distinctDefinitions.listDefinitions(table);
   }
 
   /**
@@ -161,7 +143,7 @@ public final class ClusterView {
       loadedShardCount.addAndGet(entry.view == null ? 0 : -1);
       entry.view = null;
     }
-    definitionsByTable = new ConcurrentHashMap<>();
+    distinctDefinitions = new DistinctDefinitions(this);
   }
 
   void setShardView(int shard, ShardView view) {
@@ -182,7 +164,7 @@ public final class ClusterView {
     if (previous == null) {
       loadedShardCount.incrementAndGet();
     }
-    definitionsByTable = new ConcurrentHashMap<>();
+    distinctDefinitions = new DistinctDefinitions(this);
     notifyListeners(shard);
   }
 

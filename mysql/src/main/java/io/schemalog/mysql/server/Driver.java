@@ -1,5 +1,7 @@
 package io.schemalog.mysql.server;
 
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.Set;
 
 /**
@@ -45,7 +47,8 @@ public enum Driver {
 
   Driver(String clientName, Trait... traits) {
     this.clientName = clientName;
-    this.traits = Set.of(traits);
+    this.traits = EnumSet.noneOf(Trait.class);
+    Collections.addAll(this.traits, traits);
   }
 
   static Driver forClientName(String name) {
