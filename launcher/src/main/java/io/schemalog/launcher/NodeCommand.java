@@ -217,12 +217,13 @@ final class NodeCommand {
     if ("Linux".equals(System.getProperty("os.name"))) {
       options.addAll(BACKGROUND_PRIORITY_OPTIONS);
     }
-    // ZGC otherwise fills the whole heap before it collects.
-    // On MySQL, executors' pins can take nearly a quarter, and it would then never stop collecting.
-    options.add("-XX:SoftMaxHeapSize=" + heapBytes / (config.findMysql() == null ? 4 : 2));
-    // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
+    // ZGC otherwise fills the whole heap before it collects. In a quarter of it, a large cluster's
+    // connections or executors' pins would leave so little that it never stopped collecting.
     boolean isLarge = config.shardCount() >= LARGE_CLUSTER_SHARD_COUNT;
-    options.add("-Xms" + (isLarge ? heapBytes / 4 : SMALL_ROUTER_INITIAL_HEAP_BYTES));
+    long softLimitBytes = heapBytes / (isLarge || config.findMysql() != null ? 2 : 4);
+    options.add("-XX:SoftMaxHeapSize=" + softLimitBytes);
+    // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
+    options.add("-Xms" + (isLarge ? softLimitBytes : SMALL_ROUTER_INITIAL_HEAP_BYTES));
     return options;
   }
 }
