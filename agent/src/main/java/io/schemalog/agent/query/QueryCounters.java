@@ -8,6 +8,10 @@ import java.util.TreeMap;
 /** What a server's query service has done since it started. Owned by the event loop. */
 public final class QueryCounters {
   private final Map<Class<?>, long[]> responseCounts = new HashMap<>();
+
+  /** Nearly every response has this type, and the map would cost it four cache misses. */
+  private long rowsResponseCount;
+
   private int pendingCount;
 
   /** Returns the number of requests that have no response yet. */
@@ -19,6 +23,9 @@ public final class QueryCounters {
   public Map<String, Long> getResponseCounts() {
     Map<String, Long> counts = new TreeMap<>();
     responseCounts.forEach((type, count) -> counts.put(type.getSimpleName(), count[0]));
+    if (rowsResponseCount > 0) {
+      counts.put(QueryResponse.Rows.class.getSimpleName(), rowsResponseCount);
+    }
     return counts;
   }
 
@@ -28,6 +35,10 @@ public final class QueryCounters {
 
   void recordResponse(QueryResponse response) {
     pendingCount--;
-    responseCounts.computeIfAbsent(response.getClass(), _ -> new long[1])[0]++;
+    if (response instanceof QueryResponse.Rows) {
+      rowsResponseCount++;
+    } else {
+      responseCounts.computeIfAbsent(response.getClass(), _ -> new long[1])[0]++;
+    }
   }
 }

@@ -1,5 +1,7 @@
 package io.schemalog.server.query;
 
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
@@ -32,7 +34,7 @@ final class ReadRelay {
   private final ReplicatedLog log;
   private final NodeName name;
   private final List<Peer> peers;
-  private final Map<Long, RouterConnection> sessions = new HashMap<>();
+  private final LongObjectMap<RouterConnection> sessions = new LongObjectHashMap<>();
 
   ReadRelay(EventLoop loop, Connector connector, ReplicatedLog log, NodeName name) {
     this.loop = loop;
@@ -57,7 +59,7 @@ final class ReadRelay {
   }
 
   void removeSession(RouterConnection connection) {
-    sessions.values().remove(connection);
+    sessions.entrySet().removeIf(entry -> entry.getValue().equals(connection));
   }
 
   /** Returns the open connection on which to answer a relayed read, if there is one. */
