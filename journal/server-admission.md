@@ -28,7 +28,9 @@ The alternatives were rejected on paper; none was built.
 statements and none is answered. `QueryRequest.Cancel` fixes that without any coordination: a shard that is early follows the oldest statement that no other
 has refused. A 0.3.0 router sends no `Cancel`, so its scans of several shards lack this during an upgrade. Its own gain was not measured.
 
-**The price** is that a burst which used to finish slowly now gets 9004: of eight clients that send one scan of 0.45 s at once, most must retry.
+**A burst is no overload.** At first that bound applied to every scan, so of eight clients that sent one scan of 0.45 s at once, most had to retry on an idle server.
+Admitting by `query_timeout` alone would bring back attempts of 9 s under overload. So the bound applies only to a scan that has waited among more than 16. Judging by the
+queue's length at the timeout instead failed on a simulated clock: 64 new scans spread over the cost classes, and the last 16 of each then waited until their deadline.
 
 Lock waits needed only a bound. They never occupied the loop, but 3,000 of them fill the limits on unanswered requests that other tables share.
 
@@ -39,7 +41,7 @@ Lock waits needed only a bound. They never occupied the loop, but 3,000 of them 
 - The estimate was the latest cost. A scan of about 270 ms then alternated between two classes, so that two ran at once. It now changes
   only when the cost is off by half.
 - A scan without an estimate waited for 1.5 times what it had spent. So of two new scans of 1.5 s on an idle table, the second was refused after half a
-  second of work. One that has waited alone now takes the class's second slot. On a simulated clock, two scans of 1.5 to 4 s both finish, in twice their cost;
+  second of work. Both now count as a burst. On a simulated clock,
   64 different new ones end within 2.9 times their cost from 0.7 s up, but at 0.3 s in 4.1 times, before and after. The measurements below precede this.
 - The first benchmark counted only answers to requests that began after its warm-up. With retries for 10 s, most answers were to earlier ones: it showed 59 to 78%.
   That was corrected together with the estimate, so their gains are not separated.

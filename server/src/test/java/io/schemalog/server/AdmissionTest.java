@@ -56,14 +56,24 @@ class AdmissionTest {
   }
 
   @Test
+  void burstOfScansWaitsLongerThanASecond() {
+    var scans = submitRepeatedly(SCAN, 17);
+    server.loop.runIteration();
+    server.loop.advanceClock(Duration.ofSeconds(5));
+    server.runUntilIdle();
+
+    assertThat(scans).allMatch(scan -> scan.getNow(null) instanceof QueryResponse.Rows);
+  }
+
+  @Test
   void waitingScansAreRefusedWithinASecondAndTheRunningOneFinishes() {
-    var scans = submitRepeatedly(SCAN, 5);
+    var scans = submitRepeatedly(SCAN, 18);
     server.loop.runIteration();
     server.loop.advanceClock(Duration.ofMillis(900));
     server.runUntilIdle();
 
     assertThat(scans.getFirst().join()).isInstanceOf(QueryResponse.Rows.class);
-    assertThat(scans.subList(1, 5)).allMatch(AdmissionTest::isRefused);
+    assertThat(scans.subList(1, 18)).allMatch(AdmissionTest::isRefused);
   }
 
   @Test

@@ -22,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class ScanQueue {
   static final int MAX_WAITING_SCANS = 1024;
 
-  /** A scan should end within this time, or within four times its cost if that is longer. */
+  /** This many waiting scans of a table are a burst, which only the deadline limits. */
+  static final int MAX_BURST_SIZE = 16;
+
+  /** With more, a scan should end within this time, or within four times its cost. */
   private static final long TARGET_LATENCY_NANOS = 850_000_000;
 
   /** The cheapest class has the costs below this, and each further class twice the last's. */
@@ -65,6 +68,9 @@ final class ScanQueue {
     private long spentNanos;
     private long waitedNanos;
     private long waitStartNanos;
+
+    /** Whether it has ever waited among more than a burst of scans. */
+    private boolean isInOverload;
 
     /** The class in which it runs or waits. */
     private @Nullable CostClass costClass;
@@ -126,35 +132,33 @@ final class ScanQueue {
         return true;
       }
       waitStartNanos = loop.nanoTime();
-      long maxWaitNanos =
-          Math.min(
-              Math.max(TARGET_LATENCY_NANOS - 2 * costNanos, 3 * costNanos / 2) - waitedNanos,
-              deadlineNanos - waitStartNanos - costNanos);
-      boolean isFirstWaiter = target.countWaiters(table) == 0;
-      if (maxWaitNanos > 0 && target.tryAddWaiter(this)) {
+      long targetWaitNanos =
+          Math.max(TARGET_LATENCY_NANOS - 2 * costNanos, 3 * costNanos / 2) - waitedNanos;
+      if (getRemainingWaitNanos() > 0 && target.tryAddWaiter(this)) {
         costClass = target;
-        timer =
-            loop.schedule(
-                Duration.ofNanos(maxWaitNanos), () -> onWaitTimeout(target, isFirstWaiter));
+        scheduleTimeout(Math.max(0, targetWaitNanos));
       } else {
         onRefused.run();
       }
       return false;
     }
 
-    /**
-     * Without an estimate, the timeout follows from the part of the cost that is spent, and is too
-     * short. So a scan that has waited alone then runs beside the one that it waited for.
-     */
-    private void onWaitTimeout(CostClass current, boolean isFirstWaiter) {
-      if (isFirstWaiter
-          && current.countWaiters(table) == 1
-          && current.hasFreeSlot()
-          && estimateCostNanos() == spentNanos) {
-        current.admit(this);
-      } else {
-        refuseIfWaiting();
-      }
+    /** Returns the longest further wait after which the scan can still meet its deadline. */
+    private long getRemainingWaitNanos() {
+      return deadlineNanos - loop.nanoTime() - estimateCostNanos();
+    }
+
+    private void scheduleTimeout(long waitNanos) {
+      timer =
+          loop.schedule(
+              Duration.ofNanos(Math.min(waitNanos, getRemainingWaitNanos())),
+              () -> {
+                if (!isInOverload && getRemainingWaitNanos() > 0) {
+                  scheduleTimeout(TARGET_LATENCY_NANOS / 8);
+                } else {
+                  refuseIfWaiting();
+                }
+              });
     }
 
     void refuseIfWaiting() {
@@ -197,22 +201,18 @@ final class ScanQueue {
       this.number = number;
     }
 
-    boolean hasFreeSlot() {
-      long maxCostNanos = FIRST_CLASS_NANOS << number;
-      return runningTables.size() < Math.clamp(timeoutNanos / maxCostNanos, 1, MAX_RUNNING_TABLES);
-    }
-
     boolean hasRoomFor(String table) {
-      return hasFreeSlot() && !runningTables.contains(table);
-    }
-
-    int countWaiters(String table) {
-      LinkedHashSet<Scan> scans = waiters.get(table);
-      return scans == null ? 0 : scans.size();
+      long maxCostNanos = FIRST_CLASS_NANOS << number;
+      return runningTables.size() < Math.clamp(timeoutNanos / maxCostNanos, 1, MAX_RUNNING_TABLES)
+          && !runningTables.contains(table);
     }
 
     boolean tryAddWaiter(Scan scan) {
       LinkedHashSet<Scan> scans = waiters.computeIfAbsent(scan.table, _ -> new LinkedHashSet<>());
+      if (scans.size() == MAX_BURST_SIZE) {
+        scans.forEach(waiter -> waiter.isInOverload = true);
+      }
+      scan.isInOverload |= scans.size() >= MAX_BURST_SIZE;
       return scans.size() < MAX_WAITING_SCANS && scans.add(scan);
     }
 

@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.transport.SteppedLoop;
@@ -24,6 +25,12 @@ final class ScanQueueTest {
   @ValueSource(ints = {300, 700, 1_500, 2_500, 4_000})
   void twoScansOfAnIdleTableBothFinish(int costMillis) {
     assertThat(runScans(2, costMillis)).allMatch(scan -> scan.remainingStepCount == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8, 500", "8, 900", "16, 100", "16, 450"})
+  void burstThatFitsInTheTimeoutFinishes(int count, int costMillis) {
+    assertThat(runScans(count, costMillis)).allMatch(scan -> scan.remainingStepCount == 0);
   }
 
   @ParameterizedTest
