@@ -137,8 +137,9 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
 
   @Override
   public boolean apply(LogEntry entry) {
-    LogRecord record = LogRecord.decode(entry.payload());
-    if (!backend.prepareEntry(entry, record)) {
+    LogRecord proposed = primaryTerm == null ? null : primaryTerm.findProposedRecord(entry);
+    LogRecord record = proposed != null ? proposed : backend.tryDecodeEntry(entry);
+    if (record == null || !backend.prepareEntry(entry, record)) {
       return false;
     }
     if (record instanceof LogRecord.SchemaChanged) {

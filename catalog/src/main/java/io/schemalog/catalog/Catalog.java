@@ -2,6 +2,7 @@ package io.schemalog.catalog;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -190,21 +191,32 @@ public final class Catalog {
 
   private Catalog update(String name, @Nullable TableDefinition definition, int depth) {
     if (children.isEmpty()) {
-      int index = names.indexOf(name);
-      if (index >= 0 && definition != null) {
-        List<TableDefinition> newDefinitions = new ArrayList<>(definitions);
-        newDefinitions.set(index, definition);
-        return new Catalog(List.of(), names, newDefinitions, null);
-      }
-      NavigableMap<String, TableDefinition> tables = toSortedMap();
-      tables.compute(name, (_, _) -> definition);
-      return build(tables, depth);
+      Catalog leaf = updateLeaf(name, definition);
+      return leaf.size > MAX_LEAF_SIZE ? build(leaf.toSortedMap(), depth) : leaf;
     }
     List<Catalog> newChildren = new ArrayList<>(children);
     int childIndex = selectChild(name.hashCode(), depth);
     newChildren.set(childIndex, children.get(childIndex).update(name, definition, depth + 1));
     Catalog branch = new Catalog(newChildren, List.of(), List.of(), null);
     return branch.size > MAX_LEAF_SIZE ? branch : createLeaf(branch.toSortedMap());
+  }
+
+  private Catalog updateLeaf(String name, @Nullable TableDefinition definition) {
+    int index = Collections.binarySearch(names, name);
+    List<TableDefinition> newDefinitions = new ArrayList<>(definitions);
+    if (index >= 0 && definition != null) {
+      newDefinitions.set(index, definition);
+      return new Catalog(List.of(), names, newDefinitions, null);
+    }
+    List<String> newNames = new ArrayList<>(names);
+    if (definition != null) {
+      newNames.add(-index - 1, name);
+      newDefinitions.add(-index - 1, definition);
+    } else if (index >= 0) {
+      newNames.remove(index);
+      newDefinitions.remove(index);
+    }
+    return new Catalog(List.of(), newNames, newDefinitions, null);
   }
 
   private static Catalog build(NavigableMap<String, TableDefinition> tables, int depth) {

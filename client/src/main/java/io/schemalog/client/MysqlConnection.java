@@ -1,6 +1,5 @@
 package io.schemalog.client;
 
-import io.schemalog.mysql.wire.SocketWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -16,6 +15,7 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketAssembler;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.wire.SocketWriter;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.transport.AddressResolver;
 import io.schemalog.protocol.transport.IoThread;

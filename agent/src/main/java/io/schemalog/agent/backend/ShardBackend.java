@@ -54,6 +54,11 @@ public interface ShardBackend {
       Executor worker,
       LongSupplier usedHeapBytes) {}
 
+  /** Decodes the committed {@code entry}, or returns null and later calls {@code resumeApply}. */
+  default @Nullable LogRecord tryDecodeEntry(LogEntry entry) {
+    return LogRecord.decode(entry.payload());
+  }
+
   /**
    * Returns whether the committed {@code entry} can be applied now. After returning false, the
    * backend calls the log's {@code resumeApply}, and is asked again.

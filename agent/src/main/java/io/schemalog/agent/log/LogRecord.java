@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** The payload of one log entry. A tag names one layout for ever; a new layout gets a new tag. */
 public sealed interface LogRecord {
   int TRANSACTION_TAG = 1;
+  int SCHEMA_CHANGED_TAG = 2;
   int RECORD_WRITES_TAG = 6;
   int FOLLOWED_TAG = 20;
 
@@ -24,7 +25,7 @@ public sealed interface LogRecord {
       TaggedCodec.builder(LogRecord.class)
           .add(TRANSACTION_TAG, Transaction.class, Transaction::encode, Transaction::decode)
           .add(
-              2,
+              SCHEMA_CHANGED_TAG,
               SchemaChanged.class,
               (record, writer) -> record.change().encode(writer),
               reader -> new SchemaChanged(SchemaChange.decode(reader)))

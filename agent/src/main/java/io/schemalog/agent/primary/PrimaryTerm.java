@@ -5,11 +5,13 @@ import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.RolloutFences;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.history.SavedChange;
+import io.schemalog.replication.LogEntry;
 import io.schemalog.replication.ReplicatedLog.Completion;
 import io.schemalog.replication.Role;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +26,8 @@ public final class PrimaryTerm {
   /** Pruning the changes of this many tables takes the event loop about ten milliseconds. */
   private static final int PRUNED_TABLES_PER_ENTRY = 256;
 
-  private record Waiter(long index, long startNanos, Completion completion) {}
+  private record Waiter(
+      long index, long startNanos, @Nullable LogRecord record, Completion completion) {}
 
   private final AgentContext context;
   private final long number;
@@ -76,12 +79,26 @@ public final class PrimaryTerm {
 
   /** Logs {@code record}, and completes directly after applying it. False means outcome unknown. */
   public void propose(LogRecord record, Completion onApplied) {
-    propose(LogRecord.CODEC.toBytes(record), onApplied);
+    long index = context.log().propose(LogRecord.CODEC.toBytes(record));
+    // Only a schema change is costly to decode, and other records would be held twice.
+    addWaiter(index, record instanceof LogRecord.SchemaChanged ? record : null, onApplied);
   }
 
   /** Does the same for an encoded record. */
   public void propose(byte[] payload, Completion onApplied) {
-    waiters.add(new Waiter(context.log().propose(payload), context.loop().nanoTime(), onApplied));
+    addWaiter(context.log().propose(payload), null, onApplied);
+  }
+
+  private void addWaiter(long index, @Nullable LogRecord record, Completion completion) {
+    waiters.add(new Waiter(index, context.loop().nanoTime(), record, completion));
+  }
+
+  /** Returns the record of the next entry to apply, if this term has proposed and kept it. */
+  public @Nullable LogRecord findProposedRecord(LogEntry entry) {
+    Waiter next = waiters.peek();
+    return next != null && entry.term() == number && entry.index() == next.index()
+        ? next.record()
+        : null;
   }
 
   /**
@@ -156,7 +173,7 @@ public final class PrimaryTerm {
     } else if (context.log().lastIndex() <= context.state().getAppliedIndex()) {
       completion.complete(true);
     } else {
-      waiters.add(new Waiter(context.log().lastIndex(), context.loop().nanoTime(), completion));
+      addWaiter(context.log().lastIndex(), null, completion);
     }
   }
 

@@ -14,9 +14,11 @@ import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.catalog.value.TypeConversion;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a change discards stored values. Immutable. */
@@ -66,7 +68,7 @@ public final class DataLoss {
 
   /** Returns the names whose rows {@code changes} drop or truncate. */
   public static List<String> listDiscardedTables(List<TableChange> changes) {
-    List<String> names = new ArrayList<>();
+    Set<String> names = new LinkedHashSet<>();
     changes.stream()
         .filter(change -> change.expectedIndex() != TableChange.ABSENT)
         .forEach(change -> names.add(change.name()));
@@ -75,7 +77,7 @@ public final class DataLoss {
         names.remove(alter.sourceName());
       }
     }
-    return names;
+    return List.copyOf(names);
   }
 
   public static SqlException createError(String subject) {

@@ -1,6 +1,5 @@
 package io.schemalog.mysql.server;
 
-import io.schemalog.mysql.wire.SocketWriter;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -20,6 +19,7 @@ import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.Command;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.mysql.wire.SocketWriter;
 import io.schemalog.mysql.wire.StatusFlag;
 import java.net.InetSocketAddress;
 import java.util.BitSet;

@@ -21,6 +21,7 @@ import io.schemalog.protocol.stream.TableFilter;
 import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.ServiceRegistry;
 import io.schemalog.replication.LogEntry;
+import io.schemalog.server.control.ChangeDecoder;
 import io.schemalog.server.control.SchemaChanger;
 import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.primary.ServerOptions;
@@ -43,10 +44,12 @@ public final class StandInBackend implements ShardBackend {
   private final ServerContext context;
   private final StandInExecutor queries;
   private final QueryService queryService;
+  private final ChangeDecoder decoder;
   private @Nullable SchemaChanger changer;
 
   public StandInBackend(ServerContext context, NodeName name, Connector connector) {
     this.context = context;
+    this.decoder = new ChangeDecoder(context);
     this.queries = new StandInExecutor(context, name, connector);
     this.queryService =
         new QueryService(
@@ -73,6 +76,11 @@ public final class StandInBackend implements ShardBackend {
 
   public StandInExecutor getQueries() {
     return queries;
+  }
+
+  @Override
+  public @Nullable LogRecord tryDecodeEntry(LogEntry entry) {
+    return decoder.tryDecode(entry);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.server.primary.ServerContext;
 import io.schemalog.server.storage.SliceScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -189,19 +190,28 @@ final class ChangeBatch implements SliceScheduler.Task {
           new ChangeOutcome.Rejected(ControlService.createSizeError("schema change", maxBytes)));
       return;
     }
-    SchemaChange change;
+    ServerContext context = changer.getContext();
+    if (request.encodedChanges().get(ordinal).length < ChangeDecoder.MIN_LARGE_CHANGE_BYTES) {
+      decodeChange(ordinal, listener).run();
+    } else {
+      context.worker().execute(() -> context.loop().execute(decodeChange(ordinal, listener)));
+    }
+  }
+
+  /** Runs on any thread, and returns what the event loop does next. */
+  private Runnable decodeChange(int ordinal, Consumer<ChangeOutcome> listener) {
     try {
       ByteReader reader = new ByteReader(request.encodedChanges().get(ordinal));
-      change = SchemaChange.decode(reader);
+      SchemaChange change = SchemaChange.decode(reader);
       reader.requireEnd();
+      return () ->
+          changer.submitChange(
+              change, request, this::isExpired, () -> acceptChange(ordinal), listener);
     } catch (MalformedDataException e) {
-      listener.accept(
-          new ChangeOutcome.Rejected(
-              new SqlException(
-                  SqlError.MALFORMED_PACKET, "Invalid schema change: " + e.getMessage())));
-      return;
+      SqlException error =
+          new SqlException(SqlError.MALFORMED_PACKET, "Invalid schema change: " + e.getMessage());
+      return () -> listener.accept(new ChangeOutcome.Rejected(error));
     }
-    changer.submitChange(change, request, this::isExpired, () -> acceptChange(ordinal), listener);
   }
 
   private Map<String, Integer> getOrdinalsByChangeId() {

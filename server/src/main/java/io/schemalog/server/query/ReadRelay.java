@@ -11,9 +11,7 @@ import io.schemalog.protocol.transport.Connector;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.ReplicatedLog;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**

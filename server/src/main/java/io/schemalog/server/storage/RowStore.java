@@ -169,6 +169,9 @@ public final class RowStore {
    */
   public @Nullable Validation startValidation(
       StoredTable table, TableChange.Alter alter, @Nullable DataLoss loss) {
+    if (keepsDefinition(table, alter)) {
+      return null;
+    }
     AlterPlan plan = planAlter(table, alter);
     plan =
         new AlterPlan(
@@ -191,6 +194,9 @@ public final class RowStore {
    * built. New writes to {@code table} must be held.
    */
   public long computeGrowthBytes(StoredTable table, TableChange.Alter alter) {
+    if (keepsDefinition(table, alter)) {
+      return 0;
+    }
     Validation validation = table.getValidation();
     OptionalLong measured =
         validation == null ? OptionalLong.empty() : validation.findGrowthBytes();
@@ -271,6 +277,12 @@ public final class RowStore {
     if (start != 0) {
       table.reserveAutoIncrement(start - 1);
     }
+  }
+
+  /** A statement may rename thousands of tables, and plans for them would hold the event loop. */
+  private static boolean keepsDefinition(StoredTable table, TableChange.Alter alter) {
+    return alter.fillValues().isEmpty()
+        && alter.definition().equals(table.getVersion().definition());
   }
 
   private AlterPlan planAlter(StoredTable table, TableChange.Alter alter) {

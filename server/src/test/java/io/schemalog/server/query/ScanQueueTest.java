@@ -1,6 +1,5 @@
 package io.schemalog.server.query;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.transport.SteppedLoop;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Scans of seconds whose plans have no estimate, which share one simulated processor. */

@@ -1,6 +1,5 @@
 package io.schemalog.protocol.transport;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Bytes of framed messages by service, before TLS. Written by one loop, readable by any thread. */

@@ -1,8 +1,8 @@
 package io.schemalog.workload.load;
 
-import io.schemalog.monitoring.PollScheduler;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.monitoring.PollScheduler;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.workload.result.Measurements;
