@@ -10,11 +10,11 @@ lost, or if a copy leaves a trigger or table behind.
 import argparse
 import contextlib
 import itertools
-import json
 import multiprocessing
 import os
 import pathlib
 import random
+import re
 import subprocess
 import sys
 import tempfile
@@ -114,8 +114,8 @@ def run(stack, directory, options):
 
     def cancel_copy():
         rollout_id = run_command("start", "--sql", STATEMENT)
-        time.sleep(BASELINE_SECONDS)
-        progress = json.loads(run_command("show", rollout_id, "--json"))["detail"]
+        pattern = re.compile(r"copying, [1-9]\d*%")
+        progress = servers.wait_until("rows are copied", lambda: pattern.search(run_command("show", rollout_id)))[0]
         start_time = time.monotonic()
         run_command("cancel", rollout_id)
         seconds = time.monotonic() - start_time

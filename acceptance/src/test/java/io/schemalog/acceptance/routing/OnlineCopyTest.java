@@ -155,7 +155,7 @@ final class OnlineCopyTest {
 
     try (Connection older = shard.openTransaction("REPEATABLE READ", "SELECT * FROM small")) {
       id = shard.startRollout(sql);
-      shard.waitForDetail(id, "online copy of table stock: verified; waiting for the transaction");
+      shard.waitForDetail(id, "the cut-over of table stock waits for the transaction");
       shard.fleet.runCommand("rollout", "pause", id).requireSuccess();
       assertThat(TestCluster.queryRows(older, "SELECT COUNT(*) FROM stock"))
           .containsExactly("" + CopyFixture.ROW_COUNT);

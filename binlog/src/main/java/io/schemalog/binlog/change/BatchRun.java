@@ -1,7 +1,10 @@
 package io.schemalog.binlog.change;
 
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
+
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.copy.NonBlockingDdl;
+import io.schemalog.binlog.copy.TableLock;
 import io.schemalog.binlog.schema.ShownTexts;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerRequirements;
@@ -14,9 +17,12 @@ import io.schemalog.catalog.history.SchemaHistory;
 import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.sql.ddl.AliasComment;
 import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.ZonedDefaults;
+import io.schemalog.sql.ddl.syntax.DdlParser;
+import io.schemalog.sql.ddl.syntax.DdlStatement;
 import io.schemalog.sql.revert.ImplicitIndexes;
 import io.schemalog.sql.revert.Revert;
 import java.sql.SQLException;
@@ -42,6 +48,10 @@ import org.jspecify.annotations.Nullable;
 final class BatchRun {
   private static final Duration RECONNECT_DELAY = Duration.ofMillis(200);
   private static final Duration RUNNING_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** A lock wait of 1 s, after little work. */
+  private static final Duration MAX_SHORT_ATTEMPT_DURATION = Duration.ofMillis(1500);
+
   private static final int MAX_BACKOFF_EXPONENT = 3;
 
   /**
@@ -79,6 +89,13 @@ final class BatchRun {
   private final Map<String, String> executingServers = new HashMap<>();
 
   private int lockFailureCount;
+
+  /**
+   * The table of a long statement that has timed out at its last lock. It is repeated only once the
+   * transactions that hold the table have ended.
+   */
+  private @Nullable String discardedTable;
+
   private volatile String waitReason = "MySQL has not answered yet";
 
   BatchRun(
@@ -167,8 +184,17 @@ final class BatchRun {
     if (copy != null) {
       return executeCopy(primary, change, copy);
     }
+    if (discardedTable != null) {
+      TableLock.runLocked(
+          primary.getSession(),
+          primary.getConnector(),
+          List.of(quoteIdentifier(shard.getDatabase()) + "." + quoteIdentifier(discardedTable)),
+          lockFailureCount,
+          () -> {});
+    }
     String restrictedSql = copies.restrictLock(primary.getSession(), change, sql);
     try {
+      discardedTable = null;
       return executeAsAccount(primary, change, restrictedSql);
     } catch (SQLException failure) {
       if (restrictedSql.equals(sql) || !NonBlockingDdl.isRefusal(failure)) {
@@ -299,6 +325,7 @@ final class BatchRun {
             new AttemptWatchdog.Limits(
                 (lockFailureCount + 1) % FULL_LOCK_WAIT_PERIOD != 0,
                 locksTable ? ValueCheck.LOCK_TIMEOUT : null));
+    Deadline shortAttempt = Deadline.after(MAX_SHORT_ATTEMPT_DURATION);
     try (watchdog) {
       if (check != null && locksTable) {
         check.lockAndCheck(primary.getSession());
@@ -314,6 +341,11 @@ final class BatchRun {
               AliasComment.formatPrefix(change, log.getHistory().catalog()::find) + sql,
               request.sessionVariables());
     } catch (SQLException failure) {
+      if (failure.getErrorCode() == LOCK_WAIT_TIMEOUT_ERROR
+          && shortAttempt.hasPassed()
+          && DdlParser.parseStatement(sql) instanceof DdlStatement.AlterTable alter) {
+        discardedTable = alter.table().name();
+      }
       switch (watchdog.getKillReason()) {
         case TIMEOUT -> throw ValueCheck.createTimeoutError();
         case METADATA_LOCK -> throw new SQLException("", "HY000", LOCK_WAIT_TIMEOUT_ERROR, failure);

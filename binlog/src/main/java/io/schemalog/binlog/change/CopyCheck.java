@@ -9,6 +9,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.innodb.AlterCost;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.PlannedStatement;
+import io.schemalog.sql.ddl.MysqlSettings;
 import io.schemalog.sql.ddl.syntax.DdlParser;
 import io.schemalog.sql.ddl.syntax.DdlStatement;
 import java.sql.SQLException;
@@ -66,7 +67,7 @@ record CopyCheck(MysqlSession session, String database, CopyTool tool) {
     }
   }
 
-  /** Returns whether MySQL has executed the scratch database's {@code sql}. */
+  /** Returns whether the scratch database's {@code sql} needs no further execution. */
   private boolean tryWithoutLock(PlannedStatement statement, String sql, Map<String, String> causes)
       throws SQLException {
     PlannedStatement.LargeTable table = statement.largeTable();
@@ -87,7 +88,8 @@ record CopyCheck(MysqlSession session, String database, CopyTool tool) {
             ScratchDatabase.NAME,
             causes);
       }
-      return false;
+      // A client gets MySQL's own error, when its statement runs.
+      return statement.variables().containsKey(MysqlSettings.ACCOUNT);
     }
   }
 

@@ -80,7 +80,7 @@ final class CopyCleaner implements Runnable {
     try (PrimarySession primary = new PrimarySession(shard, monitor)) {
       CopyCleanup cleanup =
           new CopyCleanup(primary.getSession(), primary.getConnector(), shard.getDatabase());
-      if (cleanup.hasDatabases()) {
+      if (cleanup.hasObjects()) {
         primary.extendTimeout(DROP_TIMEOUT);
         ShadowTable.lockDatabases(primary.getSession(), shard.getDatabase());
         cleanup.dropOthers(listLiveCopies(), failureCount);

@@ -121,7 +121,7 @@ final class OnlineCopy {
     requireNoObstacle(session);
     String inputHash = hashInputs(session);
     session.execute(
-        "SET sql_mode = '%s', time_zone = %s, sql_generate_invisible_primary_key = OFF"
+        "SET sql_mode = '%s', time_zone = %s"
             .formatted(formatSqlMode(), SqlText.quoteString(getTimeZone())));
     ShadowTable.lockDatabases(session, shard.getDatabase());
     ShadowTable shadow = findShadow(session, inputHash);
@@ -135,14 +135,15 @@ final class OnlineCopy {
 
     Control control = new Control(primary, shadow);
     Progress progress = requireNonNull(shadow.findProgress());
-    if (progress.phase() != Phase.VERIFIED) {
+    Progress verified = new Progress(Phase.VERIFIED, 0, primary.getUuid());
+    if (!progress.equals(verified)) {
       olderTransactions = null;
       if (progress.phase() == Phase.COPYING) {
         copyRows(primary, shadow, progress, control);
         shadow.saveProgress(new Progress(Phase.VERIFYING, 0, ""));
       }
       new CopyVerifier(shadow, primary.getConnector(), control).verifyRows();
-      shadow.saveProgress(new Progress(Phase.VERIFIED, 0, ""));
+      shadow.saveProgress(verified);
     }
     shadow.requireNoViolation();
     if (request.copyOptions().mode() == CopyMode.POSTPONED) {
@@ -307,10 +308,12 @@ final class OnlineCopy {
     }
     for (Map.Entry<Integer, List<List<String>>> server : older.entrySet()) {
       while (!server.getValue().isEmpty()) {
-        reportProgress(
-            "verified; waiting for the transaction of connection %s on %s"
+        reporter.accept(
+            "the cut-over of table %s waits for the transaction of connection %s on %s, which began before the copy was complete"
                 .formatted(
-                    server.getValue().getFirst().getFirst(), shard.getAddress(server.getKey())));
+                    plan.table(),
+                    server.getValue().getFirst().getFirst(),
+                    shard.getAddress(server.getKey())));
         control.checkRunning();
         Thread.sleep(TRANSACTION_POLL_INTERVAL);
         server.setValue(

@@ -17,15 +17,16 @@ import java.util.Map;
  * @param database the followed database
  */
 public record CopyCleanup(MysqlSession session, MysqlConnector connector, String database) {
-  /** Returns whether any copy has left something. Its databases precede and outlast the rest. */
-  public boolean hasDatabases() throws SQLException {
+  /** Returns whether any copy has left something. */
+  public boolean hasObjects() throws SQLException {
     List<String> names = ShadowTable.listDatabases(database);
     return !session
-        .queryRows(
-            "SELECT 1 FROM information_schema.schemata WHERE schema_name IN (?, ?)",
-            names.getFirst(),
-            names.getLast())
-        .isEmpty();
+            .queryRows(
+                "SELECT 1 FROM information_schema.schemata WHERE schema_name IN (?, ?)",
+                names.getFirst(),
+                names.getLast())
+            .isEmpty()
+        || !mapAbandonedTriggers(List.of()).isEmpty();
   }
 
   /**

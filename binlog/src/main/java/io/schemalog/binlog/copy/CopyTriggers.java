@@ -51,15 +51,16 @@ public record CopyTriggers(ShadowTable shadow) {
           .session()
           .execute(
               """
-              CREATE TRIGGER %s.%s AFTER %s ON %s FOR EACH ROW BEGIN
-                DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN
-                  DECLARE error_number INT;
-                  DECLARE error_text TEXT CHARACTER SET utf8mb4;
-                  GET STACKED DIAGNOSTICS CONDITION 1 error_number = MYSQL_ERRNO, error_text = MESSAGE_TEXT;
-                  INSERT IGNORE INTO %s VALUES (CONNECTION_ID(), error_number, error_text);
-                END;
-                %s
-              END\
+                          CREATE TRIGGER %s.%s AFTER %s ON %s FOR EACH ROW BEGIN
+                            DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN
+                              DECLARE error_number INT;
+                              DECLARE error_text TEXT CHARACTER SET utf8mb4;
+              DECLARE CONTINUE HANDLER FOR 1049, 1146 BEGIN END;
+                              GET STACKED DIAGNOSTICS CONDITION 1 error_number = MYSQL_ERRNO, error_text = MESSAGE_TEXT;
+                              INSERT IGNORE INTO %s VALUES (CONNECTION_ID(), error_number, error_text);
+                            END;
+                            %s
+                          END\
               """
                   .formatted(
                       quoteIdentifier(shadow.database()),

@@ -44,8 +44,12 @@ public record ShadowTable(MysqlSession session, String database, CopyPlan plan, 
     VERIFIED
   }
 
-  /** {@code position} is that of {@link CopyTool#copyRows}. */
+  /** {@code position} is that of {@link CopyTool#copyRows}, or the UUID of the verified server. */
   public record Progress(Phase phase, long rowCount, String position) {}
+
+  public static String getShadowDatabase(String database) {
+    return database + NEW_SUFFIX;
+  }
 
   /** Returns the database of the shadow tables, and that of all other tables. */
   public static List<String> listDatabases(String database) {
@@ -215,7 +219,7 @@ public record ShadowTable(MysqlSession session, String database, CopyPlan plan, 
   }
 
   String getDatabase() {
-    return database + NEW_SUFFIX;
+    return getShadowDatabase(database);
   }
 
   String formatViolations() {

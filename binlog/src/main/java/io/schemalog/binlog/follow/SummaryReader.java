@@ -2,6 +2,7 @@ package io.schemalog.binlog.follow;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.schemalog.binlog.copy.ShadowTable;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.CompressedEvents;
 import io.schemalog.binlog.event.EventReader;
@@ -169,8 +170,11 @@ final class SummaryReader implements AutoCloseable {
   private void readTableMap(EventReader body) {
     long tableId = body.readLittleEndian(TABLE_ID_LENGTH);
     body.skip(2);
-    if (facts.isSameName(body.readName(), database)) {
-      String name = body.readName();
+    String tableDatabase = body.readName();
+    // A server that lacks a row of a shadow table lacks it in the table after the cut-over.
+    boolean isShadow = facts.isSameName(tableDatabase, ShadowTable.getShadowDatabase(database));
+    if (isShadow || facts.isSameName(tableDatabase, database)) {
+      String name = (isShadow ? tableDatabase + "." : "") + body.readName();
       tablesById.put(
           tableId, new MappedTable(name, ByteBuffer.wrap(body.readRaw(body.remaining()))));
     }

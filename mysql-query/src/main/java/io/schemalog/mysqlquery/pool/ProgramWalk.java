@@ -26,13 +26,16 @@ import org.jspecify.annotations.Nullable;
  * information_schema} drops the escapes of a body's strings, so a word counts wherever it appears.
  */
 final class ProgramWalk {
-  /** With the names as the outer table, MySQL finds each by an index. */
+  /**
+   * With the names as the outer table, MySQL finds each by an index. Online copies use no state.
+   */
   private static final String QUERY =
       """
       WITH n (db, name) AS (VALUES <names>)
       SELECT n.*, 'trigger' AS kind, CAST(action_statement AS BINARY) AS body
         FROM n STRAIGHT_JOIN information_schema.triggers
         WHERE event_object_schema = n.db AND event_object_table = n.name
+          AND INSTR(trigger_name, 'pt_osc_schemalog_') <> 1
       UNION ALL SELECT n.*, LOWER(routine_type), CAST(routine_definition AS BINARY)
         FROM n STRAIGHT_JOIN information_schema.routines
         WHERE routine_schema = n.db AND routine_name = n.name

@@ -49,6 +49,7 @@ public final class MysqlFleet implements AutoCloseable {
       List.of(
           "--character-set-server=utf8mb4",
           "--collation-server=utf8mb4_0900_ai_ci",
+          "--log-bin-trust-function-creators=ON",
           "--max-connections=1000");
 
   private static final int TABLE_CREATION_SESSION_COUNT = 8;
@@ -175,6 +176,8 @@ public final class MysqlFleet implements AutoCloseable {
                 .formatted(DATABASE, ReplicaSet.USER),
             "GRANT SESSION_VARIABLES_ADMIN ON *.* TO " + ReplicaSet.USER,
             "GRANT ALL ON schemalog_scratch.* TO " + ReplicaSet.USER,
+            "GRANT ALL ON %s_schemalog_new.* TO %s".formatted(DATABASE, ReplicaSet.USER),
+            "GRANT ALL ON %s_schemalog_old.* TO %s".formatted(DATABASE, ReplicaSet.USER),
             "CREATE USER %s IDENTIFIED BY '%s'".formatted(ACCOUNT, ReplicaSet.PASSWORD),
             "GRANT ALL ON %s.* TO %s".formatted(DATABASE, ACCOUNT));
     shard.waitForReplicas();
