@@ -16,6 +16,7 @@ CPU figures are valid only for a run without failed requests. The exit status is
 
   routed_queries.py --install
   routed_queries.py --shards 4 --tables 500 --rate 8000 --seconds 15 --repeats 1 --scenarios rollout cpu
+  routed_queries.py --rounds 3 --repeats 1 --variant new --variant old,launcher=../old/bin/schemalog
 """
 
 import argparse
@@ -23,10 +24,12 @@ import contextlib
 import csv
 import datetime
 import functools
+import itertools
 import json
 import math
 import os
 import re
+import shutil
 import signal
 import statistics
 import subprocess
@@ -39,6 +42,7 @@ from pathlib import Path
 import peers
 from peers import run_command, start_process
 
+LAUNCHER = peers.HOME / "bin/schemalog"
 ACCOUNT = "shop"
 BUSIEST_TABLE = "orders_0000"
 SUBJECTS = ["direct", "haproxy", "shardingsphere", "schemalog"]
@@ -67,6 +71,16 @@ def parse_report(text):
     return {name: [float(number) for number in numbers.split()] for name, numbers in rows}
 
 
+class Variant:
+    """A build and the settings of its cluster, from LABEL[,launcher=PATH][,KEY=VALUE]..."""
+
+    def __init__(self, text):
+        self.label, *items = text.split(",")
+        values = dict(item.split("=", 1) for item in items)
+        self.launcher = Path(values.pop("launcher", LAUNCHER))
+        self.settings = [f"{key}={value}" for key, value in values.items()]
+
+
 class Testbed:
     """The MySQL servers, the cluster and the peers."""
 
@@ -76,7 +90,8 @@ class Testbed:
         self.proxy_port = self.server_ports.start + 3 * len(self.server_ports)
         self.peer_pids = {}
         self.confirmation_count = None
-        command = [arguments.schemalog, "bench", "fleet", directory / "fleet", f"--shards={arguments.shards}"]
+        self.variant = arguments.variants[0]
+        command = [LAUNCHER, "bench", "fleet", directory / "fleet", f"--shards={arguments.shards}"]
         command += [f"--tables={arguments.tables}", f"--base-port={arguments.base_port}"]
         command += [f"--mysqld-option={option}" for option in arguments.mysqld_option]
         self.fleet = start_process(stack, command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -84,23 +99,25 @@ class Testbed:
             raise RuntimeError("bench fleet failed")
         self.mysql_file = Path(line)
         self.password = self.mysql_file.with_name("mysql.secret").read_text()
-        stack.callback(subprocess.run, self.create_command("cluster", "down"), capture_output=True, check=False)
+        stack.callback(self.stop_cluster)
 
     def create_command(self, *words):
-        return [str(word) for word in (self.arguments.schemalog, *words, "--cluster", self.directory / "cluster")]
+        return [str(word) for word in (self.variant.launcher, *words, "--cluster", self.directory / "cluster")]
 
     def run_schemalog(self, *words):
         return run_command(*self.create_command(*words))
 
-    def start_cluster(self, confirmation_count):
+    def stop_cluster(self):
+        subprocess.run(self.create_command("cluster", "down"), capture_output=True, check=False)
+        shutil.rmtree(self.directory / "cluster", ignore_errors=True)
+
+    def start_cluster(self, variant, confirmation_count):
+        self.stop_cluster()
+        self.variant = variant
         file = self.mysql_file.with_name("cluster-mysql.yaml")
         file.write_text(self.mysql_file.read_text() + f"confirmations: {confirmation_count}\n")
-        options = []
-        if self.confirmation_count is None:
-            options = [f"--routers={self.arguments.routers}", f"--base-port={self.proxy_port + 1}"]
-            options += [f"--set={setting}" for setting in self.arguments.set]
-        else:
-            self.run_schemalog("cluster", "down")
+        options = [f"--routers={self.arguments.routers}", f"--base-port={self.proxy_port + 1}"]
+        options += [f"--set={setting}" for setting in self.arguments.set + variant.settings]
         self.run_schemalog("cluster", "up", "--mysql", file, *options)
         self.confirmation_count = confirmation_count
 
@@ -207,7 +224,7 @@ class Load:
     def read_p99_series(self):
         """Returns the reads' p99 in milliseconds for each epoch second."""
         file = self.file.with_suffix(".csv")
-        command = [self.testbed.arguments.schemalog, "bench", "report", self.file, "--series", file]
+        command = [self.testbed.variant.launcher, "bench", "report", self.file, "--series", file]
         subprocess.run(command, capture_output=True, check=False)
         with open(file) as lines:
             rows = [row for row in csv.DictReader(lines) if row["series"] == "reads"]
@@ -232,7 +249,7 @@ def start_thread(stack, task):
 
 def measure_rollout(stack, testbed, subject, rate=None):
     def roll_out(change, seconds):
-        sql = run_command(testbed.arguments.schemalog, "bench", "statements", change, "--round", Load.count)
+        sql = run_command(LAUNCHER, "bench", "statements", change, "--round", Load.count)
         testbed.run_schemalog("rollout", "start", "--sql", sql, f"--duration={seconds}s", "--allow-breaking", "--wait")
 
     def expand_tables():
@@ -312,11 +329,11 @@ def measure_faults(stack, testbed, subject):
 
 
 def list_subjects(testbed, scenario):
-    """The peers do not depend on the confirmations, so they run beside the first setting only."""
+    """The other subjects run only beside the first variant and setting of the confirmations."""
     arguments = testbed.arguments
-    is_first = testbed.confirmation_count == arguments.confirmations[0]
+    is_first = (testbed.variant, testbed.confirmation_count) == (arguments.variants[0], arguments.confirmations[0])
     subjects = {"lock": ["direct", "shardingsphere", "schemalog"], "faults": ["schemalog"]}.get(scenario, SUBJECTS)
-    return [name for name in subjects if name in arguments.subjects and (is_first or name not in testbed.peer_pids)]
+    return [name for name in subjects if name in arguments.subjects and (is_first or name == "schemalog")]
 
 
 def warm_up_subjects(testbed):
@@ -338,7 +355,8 @@ def run_scenarios(testbed):
     steps += [("rollout", functools.partial(measure_rollout, rate=rate)) for rate in arguments.further_rates]
     for scenario, measure in steps:
         for subject in list_subjects(testbed, scenario) * arguments.repeats:
-            label = subject + (f" confirmations={testbed.confirmation_count}" if subject == "schemalog" else "")
+            variant_label = f"{testbed.variant.label} confirmations={testbed.confirmation_count}"
+            label = variant_label if subject == "schemalog" else subject
             with contextlib.ExitStack() as stack:
                 for case, figures in measure(stack, testbed, subject):
                     fields = "; ".join(f"{name} {value}" for name, value in figures.items())
@@ -365,15 +383,17 @@ def parse_arguments():
         ("seconds", 60, "measured in each run"),
         ("warm-up-seconds", 10, "before each run"),
         ("jit-seconds", 60, "of load for each JVM subject after its start"),
-        ("repeats", 3, "of each run"),
+        ("repeats", 3, "of each run on one cluster"),
+        ("rounds", 1, "over all variants, each with a new cluster"),
         ("base-port", 21_000, "the first of about 20 ports for each shard"),
     ):
         parser.add_argument(f"--{name}", type=int, default=default, help=f"{description} (default: {default})")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting of the cluster")
     parser.add_argument("--mysqld-option", action="append", default=[], metavar="NAME=VALUE")
-    parser.add_argument("--schemalog", type=Path, default=peers.HOME / "bin/schemalog", help="the launcher")
+    parser.add_argument("--variant", type=Variant, action="append", dest="variants", metavar="SPEC", help=Variant.__doc__)
     parser.add_argument("--output-directory", type=Path, help="keeps each run's report")
     arguments = parser.parse_args()
+    arguments.variants = arguments.variants or [Variant("schemalog")]
     if arguments.seconds <= 2 * LOCK_SECONDS:
         parser.error(f"--seconds must exceed {2 * LOCK_SECONDS}")
     return arguments
@@ -382,7 +402,8 @@ def parse_arguments():
 def main():
     arguments = parse_arguments()
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
-    run_command(arguments.schemalog, "--version")
+    for launcher in {LAUNCHER, *(variant.launcher for variant in arguments.variants)}:
+        run_command(launcher, "--version")
     peers.install_mysql()
     for subject, install in (("haproxy", peers.install_haproxy), ("shardingsphere", peers.install_shardingsphere)):
         if subject in arguments.subjects:
@@ -401,8 +422,9 @@ def main():
         arguments.output_directory.mkdir(parents=True, exist_ok=True)
         testbed = Testbed(stack, directory, arguments)
         report_progress("MySQL runs")
-        for index, confirmation_count in enumerate(arguments.confirmations):
-            testbed.start_cluster(confirmation_count)
+        configurations = itertools.product(range(arguments.rounds), arguments.variants, arguments.confirmations)
+        for index, (_, variant, confirmation_count) in enumerate(configurations):
+            testbed.start_cluster(variant, confirmation_count)
             if index == 0:
                 report_progress("the cluster runs")
                 options = ["--direct", f"--tables={arguments.tables}", f"--rows={arguments.rows}"]
