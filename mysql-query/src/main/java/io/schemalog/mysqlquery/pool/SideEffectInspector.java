@@ -68,6 +68,8 @@ final class SideEffectInspector {
   private final List<Request> waitingRequests = new ArrayList<>();
   private @Nullable MysqlChannel channel;
   private @Nullable Integer presenceStatementId;
+  private List<String> grantLines = List.of();
+  private Set<String> granted = Set.of();
 
   SideEffectInspector(Address address, MysqlSources sources, EventLoop loop, MysqlDialer dialer) {
     this.address = address;
@@ -266,14 +268,17 @@ final class SideEffectInspector {
   }
 
   /** Returns whether the account has each of {@code privileges} in every database. */
-  private static boolean hasGrants(Reply grants, String... privileges) {
+  private boolean hasGrants(Reply grants, String... privileges) {
     List<String> lines =
         grants.decodeRows().stream().flatMap(row -> row.values().stream()).toList();
-    Set<String> granted = listPrivileges(lines, GRANT);
-    if (granted.contains("SELECT")) {
-      granted.add("SHOW_ROUTINE");
+    if (!lines.equals(grantLines)) {
+      grantLines = lines;
+      granted = listPrivileges(lines, GRANT);
+      if (granted.contains("SELECT")) {
+        granted.add("SHOW_ROUTINE");
+      }
+      granted.removeAll(listPrivileges(lines, REVOKE));
     }
-    granted.removeAll(listPrivileges(lines, REVOKE));
     return granted.containsAll(List.of(privileges));
   }
 

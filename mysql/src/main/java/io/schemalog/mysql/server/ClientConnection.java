@@ -537,7 +537,7 @@ public final class ClientConnection {
     cachesColumnTypes = getDriver().hasTrait(Driver.Trait.C_LIBRARY);
   }
 
-  boolean cachesColumnNames() {
+  public boolean cachesColumnNames() {
     return handshake.cachesColumnNames();
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.mysql.server;
 
+import java.util.Arrays;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.ColumnFlag;
@@ -25,6 +26,11 @@ public final class ColumnPackets {
     this.bytes = bytes;
     this.startOffset = startOffset;
     this.endOffset = endOffset;
+  }
+
+  ColumnPackets copy() {
+    return new ColumnPackets(
+        Arrays.copyOfRange(bytes, startOffset, endOffset), 0, endOffset - startOffset);
   }
 
   /** Returns the labels, in the connection's character set but decoded as UTF-8. */

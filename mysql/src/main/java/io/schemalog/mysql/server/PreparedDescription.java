@@ -25,6 +25,12 @@ public record PreparedDescription(
         new ColumnPackets(reply, columnsOffset, reply.length));
   }
 
+  /** Returns a copy for a client that is not told the columns, which does not retain them. */
+  public PreparedDescription withoutColumns() {
+    return new PreparedDescription(
+        parameterCount, parameters.copy(), 0, new ColumnPackets(ResultPackets.NO_BYTES, 0, 0));
+  }
+
   void writeReply(
       PacketWriter writer,
       int statementId,

@@ -1,5 +1,7 @@
 package io.schemalog.router.forwarding;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -16,17 +18,15 @@ public final class ShapeCache {
   private static final int MAX_STATEMENT_LENGTH = 2048;
 
   /** Syntax trees and plans take about 30 times as much. */
-  private static final int MAX_CACHED_LENGTH = 512 << 10;
+  private static final long MAX_CACHED_LENGTH = Runtime.getRuntime().maxMemory() / 1024;
 
   /** {@code template} is null if the shape is no plain statement on tables. */
   private record Entry(ForwardingParser parser, @Nullable ForwardedSql template) {}
 
-  private final Cache<String, Entry> entries =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_LENGTH)
-          .weigher((String shape, Entry _) -> shape.length())
-          .build();
+  /** The most recently used last. */
+  private final SequencedMap<String, Entry> entries = new LinkedHashMap<>(16, 0.75f, true);
+
+  private long cachedLength;
 
   /** Returns what {@link ForwardingParser#parseStatement} would. */
   public ClientStatement parseStatement(ForwardingParser parser, byte[] sql) {
@@ -37,10 +37,13 @@ public final class ShapeCache {
     if (shape == null) {
       return parser.parseStatement(sql);
     }
-    Entry entry = entries.getIfPresent(shape.text());
+    Entry entry = entries.get(shape.text());
     if (entry == null || !entry.parser.equals(parser)) {
       entry = new Entry(parser, parseTemplate(parser, shape));
-      entries.put(shape.text(), entry);
+      cachedLength += entries.put(shape.text(), entry) == null ? shape.text().length() : 0;
+      while (cachedLength > MAX_CACHED_LENGTH) {
+        cachedLength -= entries.pollFirstEntry().getKey().length();
+      }
     }
     return entry.template == null
         ? parser.parseStatement(sql)

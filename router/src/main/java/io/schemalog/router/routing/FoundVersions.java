@@ -1,5 +1,7 @@
 package io.schemalog.router.routing;
 
+import io.schemalog.mysql.query.GuardFingerprint;
+import io.schemalog.catalog.Fingerprint;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.TableDefinition;
@@ -29,6 +31,7 @@ final class FoundVersions {
   private record Key(int shard, String table) {}
 
   private final Map<Key, Entry> entries = new HashMap<>();
+  private final Map<Fingerprint, Fingerprint> guardFingerprints = new HashMap<>();
 
   /** The first report for each table, which spares an entry for each shard that agrees. */
   private final Cache<String, TableProvenance> usualProvenances =
@@ -42,6 +45,14 @@ final class FoundVersions {
       return null;
     }
     return entry;
+  }
+
+  Fingerprint getGuardFingerprint(TableDefinition definition) {
+    if (guardFingerprints.size() > MAX_TABLE_COUNT) {
+      guardFingerprints.clear();
+    }
+    return guardFingerprints.computeIfAbsent(
+        definition.fingerprint(), _ -> GuardFingerprint.compute(definition));
   }
 
   @Nullable TableProvenance findUsualProvenance(String table) {

@@ -30,9 +30,6 @@ import org.jspecify.annotations.Nullable;
  * version of the shard's saved or pending history.
  */
 final class TablePlanner {
-  private static final Cache<TableDefinition, Fingerprint> GUARD_FINGERPRINTS =
-      Caffeine.newBuilder().executor(Runnable::run).weakKeys().build();
-
   private final ShardClient shard;
   private final PlacementRouter placement;
   private final ForwardedQuery query;
@@ -246,7 +243,7 @@ final class TablePlanner {
             .formatted(table, shard.getNumber()));
   }
 
-  private static Fingerprint getFingerprint(TableDefinition definition) {
-    return GUARD_FINGERPRINTS.get(definition, GuardFingerprint::compute);
+  private Fingerprint getFingerprint(TableDefinition definition) {
+    return shard.getFoundVersions().getGuardFingerprint(definition);
   }
 }

@@ -1,5 +1,7 @@
 package io.schemalog.router.session;
 
+import io.schemalog.router.forwarding.ReplayedSettings;
+import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -34,6 +36,7 @@ final class ForwardingContext {
   final RoutineLookup routines = new RoutineLookup();
   private final QueryRouter router;
   private final SessionRegistry sessions;
+  final DescriptionCache descriptions = new DescriptionCache();
   final ShapeCache shapes = new ShapeCache();
   private final SchemaChangeService schemaChanges;
   private PlacementRouter placement;
@@ -93,6 +96,15 @@ final class ForwardingContext {
     return !router.listDefinitions(table, Target.DEFAULT).isEmpty();
   }
 
+  DescriptionCache.Key createKey(
+      ForwardedSql sql, byte[] text, ReplayedSettings settings, Target target) {
+    return new DescriptionCache.Key(
+        ByteBuffer.wrap(text),
+        ByteBuffer.wrap(settings.getEncoding()),
+        target,
+        sql.getTables().stream().map(table -> router.listDefinitions(table, target)).toList());
+  }
+
   boolean isView(int shard, String name) {
     return views.getIfPresent(shard + ":" + name) != null;
   }
@@ -121,6 +133,13 @@ final class ForwardingContext {
   void setDefaults(ServerDefaults current) {
     defaults = current;
     defaultsNanos = router.getContext().loop().nanoTime();
+  }
+
+  /** Returns the statement {@code sql} if another connection has prepared it. */
+  ForwardingSession.@Nullable Prepared findStatement(
+      ForwardingParser parser, Target target, byte[] sql) {
+    return preparedStatements.getIfPresent(
+        new PreparedKey(parser, target, new String(sql, ISO_8859_1)));
   }
 
   /** Returns an equal statement that another connection has prepared, or else {@code parsed}. */

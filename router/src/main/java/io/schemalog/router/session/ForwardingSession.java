@@ -251,22 +251,33 @@ final class ForwardingSession implements SessionHandler {
       byte[] text, int offset, int length, Consumer<SessionHandler.Statement> listener) {
     byte[] sql = Arrays.copyOfRange(text, offset, offset + length);
     trace.beginPrepare(sql, 0, sql.length);
+    Prepared shared =
+        state.hasSettings()
+            ? context.findStatement(state.getSettings().getParser(), target, sql)
+            : null;
+    if (shared != null) {
+      finishPrepare(shared, listener);
+      return;
+    }
     parseStatement(
         sql,
-        parsed -> {
-          traceParsed(parsed);
-          Prepared prepared =
-              context.shareStatement(
-                  new Prepared(state.getSettings().getParser(), target, sql, parsed));
-          describe(
-              parsed,
-              sql,
-              description -> {
-                if (description != null) {
-                  connection.setDescription(description);
-                }
-                listener.accept(prepared);
-              });
+        parsed ->
+            finishPrepare(
+                context.shareStatement(
+                    new Prepared(state.getSettings().getParser(), target, sql, parsed)),
+                listener));
+  }
+
+  private void finishPrepare(Prepared prepared, Consumer<SessionHandler.Statement> listener) {
+    traceParsed(prepared.parsed);
+    describe(
+        prepared.parsed,
+        prepared.sql,
+        description -> {
+          if (description != null) {
+            connection.setDescription(description);
+          }
+          listener.accept(prepared);
         });
   }
 
@@ -289,6 +300,20 @@ final class ForwardingSession implements SessionHandler {
       continuation.accept(null);
       return;
     }
+    ForwardedSql plain =
+        parsed instanceof ForwardedSql forwarded
+                && state.reserved.isEmpty()
+                && !hasUnknownTable(forwarded)
+            ? forwarded
+            : null;
+    DescriptionCache.Key key =
+        plain == null ? null : context.createKey(plain, sql, state.getSettings(), target);
+    PreparedDescription cached =
+        key == null ? null : context.descriptions.find(key, connection.cachesColumnNames());
+    if (cached != null) {
+      continuation.accept(cached);
+      return;
+    }
     ForwardedExecution step =
         ForwardedExecution.createStep(
             this,
@@ -299,12 +324,13 @@ final class ForwardingSession implements SessionHandler {
                 throw ForwardingParser.createRefusal(
                     "A statement whose placeholders MySQL counts differently");
               }
+              if (key != null) {
+                context.descriptions.put(key, description);
+              }
               continuation.accept(description);
             });
     step.markAsDescription();
-    if (parsed instanceof ForwardedSql plain
-        && state.reserved.isEmpty()
-        && !hasUnknownTable(plain)) {
+    if (plain != null) {
       // A stateful run would need a transaction on the primary, also for a session on replicas.
       step.start(plain, sql, target, null, /* usesRows= */ false);
     } else {
