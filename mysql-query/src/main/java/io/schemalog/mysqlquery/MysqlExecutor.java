@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import java.util.concurrent.ThreadLocalRandom;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -110,7 +111,8 @@ public final class MysqlExecutor implements StatementExecutor {
   public void startIfNeeded() {
     if (!isStarted) {
       isStarted = true;
-      refresh();
+      // The executors of a loop start together, and would keep it from its statements together.
+      refresh(Duration.ofNanos(ThreadLocalRandom.current().nextLong(REFRESH_INTERVAL.toNanos())));
     }
   }
 
@@ -152,18 +154,20 @@ public final class MysqlExecutor implements StatementExecutor {
     }
   }
 
-  private void refresh() {
+  private void refresh(Duration nextDelay) {
     if (!isClosed && directory.config().isRetired(firstServer, addedVersion)) {
       close();
     } else if (!isClosed) {
-      loop.schedule(REFRESH_INTERVAL, this::refresh);
+      loop.schedule(nextDelay, () -> refresh(REFRESH_INTERVAL));
       servers.refresh();
       refreshDdlLog();
       long now = loop.nanoTime();
       largeResultNanosByTable
           .values()
           .removeIf(nanos -> now - nanos > LARGE_RESULT_MEMORY.toNanos());
-      List.copyOf(sessions).forEach(RouterSession::rollBackIdleTransactions);
+      if (hasOpenTransactions()) {
+        List.copyOf(sessions).forEach(RouterSession::rollBackIdleTransactions);
+      }
     }
   }
 }

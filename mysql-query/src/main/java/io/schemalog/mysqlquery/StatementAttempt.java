@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import static java.util.Objects.requireNonNull;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one statement under the guard on one connection, and commits nothing.
  *
  * <p>In a transaction the sentinels come first and lock the tables. A read without one is followed
- * by its sentinels in the same round trip, and its reply is held until they succeed.
+ * by its sentinels in the same round trip, and its reply is held until they succeed. A table's
+ * first pin shares that round trip.
  */
 final class StatementAttempt implements TableGuard.Listener {
   /** The most that a read without a transaction may return. */
@@ -66,6 +68,8 @@ final class StatementAttempt implements TableGuard.Listener {
   private final Consumer<Outcome> onFinished;
   private final MemoryBudget memory;
   private @Nullable Reservation heldBytes;
+  private @Nullable Reply heldRead;
+  private @Nullable Reply heldWarnings;
   private @Nullable PreparedSql prepared;
   private @Nullable ProgramRun programs;
   private boolean hasNamedStatement;
@@ -129,22 +133,45 @@ final class StatementAttempt implements TableGuard.Listener {
       sendStatement();
     } else if (transaction != null && holdsLocks(transaction)) {
       prepareIfNeeded();
-    } else if (transaction == null) {
-      guard.pinTables(this::prepareIfNeeded);
+    } else if (transaction != null) {
+      lockTables(transaction);
+    } else if (stalePinCount == 0 && guard.lacksOnlyPin() && isReadyToSend()) {
+      guard.pinAndProve(this::sendHeldRead, this::finishHeldRead, this::prepareIfNeeded);
     } else {
-      if (!connection.hasWorkingSentinels()) {
-        guard.tables().forEach(table -> connection.discardPin(guard.getKey(table)));
-      }
-      guard.pinTables(() -> {
-        guard.sendSentinels(() -> {
+      guard.pinTables(this::prepareIfNeeded);
+    }
+  }
+
+  private void lockTables(Transaction open) {
+    Runnable onLocked =
+        () -> {
           for (PlannedTable table : guard.tables()) {
-            transaction.lockedTables.put(guard.getKey(table), table.getStrictestFingerprint());
+            open.lockedTables.put(guard.getKey(table), table.getStrictestFingerprint());
           }
           prepareIfNeeded();
-        });
-        channel.flush();
-      });
+        };
+    Runnable onPinned =
+        () -> {
+          guard.sendSentinels(onLocked);
+          channel.flush();
+        };
+    if (!connection.hasWorkingSentinels()) {
+      guard.tables().forEach(table -> connection.discardPin(guard.getKey(table)));
     }
+    if (stalePinCount == 0 && guard.lacksOnlyPin()) {
+      guard.pinAndProve(() -> {}, onLocked, onPinned);
+    } else {
+      guard.pinTables(onPinned);
+    }
+  }
+
+  /** Returns whether the statement is a text that needs no other step before it. */
+  private boolean isReadyToSend() {
+    return !isCancelled
+        && statement.kind() == Kind.READ
+        && statement.arguments() == null
+        && statement.argumentVariables().isEmpty()
+        && !ProgramRun.isNeeded(guard);
   }
 
   /** Keeps the statement from being sent, if it has not been yet. */
@@ -244,30 +271,36 @@ final class StatementAttempt implements TableGuard.Listener {
       connection.replaceStatement(statement.sql(), prepared, /* isSentinel= */ false, this::start);
       return;
     }
-    Consumer<Reply> onReply = isProven() ? this::finishProvenStatement : _ -> {};
-    Reply reply =
-        prepared == null || arguments == null
-            ? channel.sendQuery(
-                hasNamedStatement ? NamedExecution.formatExecution(statement) : statement.sql(),
-                onReply)
-            : channel.sendExecute(prepared.statementId, arguments, onReply);
     if (isProven()) {
+      Reply reply = sendCommand(this::finishProvenStatement);
       reply.setProgressListener(() -> onProgress.accept(reply));
     } else {
-      reply.setProgressListener(() -> {
-        if (!tryHold(reply.getBufferedLength())) {
-          hasOverflowed = true;
-          channel.close(new IOException("the result is too large to hold"));
-        }
-      });
-      // The sentinels clear the warnings.
-      Reply warnings =
-          connection.expectsWarnings()
-              ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}).translateRows()
-              : null;
-      guard.sendSentinels(() -> finishHeldRead(reply, warnings));
+      sendHeldRead();
+      guard.sendSentinels(this::finishHeldRead);
     }
     channel.flush();
+  }
+
+  private Reply sendCommand(Consumer<Reply> onReply) {
+    byte[] arguments = statement.arguments();
+    return prepared == null || arguments == null
+        ? channel.sendQuery(
+            hasNamedStatement ? NamedExecution.formatExecution(statement) : statement.sql(), onReply)
+        : channel.sendExecute(prepared.statementId, arguments, onReply);
+  }
+
+  private void sendHeldRead() {
+    Reply reply = sendCommand(_ -> {});
+    heldRead = reply;
+    reply.setProgressListener(() -> {
+      if (!tryHold(reply.getBufferedLength())) {
+        hasOverflowed = true;
+        channel.close(new IOException("the result is too large to hold"));
+      }
+    });
+    // The sentinels clear the warnings.
+    heldWarnings =
+        connection.expectsWarnings() ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}).translateRows() : null;
   }
 
   private boolean tryHold(int byteCount) {
@@ -302,7 +335,9 @@ final class StatementAttempt implements TableGuard.Listener {
   }
 
   /** A read whose warnings were not expected is repeated, to get their text. */
-  private void finishHeldRead(Reply reply, @Nullable Reply warnings) {
+  private void finishHeldRead() {
+    Reply reply = requireNonNull(heldRead);
+    Reply warnings = heldWarnings;
     if (tryRestart(reply)) {
       return;
     }

@@ -46,6 +46,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   /** After a cancellation the router may grant no more credit for the rows that MySQL has sent. */
   private static final Duration CANCELLED_STREAM_TIMEOUT = Duration.ofSeconds(2);
 
+  private static final Duration REPLICA_POLL_DELAY = Duration.ofMillis(10);
+
   private final MysqlExecutor executor;
   private final ShardMonitor monitor;
   private final RouterChannel router;
@@ -88,7 +90,11 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     this.hasCommitLease = hasCommitLease;
     this.settings = executor.decodeSettings(request.plan());
     this.statement = StatementPayload.decode(request.parameters());
-    this.tableNames = request.tables().stream().map(PlannedTable::name).toList();
+    List<PlannedTable> tables = request.tables();
+    this.tableNames =
+        tables.size() == 1
+            ? List.of(tables.getFirst().name())
+            : tables.stream().map(PlannedTable::name).toList();
     this.onFinished = onFinished;
     this.startNanos = executor.loop.nanoTime();
   }
@@ -103,6 +109,10 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       monitor.recordChange(executor.servers.shard, schemaIndex);
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
         replicas.addAll(executor.servers.listReplicas(schemaIndex));
+        if (replicas.isEmpty() && !isCancelled && monitor.isLearningReplicas(executor.servers.shard)) {
+          executor.loop.schedule(REPLICA_POLL_DELAY, () -> start(null));
+          return;
+        }
         replicas.removeIf(replica -> executor.expectsMismatch(replica.uuid(), request.tables()));
       }
       tryNextServer();

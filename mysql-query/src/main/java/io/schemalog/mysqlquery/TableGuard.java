@@ -63,7 +63,7 @@ record TableGuard(
       Pin pin = connection.findPin(getKey(table));
       if (!isPinned(table, pin) || connection.isOutdated(requireNonNull(pin))) {
         // The pin may be the outdated side, so only a new one can refuse the plan.
-        connection.pinTable(getKey(table), index, new PinOutcome(this, table, onPinned));
+        connection.pinTable(getKey(table), index, null, new PinOutcome(this, table, onPinned));
         return;
       }
       if (statement.kind().isWrite() && !requireNonNull(pin).isTransactional()) {
@@ -85,6 +85,39 @@ record TableGuard(
       sendSentinels(() -> listener.onFailure(new SqlException(SqlError.NOT_SUPPORTED, escape)));
       connection.getChannel().flush();
     }
+  }
+
+  /** Returns whether {@link #pinAndProve} applies. */
+  boolean lacksOnlyPin() {
+    return tables.size() == 1
+        && connection.hasWorkingSentinels()
+        // That request is always refused.
+        && !PlannedTable.ABSENT.equals(tables.getFirst().version())
+        && connection.findPin(getKey(tables.getFirst())) == null;
+  }
+
+  /**
+   * Pins the only table, and runs {@code sender} and the new sentinel in the same round trip. If the
+   * first pin holds, it then calls {@code onProven} as {@link #sendSentinels} does. If it needed
+   * another, which cannot prove what {@code sender} has sent, it calls {@code onPinned}.
+   */
+  void pinAndProve(Runnable sender, Runnable onProven, Runnable onPinned) {
+    PlannedTable table = tables.getFirst();
+    EarlySentinel sentinel = new EarlySentinel(connection.getChannel(), sender);
+    Runnable onOutcome =
+        () -> {
+          int statementId = requireNonNull(connection.findPin(getKey(table))).statementId();
+          Reply reply = sentinel.findReply(statementId);
+          if (reply != null) {
+            checkReplies(new Reply[] {reply}, onProven);
+          } else if (sentinel.isPreparedAs(statementId)) {
+            sendSentinels(onProven);
+            connection.getChannel().flush();
+          } else {
+            onPinned.run();
+          }
+        };
+    connection.pinTable(getKey(table), 0, sentinel, new PinOutcome(this, table, onOutcome));
   }
 
   /**
@@ -206,12 +239,16 @@ record TableGuard(
         && (table.version() == null || table.version().equals(pin.version()));
   }
 
+  static boolean isStale(Reply sentinel) {
+    return sentinel.hasError(MysqlException.SYNTAX_ERROR)
+        || sentinel.hasError(MysqlException.NO_SUCH_TABLE);
+  }
+
   private void checkReplies(Reply[] replies, Runnable onProven) {
     boolean isStale = false;
     for (int index = 0; index < replies.length; index++) {
       Reply reply = replies[index];
-      if (reply.hasError(MysqlException.SYNTAX_ERROR)
-          || reply.hasError(MysqlException.NO_SUCH_TABLE)) {
+      if (isStale(reply)) {
         connection.discardPin(getKey(tables.get(index)));
         isStale = true;
       } else if (reply.findFailure() != null) {

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.connection;
 
+import java.time.Duration;
 import static io.schemalog.mysqlquery.connection.Reply.HEADER_LENGTH;
 import static io.schemalog.mysqlquery.connection.Reply.MAX_FRAME_PAYLOAD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -40,6 +41,10 @@ public final class MysqlChannel extends ByteToMessageDecoder {
   private int unreadFrameLength;
 
   private boolean continuesPacket;
+  private int lastStatementId;
+  private boolean hasFlushed;
+  private long observationNanos = System.nanoTime();
+  private long silenceNanos = observationNanos;
 
   MysqlChannel(ClientLogin login) {
     this.login = login;
@@ -108,14 +113,33 @@ public final class MysqlChannel extends ByteToMessageDecoder {
     return expectReply(false, onReply);
   }
 
+  /**
+   * Returns the id that the one unanswered prepare will get, unless MySQL has prepared a statement
+   * again since the latest reply. No other open statement has that id.
+   */
+  public int predictStatementId() {
+    return lastStatementId + 1;
+  }
+
   public void sendCloseStatement(int statementId) {
     beginCommand(Command.STMT_CLOSE).writeInt4(statementId).endPacket();
   }
 
-  /** Restarts MySQL's {@code wait_timeout}. No statement has the id 0, and nothing is answered. */
-  public void sendHeartbeat() {
-    sendCloseStatement(0);
-    flush();
+  /**
+   * Restarts MySQL's {@code wait_timeout}, if the periodic calls have seen no other command for
+   * {@code interval}. No statement has the id 0, and nothing is answered.
+   */
+  public void sendHeartbeatIfSilent(long nowNanos, Duration interval) {
+    if (hasFlushed) {
+      // The command may have come right after the previous call.
+      silenceNanos = observationNanos;
+      hasFlushed = false;
+    }
+    observationNanos = nowNanos;
+    if (nowNanos - silenceNanos >= interval.toNanos()) {
+      sendCloseStatement(0);
+      flush();
+    }
   }
 
   public void flush() {
@@ -123,6 +147,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
     if (!isOpen()) {
       writer.clear();
     } else if (writer.size() > 0) {
+      hasFlushed = true;
       // A failed write closes the channel, which fails the replies in a later task.
       target.writeAndFlush(writer.drain(target.alloc()), target.voidPromise());
     }
@@ -226,6 +251,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
         // MySQL has sent it before the command arrived.
         close(requireNonNull(reply.findFailure()));
       } else {
+        lastStatementId = reply.getStatementId() == 0 ? lastStatementId : reply.getStatementId();
         replies.remove().complete();
       }
     }

@@ -9,6 +9,7 @@ public final class MysqlException extends IOException {
   public static final int SERVER_SHUTDOWN = 1053;
   public static final int SYNTAX_ERROR = 1064;
   public static final int TABLE_ACCESS_DENIED = 1142;
+  public static final int UNKNOWN_STATEMENT = 1243;
   public static final int NO_SUCH_TABLE = 1146;
   public static final int DEADLOCK = 1213;
   public static final int READ_ONLY_SERVER = 1290;

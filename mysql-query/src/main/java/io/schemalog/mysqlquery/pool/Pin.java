@@ -65,11 +65,6 @@ public record Pin(
         statementId, fingerprint, isTransactional, unreadSet, resolved, sideEffects, ruleVersion);
   }
 
-  Pin withSideEffects(SideEffects effects) {
-    return new Pin(
-        statementId, fingerprint, isTransactional, unreadSet, version, effects, ruleVersion);
-  }
-
   Pin withoutUnreadSet() {
     return new Pin(
         statementId, fingerprint, isTransactional, null, version, sideEffects, ruleVersion);
@@ -77,12 +72,11 @@ public record Pin(
 
   /** {@code DO} is answered without a result set. */
   static String formatSentinel(String table, List<String> reachedTables, boolean locksForWrite) {
-    return Stream.concat(Stream.of(table), reachedTables.stream())
-        .map(name ->
-            "(SELECT 1 FROM "
-                + SqlText.quoteIdentifier(name)
-                + " WHERE 1 = NOT 1"
-                + (locksForWrite ? " FOR UPDATE)" : ")"))
-        .collect(Collectors.joining(", ", "DO ", ""));
+    String condition = locksForWrite ? " WHERE 1 = NOT 1 FOR UPDATE)" : " WHERE 1 = NOT 1)";
+    String sql = "DO (SELECT 1 FROM " + SqlText.quoteIdentifier(table) + condition;
+    for (String name : reachedTables) {
+      sql += ", (SELECT 1 FROM " + SqlText.quoteIdentifier(name) + condition;
+    }
+    return sql;
   }
 }

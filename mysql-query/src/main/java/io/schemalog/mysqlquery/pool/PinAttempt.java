@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlException;
@@ -12,134 +14,174 @@ import java.io.IOException;
 import java.util.List;
 
 /** Creates one {@link Pin}, as {@link PooledConnection#pinTable} describes. */
-record PinAttempt(
-    PooledConnection connection,
-    Pin.Key key,
-    int keptPinCount,
-    PooledConnection.PinListener listener) {
-  void sendPin(List<String> reachedTables, boolean locksForWrite) {
-    MysqlChannel channel = connection.getChannel();
-    byte[] sentinel = Pin.formatSentinel(key.table(), reachedTables, locksForWrite).getBytes(UTF_8);
-    channel.sendRequiredQuery("SET NAMES utf8mb4, sql_mode = " + Pin.SQL_MODE);
-    Reply preparation = channel.sendPrepare(sentinel, _ -> {});
-    Reply locking =
-        connection.hasWorkingSentinels() ? preparation : channel.sendQuery(sentinel, _ -> {});
-    Reply shown =
-        channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
-    Reply executed = channel.sendQuery(ExecutedSet.QUERY, _ -> {});
-    channel.sendQuery(
-        connection.getFacts().restoreSql(),
-        restored -> {
-          boolean isDenied = preparation.hasError(MysqlException.TABLE_ACCESS_DENIED);
-          if (restored.findFailure() != null) {
-            channel.close(restored.findFailure());
-            listener.onFailure(new IOException(restored.findFailure().getMessage()));
-          } else if (connection.tryMakeRoomAfter(
-              preparation, keptPinCount, () -> sendPin(reachedTables, locksForWrite))) {
-            return;
-          } else if (locksForWrite && isDenied) {
-            // The account can at most read or insert into this table.
-            sendPin(reachedTables, false);
-          } else if (!reachedTables.isEmpty()
-              && preparation.hasError(MysqlException.NO_SUCH_TABLE)) {
-            sendPin(List.of(), true);
-          } else if (!reachedTables.isEmpty() && isDenied) {
-            listener.onFailure(
-                connection.pool.sideEffects.createRefusal(
-                    key.table(),
-                    "the account needs SELECT on %s, which its triggers or cascades use"
-                        .formatted(reachedTables)));
-          } else {
-            finishPin(
-                reachedTables,
-                preparation,
-                locking.findFailure() == null ? shown : locking,
-                executed);
-          }
-        });
-    channel.flush();
+final class PinAttempt {
+  private final PooledConnection connection;
+  private final Pin.Key key;
+  private final int keptPinCount;
+  private final PooledConnection.PinListener listener;
+
+  PinAttempt(
+      PooledConnection connection,
+      Pin.Key key,
+      int keptPinCount,
+      PooledConnection.PinListener listener) {
+    this.connection = connection;
+    this.key = key;
+    this.keptPinCount = keptPinCount;
+    this.listener = listener;
   }
 
-  private void finishPin(
-      List<String> reachedTables, Reply preparation, Reply shown, Reply executed) {
-    Reply failed =
-        preparation.findFailure() != null
-            ? preparation
-            : shown.findFailure() != null ? shown : executed;
-    Exception failure = failed.findFailure();
-    ShownTable table = null;
-    try {
-      table = failure == null ? ShownTable.decode(key.table(), shown) : null;
-    } catch (SqlException unreadable) {
-      failure = unreadable;
+  void start(PooledConnection.@Nullable PinSuffix suffix) {
+    new Round(List.of(), key.purpose() != Pin.Purpose.READ).flush(suffix);
+  }
+
+  /** One round trip, and the inspection of the table's triggers and cascades beside it. */
+  private final class Round {
+    private final MysqlChannel channel = connection.getChannel();
+    private final List<String> reachedTables;
+    private final boolean locksForWrite;
+    private final Reply preparation;
+    private final Reply locking;
+    private final Reply shown;
+    private final Reply executed;
+    private final Reply restored;
+    private int pendingCount = 1;
+    private int ruleVersion = Pin.NO_RULES;
+    private SideEffects effects = SideEffects.NONE;
+    private @Nullable Exception inspectionFailure;
+    private @Nullable Exception suffixFailure;
+
+    Round(List<String> reachedTables, boolean locksForWrite) {
+      this.reachedTables = reachedTables;
+      this.locksForWrite = locksForWrite;
+      byte[] sentinel =
+          Pin.formatSentinel(key.table(), reachedTables, locksForWrite).getBytes(UTF_8);
+      channel.sendRequiredQuery(connection.getFacts().pinSql());
+      preparation = channel.sendPrepare(sentinel, this::inspectTable);
+      locking =
+          connection.hasWorkingSentinels() ? preparation : channel.sendQuery(sentinel, _ -> {});
+      shown =
+          channel.sendQuery("SHOW CREATE TABLE " + SqlText.quoteIdentifier(key.table()), _ -> {});
+      executed = channel.sendQuery(ExecutedSet.QUERY, _ -> {});
+      restored = channel.sendQuery(connection.getFacts().restoreSql(), _ -> finishPart());
     }
-    if (table != null) {
-      connection.statements.putPin(
-          key,
-          new Pin(
-              preparation.getStatementId(),
-              table.fingerprint(),
-              table.isTransactional(),
-              ExecutedSet.decode(executed),
-              null,
-              SideEffects.NONE,
-              key.purpose() == Pin.Purpose.PLACED_WRITE
-                  ? connection.pool.sideEffects.getRuleVersion()
-                  : Pin.NO_RULES));
-    } else if (preparation.findFailure() == null) {
-      connection.getChannel().sendCloseStatement(preparation.getStatementId());
+
+    void flush(PooledConnection.@Nullable PinSuffix suffix) {
+      if (suffix != null) {
+        pendingCount++;
+        suffix.sendCommands(
+            preparation,
+            failure -> {
+              suffixFailure = failure;
+              finishPart();
+            });
+      }
+      channel.flush();
     }
-    if (table != null && key.purpose() == Pin.Purpose.PLACED_WRITE) {
-      checkSideEffects(reachedTables, table.definition());
-    } else if (table != null && key.purpose() == Pin.Purpose.WRITE) {
-      readTriggers(table.definition());
-    } else if (failure == null || failed.hasError(MysqlException.NO_SUCH_TABLE)) {
-      listener.onPinned(table == null ? null : table.definition());
-    } else {
+
+    /**
+     * A new trigger or referring foreign key invalidates a sentinel of its table. So the result
+     * holds if the sentinel precedes the inspection, and has each table that it reaches.
+     */
+    private void inspectTable(Reply reply) {
+      if (key.purpose() == Pin.Purpose.READ || reply.findFailure() != null) {
+        return;
+      }
+      pendingCount++;
+      Consumer<SideEffects> onFound =
+          found -> {
+            effects = found;
+            finishPart();
+          };
+      Consumer<Exception> onFailure =
+          failure -> {
+            inspectionFailure = failure;
+            finishPart();
+          };
+      if (key.purpose() == Pin.Purpose.PLACED_WRITE) {
+        ruleVersion = connection.pool.sideEffects.getRuleVersion();
+        connection.pool.sideEffects.checkSideEffects(connection.getDatabase(), key.table(), onFound, onFailure);
+      } else {
+        connection.pool.sideEffects.readTriggers(connection.getDatabase(), key.table(), onFound, onFailure);
+      }
+    }
+
+    private void finishPart() {
+      if (--pendingCount > 0) {
+        return;
+      }
+      boolean isDenied = preparation.hasError(MysqlException.TABLE_ACCESS_DENIED);
+      if (restored.findFailure() != null) {
+        channel.close(restored.findFailure());
+        listener.onFailure(new IOException(restored.findFailure().getMessage()));
+      } else if (suffixFailure != null || !channel.isOpen()) {
+        fail(suffixFailure != null ? suffixFailure : new IOException("the connection was closed"));
+      } else if (connection.tryMakeRoomAfter(
+          preparation, keptPinCount, () -> new Round(reachedTables, locksForWrite).flush(null))) {
+        return;
+      } else if (locksForWrite && isDenied) {
+        // The account can at most read or insert into this table.
+        new Round(reachedTables, false).flush(null);
+      } else if (!reachedTables.isEmpty() && preparation.hasError(MysqlException.NO_SUCH_TABLE)) {
+        new Round(List.of(), true).flush(null);
+      } else if (!reachedTables.isEmpty() && isDenied) {
+        fail(
+            connection.pool.sideEffects.createRefusal(
+                key.table(),
+                "the account needs SELECT on %s, which its triggers or cascades use"
+                    .formatted(reachedTables)));
+      } else {
+        finishPin();
+      }
+    }
+
+    private void finishPin() {
+      for (Reply reply : List.of(preparation, locking, shown, executed)) {
+        if (reply.hasError(MysqlException.NO_SUCH_TABLE)) {
+          closeSentinel();
+          listener.onPinned(null);
+          return;
+        } else if (reply.findFailure() != null) {
+          fail(reply.findFailure());
+          return;
+        }
+      }
+      ShownTable table;
+      try {
+        table = ShownTable.decode(key.table(), shown);
+      } catch (SqlException unreadable) {
+        fail(unreadable);
+        return;
+      }
+      if (inspectionFailure != null) {
+        fail(inspectionFailure);
+      } else if (!reachedTables.containsAll(effects.reachedTables())) {
+        closeSentinel();
+        new Round(effects.reachedTables(), true).flush(null);
+      } else {
+        connection.statements.putPin(
+            key,
+            new Pin(
+                preparation.getStatementId(),
+                table.fingerprint(),
+                table.isTransactional(),
+                ExecutedSet.decode(executed),
+                null,
+                effects,
+                ruleVersion));
+        listener.onPinned(table.definition());
+      }
+    }
+
+    private void fail(Exception failure) {
+      closeSentinel();
       listener.onFailure(failure);
     }
-  }
 
-  /** A new trigger invalidates the sentinel, so the result holds for as long as the pin. */
-  private void readTriggers(TableDefinition definition) {
-    connection.pool.sideEffects.readTriggers(
-        connection.getDatabase(),
-        key.table(),
-        effects -> addEffects(effects, definition),
-        this::discardPin);
-  }
-
-  private void addEffects(SideEffects effects, TableDefinition definition) {
-    Pin pin = connection.findPin(key);
-    if (pin == null || !connection.getChannel().isOpen()) {
-      discardPin(new IOException("the connection was closed"));
-    } else {
-      connection.statements.putPin(key, pin.withSideEffects(effects));
-      listener.onPinned(definition);
+    private void closeSentinel() {
+      if (preparation.findFailure() == null) {
+        channel.sendCloseStatement(preparation.getStatementId());
+      }
     }
-  }
-
-  private void discardPin(Exception failure) {
-    connection.discardPin(key);
-    listener.onFailure(failure);
-  }
-
-  /**
-   * A new trigger or referring foreign key invalidates a sentinel of its table. So the check holds
-   * if the sentinel precedes it, and has each table that it reaches among {@code pinnedTables}.
-   */
-  private void checkSideEffects(List<String> pinnedTables, TableDefinition definition) {
-    connection.pool.sideEffects.checkSideEffects(
-        connection.getDatabase(),
-        key.table(),
-        effects -> {
-          if (pinnedTables.containsAll(effects.reachedTables())) {
-            addEffects(effects, definition);
-          } else {
-            connection.discardPin(key);
-            sendPin(effects.reachedTables(), true);
-          }
-        },
-        this::discardPin);
   }
 }

@@ -29,6 +29,15 @@ public final class PooledConnection {
     void onFailure(Exception failure);
   }
 
+  /** Commands that follow a pin in its round trip. */
+  public interface PinSuffix {
+    /**
+     * Sends them without a flush. The pin has no outcome before {@code onAnswered}, which takes a
+     * failure that ends it, or null.
+     */
+    void sendCommands(Reply preparation, Consumer<@Nullable Exception> onAnswered);
+  }
+
   final ServerPool pool;
   StatementQueue.@Nullable Ticket ticket;
   long lastUseNanos;
@@ -238,11 +247,10 @@ public final class PooledConnection {
    *
    * @param keptPinCount how many of the most recently used pins the caller still needs
    */
-  public void pinTable(Pin.Key key, int keptPinCount, PinListener listener) {
+  public void pinTable(Pin.Key key, int keptPinCount, @Nullable PinSuffix suffix, PinListener listener) {
     discardPin(key);
     pool.statements.makeRoom(statements, keptPinCount);
-    new PinAttempt(this, key, keptPinCount, listener)
-        .sendPin(List.of(), key.purpose() != Pin.Purpose.READ);
+    new PinAttempt(this, key, keptPinCount, listener).start(suffix);
   }
 
   public @Nullable PreparedSql findStatement(byte[] sql) {

@@ -120,7 +120,6 @@ public final class ServerPool {
   private final AtomicInteger nodeReservationCount;
   private int maxConnectionCount = MAX_CONNECTION_COUNT;
   private long nextOpeningNanos;
-  private long heartbeatNanos;
   private boolean isDispatchScheduled;
   private boolean isClosed;
 
@@ -141,7 +140,6 @@ public final class ServerPool {
     this.share = share;
     this.nodeReservationCount = share.reservations.getCount(address);
     this.nextOpeningNanos = loop.nanoTime();
-    this.heartbeatNanos = nextOpeningNanos;
     this.rotationNanos = nextOpeningNanos;
   }
 
@@ -219,9 +217,8 @@ public final class ServerPool {
   /** Sends heartbeats, enforces timeouts, and preempts blocked statements. Called periodically. */
   public void refresh() {
     long now = loop.nanoTime();
-    if (now - heartbeatNanos >= HEARTBEAT_INTERVAL.toNanos()) {
-      heartbeatNanos = now;
-      connections.forEach(connection -> connection.getChannel().sendHeartbeat());
+    for (PooledConnection connection : connections) {
+      connection.getChannel().sendHeartbeatIfSilent(now, HEARTBEAT_INTERVAL);
     }
     while (connections.size() > getCapacity() && !idleConnections.isEmpty()) {
       closeIdleConnection();

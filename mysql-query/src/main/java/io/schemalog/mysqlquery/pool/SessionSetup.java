@@ -40,7 +40,8 @@ final class SessionSetup {
    * What a connection has reported about itself.
    *
    * @param parsesSentinels whether the session's own {@code sql_mode} may accept a sentinel
-   * @param restoreSql undoes the settings with which a table is pinned
+   * @param pinSql makes the settings with which a table is pinned
+   * @param restoreSql undoes them
    */
   record Facts(
       String serverUuid,
@@ -48,6 +49,7 @@ final class SessionSetup {
       int maxStatementCount,
       int maxConnectionCount,
       String sqlMode,
+      String pinSql,
       String restoreSql) {}
 
   private SessionSetup() {}
@@ -106,15 +108,19 @@ final class SessionSetup {
   }
 
   private static Facts readFacts(Map<String, String> row) {
+    boolean isUtf8 =
+        "utf8mb4".equals(row.get("client_set")) && "utf8mb4".equals(row.get("result_set"));
+    String modeSql = "SET sql_mode = '" + row.get("mode") + "'";
     return new Facts(
         row.getOrDefault("uuid", ""),
         row.getOrDefault("mode", "").contains("HIGH_NOT_PRECEDENCE"),
         Integer.parseInt(row.getOrDefault("max_statements", "0")),
         Integer.parseInt(row.getOrDefault("max_connections", "0")),
         row.getOrDefault("mode", ""),
-        "SET sql_mode = '%s', character_set_client = '%s', character_set_results = %s, collation_connection = '%s'"
+        "SET sql_mode = " + Pin.SQL_MODE + (isUtf8 ? "" : ", NAMES utf8mb4"),
+        isUtf8 ? modeSql : "%s, character_set_client = '%s', character_set_results = %s, collation_connection = '%s'"
             .formatted(
-                row.get("mode"),
+                modeSql,
                 row.get("client_set"),
                 row.containsKey("result_set") ? "'" + row.get("result_set") + "'" : "NULL",
                 row.get("collation_name")));

@@ -25,12 +25,14 @@ final class SchemaBarriers {
     }
   }
 
+  final long creationNanos;
   private final LongSupplier pollNumbers;
   private final NavigableMap<Long, Barrier> barriersByIndex = new TreeMap<>();
   private final Map<String, Long> executedIndexesByUuid = new HashMap<>();
   private long lastIndex;
 
-  SchemaBarriers(LongSupplier pollNumbers) {
+  SchemaBarriers(LongSupplier pollNumbers, long creationNanos) {
+    this.creationNanos = creationNanos;
     this.pollNumbers = pollNumbers;
   }
 

@@ -32,6 +32,8 @@ public final class ShardMonitor {
 
   private static final Duration UNSTEADY_TIME = Duration.ofSeconds(2);
 
+  private static final Duration LATE_POLL_TIME = Duration.ofMillis(50);
+  private static final Duration LEARNING_TIME = Duration.ofSeconds(1);
   private static final int PROGRESS_SAMPLE_COUNT = 20;
   private static final Duration URGENT_DISCOVERY_INTERVAL = Duration.ofMillis(200);
   private static final Duration STEADY_DISCOVERY_INTERVAL = Duration.ofSeconds(5);
@@ -64,6 +66,10 @@ public final class ShardMonitor {
   private ReplicationGraph graph = new ReplicationGraph(List.of());
   private @Nullable MysqlSources sources;
   private boolean pollsAllServers;
+
+  /** Whether the latest refresh has left a poll, whose answer the next one evaluates. */
+  private boolean isUnsettled;
+
   private int confirmationCount;
   private long changeNanos;
   private long pollNanos;
@@ -92,10 +98,6 @@ public final class ShardMonitor {
    * periodically.
    */
   public void refresh(MysqlSources current, int shard) {
-    sources = current;
-    confirmationCount = current.confirmationCount();
-    confirmations.setRequiredCount(confirmationCount);
-    updateProbes(current, current.shards().get(shard).servers());
     long now = loop.nanoTime();
     boolean isPollDue =
         primary == null
@@ -104,6 +106,16 @@ public final class ShardMonitor {
                 >= Math.min(
                     STEADY_POLL_INTERVAL.toNanos(),
                     maxReplicaLag.toNanos() / PROGRESS_SAMPLE_COUNT);
+    boolean wasUnsettled = isUnsettled;
+    isUnsettled = isPollDue || hasLateProbe();
+    if (!isUnsettled && !wasUnsettled && current.equals(sources)) {
+      confirmations.settleChecks(findPrimaryReport());
+      return;
+    }
+    sources = current;
+    confirmationCount = current.confirmationCount();
+    confirmations.setRequiredCount(confirmationCount);
+    updateProbes(current, current.shards().get(shard).servers());
     pollNanos = isPollDue ? now : pollNanos;
     for (ServerProbe probe : probes) {
       if (probe.isSilentFor(timeout)) {
@@ -136,6 +148,15 @@ public final class ShardMonitor {
     if (getBarriers(shard).recordChange(schemaIndex)) {
       expectChange();
     }
+  }
+
+  /**
+   * Returns whether the polls that follow the first statement of {@code shard} may still show a
+   * replica that can serve it.
+   */
+  public boolean isLearningReplicas(int shard) {
+    return probes.size() > 1
+        && loop.nanoTime() - getBarriers(shard).creationNanos < LEARNING_TIME.toNanos();
   }
 
   /** Makes each {@link #refresh} of the next seconds poll the servers. */
@@ -279,6 +300,15 @@ public final class ShardMonitor {
     return graph.nodes().stream().anyMatch(graph::hasUnknownSource);
   }
 
+  private boolean hasLateProbe() {
+    for (ServerProbe probe : probes) {
+      if (probe.findReport() == null || probe.isSilentFor(LATE_POLL_TIME)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private void updatePrimary() {
     graph = ServerProbe.createGraph(probes, ServerProbe::findFreshReport);
     Server selected = selectPrimary();
@@ -392,7 +422,7 @@ public final class ShardMonitor {
 
   private SchemaBarriers getBarriers(int shard) {
     return barriersByShard.computeIfAbsent(
-        shard, _ -> new SchemaBarriers(confirmations::createNumber));
+        shard, _ -> new SchemaBarriers(confirmations::createNumber, loop.nanoTime()));
   }
 
   private static String describeServer(ServerProbe probe) {
