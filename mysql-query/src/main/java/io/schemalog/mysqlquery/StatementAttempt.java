@@ -1,6 +1,7 @@
 package io.schemalog.mysqlquery;
 
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.Reservation;
 import io.schemalog.catalog.SqlError;
@@ -285,7 +286,8 @@ final class StatementAttempt implements TableGuard.Listener {
     byte[] arguments = statement.arguments();
     return prepared == null || arguments == null
         ? channel.sendQuery(
-            hasNamedStatement ? NamedExecution.formatExecution(statement) : statement.sql(), onReply)
+            hasNamedStatement ? NamedExecution.formatExecution(statement) : statement.sql(),
+            onReply)
         : channel.sendExecute(prepared.statementId, arguments, onReply);
   }
 
@@ -300,7 +302,9 @@ final class StatementAttempt implements TableGuard.Listener {
     });
     // The sentinels clear the warnings.
     heldWarnings =
-        connection.expectsWarnings() ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}).translateRows() : null;
+        connection.expectsWarnings()
+            ? channel.sendQuery(FollowUp.WARNINGS_QUERY, _ -> {}).translateRows()
+            : null;
   }
 
   private boolean tryHold(int byteCount) {

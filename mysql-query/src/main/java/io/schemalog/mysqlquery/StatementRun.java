@@ -109,7 +109,9 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       monitor.recordChange(executor.servers.shard, schemaIndex);
       if (request.readMode() == ReadMode.REPLICA && !statement.kind().isWrite()) {
         replicas.addAll(executor.servers.listReplicas(schemaIndex));
-        if (replicas.isEmpty() && !isCancelled && monitor.isLearningReplicas(executor.servers.shard)) {
+        if (replicas.isEmpty()
+            && !isCancelled
+            && monitor.isLearningReplicas(executor.servers.shard)) {
           executor.loop.schedule(REPLICA_POLL_DELAY, () -> start(null));
           return;
         }

@@ -97,9 +97,9 @@ record TableGuard(
   }
 
   /**
-   * Pins the only table, and runs {@code sender} and the new sentinel in the same round trip. If the
-   * first pin holds, it then calls {@code onProven} as {@link #sendSentinels} does. If it needed
-   * another, which cannot prove what {@code sender} has sent, it calls {@code onPinned}.
+   * Pins the only table, and runs {@code sender} and the new sentinel in the same round trip. If
+   * the first pin holds, it then calls {@code onProven} as {@link #sendSentinels} does. If it
+   * needed another, which cannot prove what {@code sender} has sent, it calls {@code onPinned}.
    */
   void pinAndProve(Runnable sender, Runnable onProven, Runnable onPinned) {
     PlannedTable table = tables.getFirst();

@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -44,11 +45,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 class RoutedMysqlTest {
   @TempDir private static Path directory;
-  private static RoutedFleet fleet;
+  static RoutedFleet fleet;
 
   @BeforeAll
-  static void startFleet() throws Exception {
-    fleet = new RoutedFleet(directory).withOptions("--set=query_executors=servers");
+  static void startFleet(TestInfo test) throws Exception {
+    String host =
+        test.getTestClass().orElseThrow() == RoutedMysqlTest.class ? "servers" : "routers";
+    fleet = new RoutedFleet(directory).withOptions("--set=query_executors=" + host);
     fleet.start(
         "CREATE TABLE item (seller_id INT, id INT, name VARCHAR(40), data LONGBLOB, added DATETIME(6), PRIMARY KEY (seller_id, id))",
         "CREATE TABLE currency (code CHAR(3) PRIMARY KEY)",
@@ -464,13 +467,9 @@ class RoutedMysqlTest {
   void servesTheMysqlClient() throws Exception {
     String statements =
         "INSERT INTO item SET seller_id = 81, id = 1, name = 'client'; SELECT name FROM item WHERE seller_id = 81; SHOW TABLES LIKE 'item';"
-            + " USE orders@replica; SELECT code FROM currency;"
+            + " USE orders@replica; SELECT code, @@read_only FROM currency;"
             + " SELECT COUNT(*) FROM information_schema.columns WHERE table_schema = DATABASE() AND table_name = 'item'";
-    assertThat(runMysqlClient(statements)).isEqualTo("client\nitem\nEUR\n5\n");
-    // The primary answers until the executor has polled the replicas.
-    waitUntil(() ->
-        runMysqlClient("USE orders@replica; SELECT code, @@read_only FROM currency")
-            .equals("EUR\t1\n"));
+    assertThat(runMysqlClient(statements)).isEqualTo("client\nitem\nEUR\t1\n5\n");
   }
 
   private static String runMysqlClient(String statements) {
@@ -554,7 +553,7 @@ class RoutedMysqlTest {
   }
 
   /** Returns once MySQL blocks the write on a lock of {@code holder}. The result is its error. */
-  private static CompletableFuture<Integer> startBlockedWrite(
+  static CompletableFuture<Integer> startBlockedWrite(
       Connection holder, Connection waiter, int seller) throws Exception {
     holder.setAutoCommit(false);
     queryRows(holder, "SELECT id FROM item WHERE seller_id = " + seller + " AND id = 1 FOR UPDATE");

@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery.connection;
 
-import java.time.Duration;
 import static io.schemalog.mysqlquery.connection.Reply.HEADER_LENGTH;
 import static io.schemalog.mysqlquery.connection.Reply.MAX_FRAME_PAYLOAD;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,6 +15,7 @@ import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;

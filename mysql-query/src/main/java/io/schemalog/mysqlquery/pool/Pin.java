@@ -5,8 +5,6 @@ import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

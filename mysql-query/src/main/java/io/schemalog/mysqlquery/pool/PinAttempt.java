@@ -1,17 +1,16 @@
 package io.schemalog.mysqlquery.pool;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlException;
-import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Creates one {@link Pin}, as {@link PooledConnection#pinTable} describes. */
 final class PinAttempt {
@@ -100,9 +99,11 @@ final class PinAttempt {
           };
       if (key.purpose() == Pin.Purpose.PLACED_WRITE) {
         ruleVersion = connection.pool.sideEffects.getRuleVersion();
-        connection.pool.sideEffects.checkSideEffects(connection.getDatabase(), key.table(), onFound, onFailure);
+        connection.pool.sideEffects.checkSideEffects(
+            connection.getDatabase(), key.table(), onFound, onFailure);
       } else {
-        connection.pool.sideEffects.readTriggers(connection.getDatabase(), key.table(), onFound, onFailure);
+        connection.pool.sideEffects.readTriggers(
+            connection.getDatabase(), key.table(), onFound, onFailure);
       }
     }
 

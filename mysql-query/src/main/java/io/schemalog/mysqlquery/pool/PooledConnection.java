@@ -247,7 +247,8 @@ public final class PooledConnection {
    *
    * @param keptPinCount how many of the most recently used pins the caller still needs
    */
-  public void pinTable(Pin.Key key, int keptPinCount, @Nullable PinSuffix suffix, PinListener listener) {
+  public void pinTable(
+      Pin.Key key, int keptPinCount, @Nullable PinSuffix suffix, PinListener listener) {
     discardPin(key);
     pool.statements.makeRoom(statements, keptPinCount);
     new PinAttempt(this, key, keptPinCount, listener).start(suffix);

@@ -118,11 +118,13 @@ final class SessionSetup {
         Integer.parseInt(row.getOrDefault("max_connections", "0")),
         row.getOrDefault("mode", ""),
         "SET sql_mode = " + Pin.SQL_MODE + (isUtf8 ? "" : ", NAMES utf8mb4"),
-        isUtf8 ? modeSql : "%s, character_set_client = '%s', character_set_results = %s, collation_connection = '%s'"
-            .formatted(
-                modeSql,
-                row.get("client_set"),
-                row.containsKey("result_set") ? "'" + row.get("result_set") + "'" : "NULL",
-                row.get("collation_name")));
+        isUtf8
+            ? modeSql
+            : "%s, character_set_client = '%s', character_set_results = %s, collation_connection = '%s'"
+                .formatted(
+                    modeSql,
+                    row.get("client_set"),
+                    row.containsKey("result_set") ? "'" + row.get("result_set") + "'" : "NULL",
+                    row.get("collation_name")));
   }
 }

@@ -1,12 +1,12 @@
 package io.schemalog.mysql.server;
 
-import java.util.Arrays;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.mysql.wire.ColumnFlag;
 import io.schemalog.mysql.wire.PacketReader;
 import io.schemalog.mysql.wire.PacketWriter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 

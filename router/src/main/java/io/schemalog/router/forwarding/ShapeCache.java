@@ -1,12 +1,10 @@
 package io.schemalog.router.forwarding;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.SqlException;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**

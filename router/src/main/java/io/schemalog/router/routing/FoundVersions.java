@@ -1,10 +1,10 @@
 package io.schemalog.router.routing;
 
-import io.schemalog.mysql.query.GuardFingerprint;
-import io.schemalog.catalog.Fingerprint;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.protocol.query.TableProvenance;
 import java.util.HashMap;
 import java.util.Map;

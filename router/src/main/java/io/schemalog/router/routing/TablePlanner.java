@@ -1,12 +1,9 @@
 package io.schemalog.router.routing;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.Fingerprint;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
-import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.TableProvenance;

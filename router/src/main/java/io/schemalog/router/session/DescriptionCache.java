@@ -30,7 +30,10 @@ final class DescriptionCache {
    * @param definitions what the views have of each table
    */
   record Key(
-      ByteBuffer sql, ByteBuffer settings, Target target, List<List<TableDefinition>> definitions) {}
+      ByteBuffer sql,
+      ByteBuffer settings,
+      Target target,
+      List<List<TableDefinition>> definitions) {}
 
   private record Entry(PreparedDescription withoutColumns, boolean hasColumns) {}
 

@@ -1,7 +1,5 @@
 package io.schemalog.router.session;
 
-import io.schemalog.router.forwarding.ReplayedSettings;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -12,6 +10,7 @@ import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.forwarding.ReplayedSettings;
 import io.schemalog.router.forwarding.RoutingRules;
 import io.schemalog.router.forwarding.ServerDefaults;
 import io.schemalog.router.forwarding.ShapeCache;
@@ -19,6 +18,7 @@ import io.schemalog.router.routing.ForwardedQuery;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.Target;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
