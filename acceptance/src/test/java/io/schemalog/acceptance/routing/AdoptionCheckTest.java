@@ -2,6 +2,7 @@ package io.schemalog.acceptance.routing;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -113,6 +114,10 @@ final class AdoptionCheckTest {
         statement.execute(expected.getLast());
       }
       primary.execute("FLUSH GENERAL LOGS");
+      for (String refusedUse : List.of("USE mysql", "USE absent")) {
+        assertThatThrownBy(() -> statement.execute(refusedUse))
+            .hasMessageContaining("Access denied");
+      }
       statement.execute("SELECT id\nFROM sale\n\nWHERE seller_id = 4");
       try (PreparedStatement prepared =
           direct.prepareStatement("SELECT 1 FROM item WHERE name = ? AND seller_id = ?")) {

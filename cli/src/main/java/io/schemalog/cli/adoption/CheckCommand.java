@@ -1,13 +1,10 @@
 package io.schemalog.cli.adoption;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.schemalog.cli.CommandException;
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.JsonOutput;
-import io.schemalog.cli.ProgressReporter;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.MysqlSources;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -25,9 +22,6 @@ import picocli.CommandLine.Option;
         "Checks MySQL's settings, grants, tables and logged statements, without a cluster and without changing anything. Exits with 1 on an error or a refused statement.",
     footer = "%nExample:%n  schemalog cluster check --mysql mysql.yaml --query-log general.log")
 public final class CheckCommand implements Callable<Integer> {
-  private static final int PROGRESS_ENTRY_COUNT = 100_000;
-  private static final Path STANDARD_INPUT = Path.of("-");
-
   /** The values of the cluster's setting. */
   private enum TransactionMode {
     SINGLE,
@@ -64,7 +58,7 @@ public final class CheckCommand implements Callable<Integer> {
 
   private final Findings serverFindings = new Findings();
   private final Findings tableFindings = new Findings();
-  private final StatementReport statements = new StatementReport();
+  private final ShapeReport statements = new ShapeReport();
 
   @Override
   public Integer call() throws SQLException {
@@ -72,7 +66,8 @@ public final class CheckCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--limit must not be negative: " + limit);
     }
     for (Path log : logs) {
-      if (!log.equals(STANDARD_INPUT) && (Files.isDirectory(log) || !Files.isReadable(log))) {
+      if (!log.equals(QueryLogCheck.STANDARD_INPUT)
+          && (Files.isDirectory(log) || !Files.isReadable(log))) {
         throw new IllegalArgumentException("--query-log " + log + " is not a readable file");
       }
     }
@@ -91,12 +86,10 @@ public final class CheckCommand implements Callable<Integer> {
             || !sources.placement().entries().isEmpty()) {
           new TableCheck(sources.placement(), schema, tableFindings).checkTables();
         }
-        for (Path log : logs) {
-          replayLog(
-              log,
-              new QueryLogReplay(
-                  sources, schema, transactionMode == TransactionMode.MULTI, statements));
-        }
+        QueryLogCheck check =
+            new QueryLogCheck(
+                sources, schema, transactionMode == TransactionMode.MULTI, statements);
+        logs.forEach(check::checkLog);
       }
     }
     long errorCount = serverFindings.countErrors() + tableFindings.countErrors();
@@ -119,27 +112,6 @@ public final class CheckCommand implements Callable<Integer> {
                               : ", " + statements.countRefused() + " refused statement(s)"));
     }
     return isReady ? ExitStatus.SUCCESS : ExitStatus.FAILURE;
-  }
-
-  private static void replayLog(Path log, QueryLogReplay replay) {
-    ProgressReporter progress = new ProgressReporter();
-    String name = log.toString();
-    try (GeneralLogReader reader =
-        new GeneralLogReader(log.equals(STANDARD_INPUT) ? System.in : Files.newInputStream(log))) {
-      long entryCount = 0;
-      for (GeneralLogReader.Entry entry; (entry = reader.readEntry()) != null; ) {
-        replay.acceptEntry(entry, name);
-        if (++entryCount % PROGRESS_ENTRY_COUNT == 0) {
-          progress.report("Read " + entry.lineNumber() + " lines of " + name);
-        }
-      }
-      if (entryCount == 0) {
-        throw new IOException("it has no entry of MySQL's general query log");
-      }
-    } catch (IOException failure) {
-      throw new CommandException(
-          ExitStatus.USAGE, "cannot read --query-log " + name + ": " + failure.getMessage());
-    }
   }
 
   private void printText(int serverCount, List<String> versions, int tableCount) {

@@ -37,6 +37,7 @@ final class FleetSchema implements RoutingPreview.Schema, AutoCloseable {
   private final Placement placement;
   private final NavigableMap<Integer, ShardSchema> shards;
   private final Map<String, List<TableDefinition>> definitionsByTable = new HashMap<>();
+  private final Set<String> serverDatabases = new HashSet<>();
   private final Set<String> views = new HashSet<>();
   private final Map<String, RoutineBody> functions = new HashMap<>();
   private final Map<String, SideEffects> sideEffects = new HashMap<>();
@@ -57,6 +58,7 @@ final class FleetSchema implements RoutingPreview.Schema, AutoCloseable {
               known.add(definition);
             }
           });
+      serverDatabases.addAll(shard.serverDatabases());
       views.addAll(shard.views());
       shard
           .functionBodies()
@@ -83,6 +85,10 @@ final class FleetSchema implements RoutingPreview.Schema, AutoCloseable {
         .filter(shard -> !shard.getValue().tables().containsKey(table))
         .map(Map.Entry::getKey)
         .toList();
+  }
+
+  boolean hasDatabase(String name) {
+    return serverDatabases.contains(name);
   }
 
   Stream<String> streamProgramBodies() {

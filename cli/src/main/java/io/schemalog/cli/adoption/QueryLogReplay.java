@@ -19,12 +19,12 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows the connections of one general query log, and previews the statements of the
- * application's.
+ * Follows connections of one general query log, and previews the statements of the application.
+ * Used by one thread at a time.
  */
 final class QueryLogReplay {
   /** MySQL logs no end for a connection that breaks. */
-  private static final int MAX_CONNECTION_COUNT = 200_000;
+  private static final int MAX_CONNECTION_COUNT = 50_000;
 
   private static final int MAX_USE_BYTES = 1024;
   private static final Pattern LOGIN =
@@ -42,12 +42,16 @@ final class QueryLogReplay {
 
     /** Empty if it has none. */
     @Nullable String database;
+
+    /** MySQL logs a refused USE, and then its refusal. */
+    @Nullable String databaseBeforeQuery;
   }
 
   private final MysqlSources sources;
+  private final FleetSchema schema;
   private final RoutingPreview preview;
   private final ProgramStatements programStatements;
-  private final StatementReport report;
+  private final ShapeReport report;
   private final Set<String> databases;
 
   /** Matches a table's qualifier. */
@@ -57,10 +61,15 @@ final class QueryLogReplay {
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
 
   QueryLogReplay(
-      MysqlSources sources, FleetSchema schema, boolean isMultiMode, StatementReport report) {
+      MysqlSources sources,
+      FleetSchema schema,
+      ProgramStatements programStatements,
+      boolean isMultiMode,
+      ShapeReport report) {
     this.sources = sources;
+    this.schema = schema;
     this.preview = new RoutingPreview(sources.database(), sources.placement(), isMultiMode, schema);
-    this.programStatements = new ProgramStatements(schema.streamProgramBodies());
+    this.programStatements = programStatements;
     this.report = report;
     this.databases =
         schema.getDefaults().foldsTableNames()
@@ -89,10 +98,20 @@ final class QueryLogReplay {
         if (login.matches()) {
           getSession(id).account = login.group(1);
           getSession(id).database = login.group(2);
+          getSession(id).databaseBeforeQuery = login.group(2);
         }
       }
       case "Quit" -> sessions.remove(id);
-      case "Init DB" -> getSession(id).database = new String(argument, UTF_8);
+      case "Init DB" -> {
+        Session session = getSession(id);
+        String name = new String(argument, UTF_8);
+        if (!name.startsWith("Access denied for user ")) {
+          session.database = name;
+        } else if (session.database == null || name.endsWith(" '" + session.database + "'")) {
+          session.database = session.databaseBeforeQuery;
+        }
+        session.databaseBeforeQuery = session.database;
+      }
       case "Reset Connection" -> getSession(id).connection.reset();
       // An execution is logged with its arguments in place, so its Prepare adds nothing.
       case "Query", "Execute" -> acceptQuery(getSession(id), argument, file, entry.lineNumber());
@@ -128,8 +147,11 @@ final class QueryLogReplay {
   private void acceptStatement(Session session, byte[] sql, String file, long lineNumber) {
     String shortText = sql.length > MAX_USE_BYTES ? "" : new String(sql, UTF_8);
     Matcher use = USE.matcher(shortText);
+    session.databaseBeforeQuery = session.database;
     if (use.matches()) {
-      session.database = use.group(1).replace("``", "`");
+      // No entry shows that a USE of an absent database has failed.
+      String name = use.group(1).replace("``", "`");
+      session.database = databases.contains(name) || schema.hasDatabase(name) ? name : null;
     }
     String cause = findSkipCause(session, sql);
     if (cause != null) {

@@ -29,6 +29,7 @@ import java.util.function.UnaryOperator;
 record ShardSchema(
     MysqlConnector connector,
     String database,
+    List<String> serverDatabases,
     ServerDefaults defaults,
     Map<String, TableDefinition> tables,
     Set<String> views,
@@ -74,6 +75,7 @@ record ShardSchema(
       return new ShardSchema(
           connector,
           database,
+          session.queryRows("SHOW DATABASES").stream().map(List::getFirst).toList(),
           ServerDefaults.fromRow(
               new ArrayList<>(session.queryRows(ServerDefaults.QUERY).getFirst())),
           tables,

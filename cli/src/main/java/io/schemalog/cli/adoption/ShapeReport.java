@@ -14,8 +14,10 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Counts the logged statements of each shape and outcome, in bounded memory. Not thread-safe. */
-final class StatementReport {
+/**
+ * Counts the logged statements of each shape and outcome, in bounded memory. Any thread may add.
+ */
+final class ShapeReport {
   private static final int MAX_GROUP_COUNT = 100_000;
   private static final StatementDigest OTHER_SHAPES = StatementDigest.ofLabel("(further shapes)");
   private static final String REFUSED = "refused";
@@ -24,7 +26,7 @@ final class StatementReport {
   private static final List<String> OUTCOMES =
       Stream.concat(
               Stream.of(REFUSED),
-              Stream.of(RoutingPreview.Route.values()).map(StatementReport::formatRoute))
+              Stream.of(RoutingPreview.Route.values()).map(ShapeReport::formatRoute))
           .toList();
 
   /** {@code errorNumber} is 0 unless the statement is refused. */
@@ -34,9 +36,9 @@ final class StatementReport {
   private static final class Group {
     final Key key;
     final String shape;
-    final @Nullable String reason;
     final String file;
-    final long lineNumber;
+    @Nullable String reason;
+    long lineNumber;
     long count;
 
     Group(Key key, String shape, @Nullable String reason, String file, long lineNumber) {
@@ -61,7 +63,7 @@ final class StatementReport {
   }
 
   /** {@code cause} completes "Skipped N statements". */
-  void addSkipped(String cause) {
+  synchronized void addSkipped(String cause) {
     skippedCounts.merge(
         skippedCounts.size() < MAX_GROUP_COUNT ? cause : "for further causes", 1L, Long::sum);
   }
@@ -136,7 +138,7 @@ final class StatementReport {
     }
   }
 
-  private void add(
+  private synchronized void add(
       StatementDigest shape,
       String outcome,
       @Nullable SqlException refusal,
@@ -152,6 +154,9 @@ final class StatementReport {
           new Group(
               key, shape.text(), refusal == null ? null : refusal.getMessage(), file, lineNumber);
       groups.put(key, group);
+    } else if (lineNumber < group.lineNumber && file.equals(group.file)) {
+      group.lineNumber = lineNumber;
+      group.reason = refusal == null ? null : refusal.getMessage();
     }
     group.count++;
   }
