@@ -45,7 +45,14 @@ public final class FreePorts {
   }
 
   /** Reserves {@code portCount} consecutive free ports and returns the first. */
-  public static int reservePorts(int portCount) {
+  public static synchronized int reservePorts(int portCount) {
+    // Scattered reservations of long-lived processes would leave no large range free.
+    int nextPort = reservations.isEmpty() ? LAST_PORT : reservations.getLast().getLocalPort() + 1;
+    if (nextPort >= FIRST_PORT
+        && nextPort + portCount <= LAST_PORT
+        && tryReservePorts(nextPort, portCount)) {
+      return nextPort;
+    }
     for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
       int basePort =
           ThreadLocalRandom.current()
