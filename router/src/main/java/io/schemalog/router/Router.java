@@ -1,5 +1,6 @@
 package io.schemalog.router;
 
+import io.schemalog.router.executor.DdlLogs;
 import io.netty.handler.ssl.SslContext;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
@@ -132,7 +133,7 @@ final class Router {
                 config.settings().get(Settings.QUERY_TIMEOUT), Runtime.getRuntime().maxMemory()));
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
-    Map<Integer, DdlLog> ddlLogs = new ConcurrentHashMap<>();
+    DdlLogs ddlLogs = new DdlLogs(directory);
     ReservationBudget reservations = new ReservationBudget(getQueryThreadCount(config));
 
     for (int index = 0; index < getQueryThreadCount(config); index++) {

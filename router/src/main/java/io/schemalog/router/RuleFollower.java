@@ -160,8 +160,8 @@ final class RuleFollower {
       }
       return;
     }
-    int version = ConfigRecords.parseVersion(records.getLast());
-    if (!isStored || version > config.revision().version()) {
+    ConfigRecords.Version version = ConfigRecords.parseVersion(records.getLast());
+    if (!isStored || version.number() > config.revision().version()) {
       if (records.size() == 1) {
         readRecords(shard, leader, ConfigRecords.KEY_PREFIX, startNanos);
         return;
@@ -171,7 +171,7 @@ final class RuleFollower {
       applyConfig(stored);
     }
     // Every routed shard gets a new epoch before the wait for the previous one's leases begins.
-    if (version == config.revision().version() && shard < config.getPlacement().shardCount()) {
+    if (version.ruleEpoch() == rules.epoch() && shard < config.getPlacement().shardCount()) {
       hasAnswer = true;
       rules.lease().extend(startNanos + LEASE_NANOS);
     }

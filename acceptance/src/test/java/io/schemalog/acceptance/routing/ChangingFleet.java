@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import java.util.List;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
@@ -20,24 +21,26 @@ import java.util.stream.Stream;
 /**
  * A {@link RoutedFleet} whose cluster may list only its first shards, and has the test's own rules.
  */
-record ChangingFleet(RoutedFleet fleet, Path directory) implements AutoCloseable {
-  /** Starts MySQL, and runs {@code statements} on each shard. */
+record ChangingFleet(RoutedFleet fleet, Path directory, int maxShardCount) implements AutoCloseable {
+  private static final List<String> DATABASES = List.of("orders", "orders_1", "orders_2");
+
+  /** Starts one replica set, and runs {@code statements} on each shard. */
   static ChangingFleet startMysql(Path directory, int shardCount, String... statements)
       throws Exception {
-    RoutedFleet fleet = new RoutedFleet(directory, shardCount);
+    RoutedFleet fleet = new RoutedFleet(directory, 1).withDatabases(DATABASES.subList(0, shardCount).toArray(String[]::new));
     try {
       fleet.startMysql(statements);
     } catch (Exception e) {
       fleet.close();
       throw e;
     }
-    return new ChangingFleet(fleet, directory);
+    return new ChangingFleet(fleet, directory, shardCount);
   }
 
   /** Starts no node. Reserves the ports of the shards that may be added. */
   ClusterDirectory createCluster(int shardCount, String rules, int routerCount, Settings settings)
       throws IOException {
-    int basePort = FreePorts.reservePorts(3 * routerCount + 6 * fleet.shards.size());
+    int basePort = FreePorts.reservePorts(3 * routerCount + 6 * maxShardCount);
     return ClusterInitializer.create(
         getCluster(),
         new ClusterLayout(shardCount, routerCount, ClusterLayout.LOOPBACK, basePort, settings),
@@ -82,7 +85,7 @@ record ChangingFleet(RoutedFleet fleet, Path directory) implements AutoCloseable
         accounts: [{name: owner, password_file: shop.secret}]
         """
             .formatted(
-                fleet.shards.stream().limit(shardCount).map(ReplicaSet::getAddresses).toList(),
+                DATABASES.stream().limit(shardCount).map(database -> "{servers: %s, database: %s}".formatted(fleet.shards.getFirst().getAddresses(), database)).toList(),
                 rules));
   }
 

@@ -47,6 +47,7 @@ class PlacementChangeTest {
       "{tables: [sale], column: seller_id, function: modulo}" + OTHER_RULES;
   private static final String NEW_RULES =
       "{tables: [sale, sale_log], column: id, function: modulo}" + OTHER_RULES;
+  private static final String EXECUTORS = System.getProperty("executors", "routers");
   private static final int LIVE = 0;
   private static final int PAUSED = 1;
   private static final int CUT_OFF = 2;
@@ -77,7 +78,7 @@ class PlacementChangeTest {
                     OLD_RULES,
                     ROUTER_COUNT,
                     Settings.DEFAULTS
-                        .with("query_executors", System.getProperty("executors", "routers"))
+                        .with("query_executors", EXECUTORS)
                         .with("servers_per_process", "2")));
         ExecutorService threads = Executors.newCachedThreadPool()) {
       Path clusterFile = ClusterDirectory.getClusterFile(mysql.getCluster());
@@ -132,7 +133,7 @@ class PlacementChangeTest {
         Connection cutOff = mysql.connect(CUT_OFF, "orders")) {
       // MySQL extends the lease of a router that reaches no Schemalog server.
       waitUntil(leaseEnd::hasPassed);
-      execute(cutOff, "INSERT INTO item VALUES (1)");
+      execute(EXECUTORS.equals("routers") ? cutOff : live, "INSERT INTO item VALUES (1)");
       execute(live, "BEGIN", "INSERT INTO refund VALUES (2)", "ROLLBACK");
       execute(late, "BEGIN", "SELECT * FROM item WHERE seller_id = 0");
       nodes.pause(NodeName.router(PAUSED));

@@ -1,5 +1,7 @@
 package io.schemalog.protocol.admin;
 
+import io.schemalog.codec.ByteWriter;
+import io.schemalog.codec.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -16,7 +18,7 @@ public final class ConfigRecords {
   /** Holds the cluster file. */
   public static final String CONTENT_KEY = KEY_PREFIX + "content";
 
-  /** Holds its version, so that routers can poll it cheaply. Both are written together. */
+  /** Holds its version and rule epoch, so that routers can poll it cheaply. Both are written together. */
   public static final String VERSION_KEY = KEY_PREFIX + "version";
 
   private ConfigRecords() {}
@@ -25,17 +27,24 @@ public final class ConfigRecords {
     return ClusterFile.parse("the stored configuration", record.value());
   }
 
-  public static int parseVersion(SystemRecord record) {
-    return Integer.parseInt(new String(record.value(), UTF_8));
+  /** The content of {@link #VERSION_KEY}. */
+  public record Version(int number, int ruleEpoch) {}
+
+  public static Version parseVersion(SystemRecord record) {
+    ByteReader reader = new ByteReader(record.value());
+    return new Version(reader.readVarInt(), reader.readVarInt());
   }
 
   /** {@code expectedVersion} is the {@link SystemRecord#version} of the content. */
   static ControlRequest createWrite(ClusterConfig config, long expectedVersion) {
+    ByteWriter version = new ByteWriter();
+    version.writeVarInt(config.revision().version());
+    version.writeVarInt(config.revision().ruleEpoch());
     return new ControlRequest.WriteRecords(
         new ControlRequest.WriteRecord(
             CONTENT_KEY, expectedVersion, ClusterFile.format(config).getBytes(UTF_8)),
         List.of(
             new RecordUpdate(
-                VERSION_KEY, Integer.toString(config.revision().version()).getBytes(UTF_8))));
+                VERSION_KEY, version.toByteArray())));
   }
 }

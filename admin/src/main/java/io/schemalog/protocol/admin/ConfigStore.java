@@ -1,5 +1,7 @@
 package io.schemalog.protocol.admin;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ConfigStore {
   private static final int MAX_CONCURRENT_SHARDS = 64;
+  private static final Duration ADDRESS_TIMEOUT = Duration.ofSeconds(5);
 
   /** {@code config} is null if the shard has none of this cluster. */
   private record Entry(long recordVersion, @Nullable ClusterConfig config) {
@@ -88,6 +91,22 @@ public final class ConfigStore {
     List<Boolean> results =
         Futures.mapConcurrently(shards, MAX_CONCURRENT_SHARDS, shard -> tryCopy(stored, shard));
     return shards.stream().filter(shard -> !results.get(shard)).toList();
+  }
+
+  /**
+   * Stores the addresses of replaced servers, so that every machine keeps them. Gives up after a
+   * timeout, since handshakes spread each shard's addresses too.
+   */
+  public void tryStoreAddresses() {
+    Runnable store =
+        () -> {
+          var _ = readConfig();
+          ClusterConfig stored = writeConfig(directory.reloadConfig());
+          if (stored.findMysql() != null) {
+            var _ = copyToShards(stored);
+          }
+        };
+    var _ = Futures.awaitCompletion(CompletableFuture.runAsync(store, Thread::startVirtualThread), ADDRESS_TIMEOUT);
   }
 
   /** Returns false if {@code shard} has no leader in reach. */

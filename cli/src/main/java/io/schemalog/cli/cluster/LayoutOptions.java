@@ -101,7 +101,11 @@ final class LayoutOptions {
   /** Refuses options that an existing cluster cannot take, and returns its updated settings. */
   Settings applyTo(ClusterConfig config) {
     requireUnchanged("--shards", shardCount, config.shardCount());
-    requireUnchanged("--routers", routerCount, config.routerCount());
+    if (routerCount != null && routerCount != config.routerCount()) {
+      throw new IllegalArgumentException(
+          "the existing cluster has --routers %d, not %d; omit the option, and use 'cluster add-router' or 'cluster remove-router'"
+              .formatted(config.routerCount(), routerCount));
+    }
     requireUnchanged("--base-port", basePort, config.routers().getFirst().address().port());
     return applyTo(config.settings());
   }

@@ -1,5 +1,6 @@
 package io.schemalog.cli.cluster;
 
+import io.schemalog.protocol.admin.ConfigStore;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.FileTrees;
@@ -72,7 +73,7 @@ final class ReplaceCommand implements Runnable {
   @Override
   public void run() {
     try (var _ = cluster.lock()) {
-      ClusterDirectory directory = cluster.open();
+      ClusterDirectory directory = cluster.openCurrent();
       replaceServers(directory, assignAddresses(directory.config()));
     }
   }
@@ -154,6 +155,11 @@ final class ReplaceCommand implements Runnable {
     }
     local.startNodes(
         stopped.stream().filter(name -> isLocal || !servers.contains(name)).toList(), _ -> {});
+    if (isLocal && moves) {
+      try (NettyEventLoop loop = cluster.startAdminLoop()) {
+        new ConfigStore(loop).tryStoreAddresses();
+      }
+    }
     if (host != null) {
       System.out.printf(
           isLocal

@@ -93,6 +93,7 @@ final class SourceOutput {
     if (config.findMysql() == null) {
       return;
     }
+    root.put("unfinished_change", config.describeUnfinishedChange());
     ArrayNode shards = root.putArray("mysql");
     for (int shard = 0; shard < config.shardCount(); shard++) {
       SourceStatus status = statuses.get(shard);
@@ -151,6 +152,9 @@ final class SourceOutput {
     table.print();
     System.out.println(
         "\n" + (lines.isEmpty() ? "Every shard follows MySQL." : String.join("\n", lines)));
+    if (config.describeUnfinishedChange() != null) {
+      System.out.println(config.describeUnfinishedChange() + ". Unless it is running, repeat 'cluster up --mysql' with the new file, or with the previous one.");
+    }
   }
 
   private static String getStateName(SourceStatus status) {

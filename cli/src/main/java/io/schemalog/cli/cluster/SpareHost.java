@@ -1,5 +1,6 @@
 package io.schemalog.cli.cluster;
 
+import io.schemalog.protocol.admin.ConfigStore;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -43,6 +44,7 @@ final class SpareHost {
   private final ClusterOption cluster;
   private final NettyEventLoop loop;
   private final ControlClient control;
+  private final ConfigStore store;
   private final RpcClient<BackupRequest, BackupResponse> rpc;
   private final String host;
   private final Duration delay;
@@ -57,6 +59,7 @@ final class SpareHost {
     this.cluster = cluster;
     this.loop = loop;
     this.control = new ControlClient(loop);
+    this.store = new ConfigStore(loop);
     this.rpc = new RpcClient<>(loop, BackupRequest.PROTOCOL);
     this.host = host;
     this.delay = delay;
@@ -162,6 +165,7 @@ final class SpareHost {
       }
       var _ = ClusterInitializer.update(directory, config);
     }
+    store.tryStoreAddresses();
   }
 
   /**

@@ -87,7 +87,7 @@ final class RolloutWaitCommand implements Runnable {
 
   /** Returns what is still missing, or null. Throws if waiting cannot help. */
   private @Nullable String findObstacle(ControlClient control, ClusterConfig config) {
-    List<Integer> shards = IntStream.range(0, config.shardCount()).boxed().toList();
+    List<Integer> shards = IntStream.range(0, config.getJoinedShardCount()).boxed().toList();
     RolloutReport report = RolloutReporter.findReport(control, reference).orElse(null);
     if (report != null) {
       RolloutStatus status = report.rollout().status();
@@ -99,7 +99,8 @@ final class RolloutWaitCommand implements Runnable {
       if (status != RolloutStatus.DONE) {
         return RolloutOutput.formatReport(report);
       }
-      shards = report.rollout().shards().stream().map(ShardProgress::shard).toList();
+      // It may have run on shards that are retired since.
+      shards = report.rollout().shards().stream().map(ShardProgress::shard).filter(shards::contains).toList();
     }
     List<String> lagging =
         Futures.mapConcurrently(

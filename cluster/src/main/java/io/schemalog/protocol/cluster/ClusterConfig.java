@@ -108,6 +108,20 @@ public final class ClusterConfig {
     return shardCount - revision.shards().joiningCount();
   }
 
+  /** Says which change of the shards or the placement awaits {@code cluster up --mysql}, or returns null. */
+  public @Nullable String describeUnfinishedChange() {
+    ConfigRevision.Transition transition = revision.transition();
+    int routedCount = mysql == null ? shardCount : mysql.placement().shardCount();
+    if (transition != null) {
+      return transition.phase() == ConfigRevision.Phase.PAUSED
+          ? "Routers refuse the statements whose shards change, so that rows can be moved"
+          : "The placement is being changed, and the statements whose shards change wait or are refused";
+    }
+    return routedCount == shardCount
+        ? null
+        : "The placement has %d of the %d shards, so the others are being added or retired".formatted(routedCount, shardCount);
+  }
+
   /** Returns the name of the lock that a change of the placement holds on the MySQL servers. */
   public String getChangeLockName() {
     return "schemalog-" + UUID.nameUUIDFromBytes(clusterId.getBytes(StandardCharsets.UTF_8));

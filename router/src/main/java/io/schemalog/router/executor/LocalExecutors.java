@@ -33,9 +33,9 @@ public final class LocalExecutors {
 
   private final ExecutorHost host;
   private final LoopbackQueue queue;
-  private final Map<Integer, DdlLog> ddlLogs;
+  private final DdlLogs ddlLogs;
 
-  private LocalExecutors(ExecutorHost host, Map<Integer, DdlLog> ddlLogs) {
+  private LocalExecutors(ExecutorHost host, DdlLogs ddlLogs) {
     this.ddlLogs = ddlLogs;
     this.host = host;
     this.queue = new LoopbackQueue(host.loop());
@@ -49,13 +49,13 @@ public final class LocalExecutors {
   /**
    * Returns null if the shards' servers are to execute the statements of this router.
    *
-   * @param ddlLogs by shard, which the router's loops share and fill before they start
+   * @param ddlLogs which the router's loops share
    * @param reservations which they share too
    */
   public static @Nullable LocalExecutors createIfEnabled(
       NettyEventLoop loop,
       int loopsPerRouter,
-      Map<Integer, DdlLog> ddlLogs,
+      DdlLogs ddlLogs,
       ReservationBudget reservations) {
     ClusterDirectory directory = loop.getDirectory();
     int loopCount = loopsPerRouter * directory.config().routers().size();
@@ -98,7 +98,7 @@ public final class LocalExecutors {
   public Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> createExecutor(
       int shard, VersionResolver versions, Function<String, @Nullable TableDefinition> history) {
     DdlLog ddlLog =
-        ddlLogs.computeIfAbsent(shard, _ -> new DdlTail(new MysqlShard(host.directory(), shard)));
+        ddlLogs.getLog(shard);
     MysqlExecutor executor = new MysqlExecutor(host, shard, versions, ddlLog, history);
     if (!requireNonNull(host.directory().config().findMysql()).accounts().isEmpty()) {
       // Its first statement then finds the servers' roles known, and needs no Schemalog server.

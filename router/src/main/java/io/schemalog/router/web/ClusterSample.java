@@ -48,6 +48,7 @@ record ClusterSample(
     if (currentReaders != null) {
       problems.addAll(ReaderProblems.findReaderProblems(currentReaders.readers()));
     }
+    problems.addAll(SourceProblems.findUnfinishedChange(config));
     Map<Integer, SourceStatus> currentSources = sources.findCurrentValue();
     if (currentSources != null) {
       problems.addAll(SourceProblems.findSourceProblems(currentSources));

@@ -1,5 +1,6 @@
 package io.schemalog.router.web;
 
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.router.web.Problem.Severity;
 import io.schemalog.router.web.Problem.Step;
@@ -69,6 +70,21 @@ final class SourceProblems {
       }
     });
     return problems;
+  }
+
+  static List<Problem> findUnfinishedChange(ClusterConfig config) {
+    String description = config.describeUnfinishedChange();
+    return description == null
+        ? List.of()
+        : List.of(
+            new Problem(
+                "placement-change",
+                config.revision().transition() == null ? Severity.NOTICE : Severity.WARNING,
+                "A change of the shards or the placement is unfinished",
+                null,
+                List.of(description + "."),
+                List.of(Step.of("Unless the command is running, finish the change with its file, or undo it with the previous one", "cluster", "up", "--mysql", "FILE")),
+                Map.of()));
   }
 
   private static Problem createProblem(
