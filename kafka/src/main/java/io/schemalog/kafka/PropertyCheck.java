@@ -16,7 +16,8 @@ final class PropertyCheck {
       Pattern.compile(
           String.join(
                   "|",
-                  "name|connector.(class|plugin.version)|task.(class|shards)|tasks.max(.enforce)?",
+                  "name|connector.(class|plugin.version)|tasks.max(.enforce)?",
+                  "task.(class|shards|shard.count)",
                   "config.action.reload|exactly.once.support|offsets.storage.topic",
                   "((key|value|header).converter|transforms|predicates|config.providers)(.*)?",
                   "(producer|consumer|admin).override.*|topic.creation.*|confluent.*",

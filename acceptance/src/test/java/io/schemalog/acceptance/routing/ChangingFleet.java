@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import java.util.List;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.ClusterLayout;
@@ -9,25 +8,28 @@ import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlFile;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
-import io.schemalog.workload.mysql.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * A {@link RoutedFleet} whose cluster may list only its first shards, and has the test's own rules.
  */
-record ChangingFleet(RoutedFleet fleet, Path directory, int maxShardCount) implements AutoCloseable {
+record ChangingFleet(RoutedFleet fleet, Path directory, int maxShardCount)
+    implements AutoCloseable {
   private static final List<String> DATABASES = List.of("orders", "orders_1", "orders_2");
 
   /** Starts one replica set, and runs {@code statements} on each shard. */
   static ChangingFleet startMysql(Path directory, int shardCount, String... statements)
       throws Exception {
-    RoutedFleet fleet = new RoutedFleet(directory, 1).withDatabases(DATABASES.subList(0, shardCount).toArray(String[]::new));
+    RoutedFleet fleet =
+        new RoutedFleet(directory, 1)
+            .withDatabases(DATABASES.subList(0, shardCount).toArray(String[]::new));
     try {
       fleet.startMysql(statements);
     } catch (Exception e) {
@@ -85,7 +87,12 @@ record ChangingFleet(RoutedFleet fleet, Path directory, int maxShardCount) imple
         accounts: [{name: owner, password_file: shop.secret}]
         """
             .formatted(
-                DATABASES.stream().limit(shardCount).map(database -> "{servers: %s, database: %s}".formatted(fleet.shards.getFirst().getAddresses(), database)).toList(),
+                DATABASES.stream()
+                    .limit(shardCount)
+                    .map(database ->
+                        "{servers: %s, database: %s}"
+                            .formatted(fleet.shards.getFirst().getAddresses(), database))
+                    .toList(),
                 rules));
   }
 

@@ -130,10 +130,10 @@ class PlacementChangeTest {
     try (Connection live = mysql.connect(LIVE, "orders");
         Connection late = mysql.connect(LIVE, "orders");
         Connection paused = mysql.connect(PAUSED, "orders");
-        Connection cutOff = mysql.connect(CUT_OFF, "orders")) {
+        Connection cutOff = mysql.connect(EXECUTORS.equals("routers") ? CUT_OFF : LIVE, "orders")) {
       // MySQL extends the lease of a router that reaches no Schemalog server.
       waitUntil(leaseEnd::hasPassed);
-      execute(EXECUTORS.equals("routers") ? cutOff : live, "INSERT INTO item VALUES (1)");
+      execute(cutOff, "INSERT INTO item VALUES (1)");
       execute(live, "BEGIN", "INSERT INTO refund VALUES (2)", "ROLLBACK");
       execute(late, "BEGIN", "SELECT * FROM item WHERE seller_id = 0");
       nodes.pause(NodeName.router(PAUSED));

@@ -25,20 +25,28 @@ class ShardListKafkaTest {
   private static final String SINK_QUERY = "SELECT id FROM copy ORDER BY id";
 
   @Test
-  void sinkGetsTheRowsOfAnAddedShardAndTheDeletesOfARetiredOne(@TempDir Path directory) throws Exception {
+  void sinkGetsTheRowsOfAnAddedShardAndTheDeletesOfARetiredOne(@TempDir Path directory)
+      throws Exception {
     try (ConnectCluster connect = new ConnectCluster(directory.resolve("kafka"));
-        ChangingFleet mysql = ChangingFleet.startMysql(directory, 3, "CREATE TABLE invoice (id INT PRIMARY KEY)");
+        ChangingFleet mysql =
+            ChangingFleet.startMysql(directory, 3, "CREATE TABLE invoice (id INT PRIMARY KEY)");
         Connection sink =
             DriverManager.getConnection(
-                "jdbc:mysql://127.0.0.1:%d/mirror?createDatabaseIfNotExist=true".formatted(mysql.fleet().shards.getFirst().getPrimary().getPort()),
+                "jdbc:mysql://127.0.0.1:%d/mirror?createDatabaseIfNotExist=true"
+                    .formatted(mysql.fleet().shards.getFirst().getPrimary().getPort()),
                 "root",
                 "")) {
-      mysql.createCluster(2, RULES.formatted("10"), 1, Settings.DEFAULTS.with("servers_per_process", "3"));
+      mysql.createCluster(
+          2, RULES.formatted("10"), 1, Settings.DEFAULTS.with("servers_per_process", "3"));
       mysql.fleet().runCommand("cluster", "up").requireSuccess();
       try (Connection client = mysql.connect(0, "orders")) {
         execute(client, "INSERT INTO invoice VALUES (1)", "INSERT INTO invoice VALUES (11)");
-        connect.createConnector(createSourceRequest(mysql.getCluster()), Map.of("tasks.max", "3", "heartbeat.interval.ms", "500"));
-        connect.createConnector(createSinkRequest(sink), Map.of("topics", "market.orders.invoice", "collection.name.format", "copy"));
+        connect.createConnector(
+            createSourceRequest(mysql.getCluster()),
+            Map.of("tasks.max", "3", "heartbeat.interval.ms", "500"));
+        connect.createConnector(
+            createSinkRequest(sink),
+            Map.of("topics", "market.orders.invoice", "collection.name.format", "copy"));
         assertThat(connect.waitUntilMirrored(client, QUERY, sink, SINK_QUERY)).hasSize(2);
 
         mysql.fleet().executeOnShard(2, "INSERT INTO invoice VALUES (21)");
@@ -50,7 +58,8 @@ class ShardListKafkaTest {
         mysql.applyFile(2, RULES.formatted("10"), "--retire-shards").requireSuccess();
         waitUntil(() -> connect.callApi("GET", "/connectors/source/tasks").size() == 2);
         execute(client, "INSERT INTO invoice VALUES (23)");
-        assertThat(connect.waitUntilMirrored(client, QUERY, sink, SINK_QUERY)).containsExactly("1", "11", "23");
+        assertThat(connect.waitUntilMirrored(client, QUERY, sink, SINK_QUERY))
+            .containsExactly("1", "11", "23");
       }
     }
   }

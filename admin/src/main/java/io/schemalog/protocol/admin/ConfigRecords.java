@@ -1,9 +1,9 @@
 package io.schemalog.protocol.admin;
 
-import io.schemalog.codec.ByteWriter;
-import io.schemalog.codec.ByteReader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.codec.ByteReader;
+import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterFile;
 import io.schemalog.protocol.control.ControlRequest;
@@ -18,7 +18,10 @@ public final class ConfigRecords {
   /** Holds the cluster file. */
   public static final String CONTENT_KEY = KEY_PREFIX + "content";
 
-  /** Holds its version and rule epoch, so that routers can poll it cheaply. Both are written together. */
+  /**
+   * Holds its version and rule epoch, so that routers can poll it cheaply. Both are written
+   * together.
+   */
   public static final String VERSION_KEY = KEY_PREFIX + "version";
 
   private ConfigRecords() {}
@@ -43,8 +46,6 @@ public final class ConfigRecords {
     return new ControlRequest.WriteRecords(
         new ControlRequest.WriteRecord(
             CONTENT_KEY, expectedVersion, ClusterFile.format(config).getBytes(UTF_8)),
-        List.of(
-            new RecordUpdate(
-                VERSION_KEY, version.toByteArray())));
+        List.of(new RecordUpdate(VERSION_KEY, version.toByteArray())));
   }
 }

@@ -1,7 +1,5 @@
 package io.schemalog.protocol.admin;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterConfigException;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -14,7 +12,9 @@ import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -106,7 +106,9 @@ public final class ConfigStore {
             var _ = copyToShards(stored);
           }
         };
-    var _ = Futures.awaitCompletion(CompletableFuture.runAsync(store, Thread::startVirtualThread), ADDRESS_TIMEOUT);
+    var _ =
+        Futures.awaitCompletion(
+            CompletableFuture.runAsync(store, Thread::startVirtualThread), ADDRESS_TIMEOUT);
   }
 
   /** Returns false if {@code shard} has no leader in reach. */

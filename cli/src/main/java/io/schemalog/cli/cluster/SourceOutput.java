@@ -153,7 +153,9 @@ final class SourceOutput {
     System.out.println(
         "\n" + (lines.isEmpty() ? "Every shard follows MySQL." : String.join("\n", lines)));
     if (config.describeUnfinishedChange() != null) {
-      System.out.println(config.describeUnfinishedChange() + ". Unless it is running, repeat 'cluster up --mysql' with the new file, or with the previous one.");
+      System.out.println(
+          config.describeUnfinishedChange()
+              + ". Unless it is running, repeat 'cluster up --mysql' with the new file, or with the previous one.");
     }
   }
 

@@ -1,6 +1,5 @@
 package io.schemalog.cli.cluster;
 
-import io.schemalog.protocol.admin.ConfigStore;
 import io.schemalog.cli.ClusterOption;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
@@ -8,6 +7,7 @@ import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
+import io.schemalog.protocol.admin.ConfigStore;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.backup.BackupRequest;
 import io.schemalog.protocol.backup.BackupResponse;

@@ -3,6 +3,7 @@ package io.schemalog.cli.reconfigure;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.launcher.ClusterLayout;
 import io.schemalog.launcher.ClusterLock;
+import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.launcher.NodePorts;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 record ShardAddition(ChangeContext context) {
   private static final Duration START_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_PORT_ATTEMPTS = 4;
 
   /**
    * Lists the Schemalog servers of the shards that only {@code shards} has.
@@ -47,26 +49,12 @@ record ShardAddition(ChangeContext context) {
                 .map(node -> node.address().host())
                 .distinct()
                 .toList();
-    ClusterLayout layout =
-        new ClusterLayout(
-            shards.size(),
-            1,
-            serverHosts,
-            serverHosts,
-            basePort,
-            config.settings(),
-            config.zones());
     ShardHistory history = config.revision().shards();
     Map<Integer, Integer> addedVersions = new HashMap<>(history.addedVersions());
     for (int shard = config.shardCount(); shard < shards.size(); shard++) {
       addedVersions.put(shard, config.revision().version() + 1);
     }
-    for (NodeConfig server : layout.createAddedServers(config.shardCount(), nodes)) {
-      if (NodePorts.isKnownLocal(server.address().host())) {
-        NodePorts.requireFree(server);
-      }
-      nodes.add(server);
-    }
+    nodes.addAll(assignPorts(shards.size(), nodes, serverHosts, basePort));
     ClusterConfig changed =
         config
             .withRevision(
@@ -81,6 +69,36 @@ record ShardAddition(ChangeContext context) {
             .withNodes(nodes, context.getSources().withShards(shards));
     changed.requireSameTls(config);
     context.storeConfig(changed);
+  }
+
+  /**
+   * Skips ports in use unless the user chose {@code basePort}: a process with several servers can
+   * still hold the UDP port of one that was removed.
+   */
+  private List<NodeConfig> assignPorts(
+      int shardCount, List<NodeConfig> existing, List<String> hosts, int basePort) {
+    ClusterConfig config = context.getConfig();
+    int firstPort = basePort;
+    for (int attempt = 1; ; attempt++) {
+      List<NodeConfig> servers =
+          new ClusterLayout(
+                  shardCount, 1, hosts, hosts, firstPort, config.settings(), config.zones())
+              .createAddedServers(config.shardCount(), existing);
+      try {
+        servers.stream()
+            .filter(server -> NodePorts.isKnownLocal(server.address().host()))
+            .forEach(NodePorts::requireFree);
+        return servers;
+      } catch (LaunchException e) {
+        if (basePort != 0 || attempt == MAX_PORT_ATTEMPTS) {
+          throw ChangeContext.createFailure(e.getMessage() + "; choose ports with --shard-port");
+        }
+        for (NodeConfig server : servers) {
+          firstPort =
+              Math.max(firstPort, server.address().port() + NodeConfig.getPortCount(server.name()));
+        }
+      }
+    }
   }
 
   /**

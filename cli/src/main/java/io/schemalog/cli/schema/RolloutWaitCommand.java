@@ -100,7 +100,11 @@ final class RolloutWaitCommand implements Runnable {
         return RolloutOutput.formatReport(report);
       }
       // It may have run on shards that are retired since.
-      shards = report.rollout().shards().stream().map(ShardProgress::shard).filter(shards::contains).toList();
+      shards =
+          report.rollout().shards().stream()
+              .map(ShardProgress::shard)
+              .filter(shards::contains)
+              .toList();
     }
     List<String> lagging =
         Futures.mapConcurrently(

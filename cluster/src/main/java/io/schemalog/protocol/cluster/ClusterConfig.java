@@ -108,7 +108,10 @@ public final class ClusterConfig {
     return shardCount - revision.shards().joiningCount();
   }
 
-  /** Says which change of the shards or the placement awaits {@code cluster up --mysql}, or returns null. */
+  /**
+   * Says which change of the shards or the placement awaits {@code cluster up --mysql}, or returns
+   * null.
+   */
   public @Nullable String describeUnfinishedChange() {
     ConfigRevision.Transition transition = revision.transition();
     int routedCount = mysql == null ? shardCount : mysql.placement().shardCount();
@@ -119,7 +122,8 @@ public final class ClusterConfig {
     }
     return routedCount == shardCount
         ? null
-        : "The placement has %d of the %d shards, so the others are being added or retired".formatted(routedCount, shardCount);
+        : "The placement has %d of the %d shards, so the others are being added or retired"
+            .formatted(routedCount, shardCount);
   }
 
   /** Returns the name of the lock that a change of the placement holds on the MySQL servers. */

@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.agent.query.QueryService;
-import io.schemalog.binlog.pending.DdlTail;
-import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysqlquery.DdlLog;
 import io.schemalog.mysqlquery.ExecutorHost;
@@ -22,7 +20,6 @@ import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
-import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -53,10 +50,7 @@ public final class LocalExecutors {
    * @param reservations which they share too
    */
   public static @Nullable LocalExecutors createIfEnabled(
-      NettyEventLoop loop,
-      int loopsPerRouter,
-      DdlLogs ddlLogs,
-      ReservationBudget reservations) {
+      NettyEventLoop loop, int loopsPerRouter, DdlLogs ddlLogs, ReservationBudget reservations) {
     ClusterDirectory directory = loop.getDirectory();
     int loopCount = loopsPerRouter * directory.config().routers().size();
     boolean isEnabled =
@@ -97,8 +91,7 @@ public final class LocalExecutors {
   /** Returns the function that connects a handler to a new executor of {@code shard}. */
   public Function<ConnectionHandler<QueryMessage>, Connection<QueryMessage>> createExecutor(
       int shard, VersionResolver versions, Function<String, @Nullable TableDefinition> history) {
-    DdlLog ddlLog =
-        ddlLogs.getLog(shard);
+    DdlLog ddlLog = ddlLogs.getLog(shard);
     MysqlExecutor executor = new MysqlExecutor(host, shard, versions, ddlLog, history);
     if (!requireNonNull(host.directory().config().findMysql()).accounts().isEmpty()) {
       // Its first statement then finds the servers' roles known, and needs no Schemalog server.

@@ -83,7 +83,13 @@ final class SourceProblems {
                 "A change of the shards or the placement is unfinished",
                 null,
                 List.of(description + "."),
-                List.of(Step.of("Unless the command is running, finish the change with its file, or undo it with the previous one", "cluster", "up", "--mysql", "FILE")),
+                List.of(
+                    Step.of(
+                        "Unless the command is running, finish the change with its file, or undo it with the previous one",
+                        "cluster",
+                        "up",
+                        "--mysql",
+                        "FILE")),
                 Map.of()));
   }
 
