@@ -88,11 +88,15 @@ final class OnlineCopyFaultTest {
     assertThat(tool.info().commandLine().orElseThrow()).doesNotContain("temporary");
     tool.destroyForcibly();
     tool.onExit().join();
-    ProcessHandle secondTool = findTool();
-    shard.waitForDetail(id, "online copy of table item: copying");
+    assertThrottledByReplica(id);
+    tool = findTool();
+    shard.fleet.runCommand("rollout", "pause", id).requireSuccess();
+    tool.onExit().join();
+    shard.fleet.runCommand("rollout", "resume", id).requireSuccess();
+    ProcessHandle lastTool = findTool();
     shard.mysql.waitForReplicas();
     killAll(this::holdRow);
-    waitUntil(() -> secondTool.info().arguments().isEmpty());
+    waitUntil(() -> lastTool.info().arguments().isEmpty());
 
     // At the end of the verification.
     passGate(
@@ -152,6 +156,14 @@ final class OnlineCopyFaultTest {
             .isEmpty());
     step.run();
     gate.abort(Runnable::run);
+  }
+
+  private void assertThrottledByReplica(String id) throws Exception {
+    LocalMysql replica = shard.mysql.getReplicas().getFirst();
+    try (Connection connection = replica.connect()) {
+      execute(connection, "LOCK TABLES orders.item READ");
+      shard.waitForDetail(id, "throttled, since 127.0.0.1:%d lags".formatted(replica.getPort()));
+    }
   }
 
   private void holdRow() throws SQLException {

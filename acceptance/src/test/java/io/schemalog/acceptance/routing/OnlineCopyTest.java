@@ -1,6 +1,7 @@
 package io.schemalog.acceptance.routing;
 
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
+import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,11 +9,11 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.admin.RolloutStatus;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,6 +46,8 @@ final class OnlineCopyTest {
             "CREATE TABLE audited LIKE stock",
             "CREATE TABLE routed LIKE stock",
             "CREATE TABLE small LIKE stock",
+            "CREATE TABLE slow (id INT PRIMARY KEY, weight INT)",
+            "INSERT slow SELECT n, 10000000 FROM number WHERE n <= 150",
             "CREATE TABLE keyless (id INT, count INT)",
             "INSERT stock SELECT n, n FROM number",
             "INSERT parent SELECT * FROM stock",
@@ -78,9 +81,14 @@ final class OnlineCopyTest {
         "INSERT mixed (code, id, `größe`, day, name) SELECT code, id, `größe`, day, name FROM orders.mixed",
         sql);
 
-    CommandResult rollout = shard.runRollout(sql, "--allow-breaking", "--wait");
-
+    CommandResult rollout =
+        shard.runRollout(sql, "--allow-breaking", "--postpone-cut-over", "--wait");
     String id = rollout.requireSuccess().strip();
+    shard.fleet.executeDirectly(
+        "ALTER TABLE mixed AUTO_INCREMENT = 90000",
+        "ALTER TABLE plain.mixed AUTO_INCREMENT = 90000");
+    shard.fleet.runCommand("rollout", "resume", id, "--cut-over", "--wait").requireSuccess();
+
     assertThat(rollout.errors()).contains("copying: table mixed").doesNotContain("blocking");
     assertThat(shard.queryRows("SHOW CREATE TABLE mixed"))
         .isEqualTo(shard.queryRows("SHOW CREATE TABLE plain.mixed"));
@@ -92,13 +100,14 @@ final class OnlineCopyTest {
             .fleet
             .runCommand("stream", "--from", "earliest", "--until", "now", "--tables", "mixed")
             .requireSuccess();
-    assertThat(events.lines().filter(event -> event.contains("ALTER TABLE mixed"))).hasSize(1);
+    assertThat(events.lines().filter(event -> event.contains("MODIFY"))).hasSize(1);
     assertThat(events).doesNotContain("\"after\":{\"code\"", "schemalog_", "RENAME");
 
     CommandResult revert = shard.fleet.runCommand("rollout", "revert", id, "--wait");
     assertThat(revert.errors()).contains("copying: table mixed");
     revert.requireSuccess();
-    assertThat(shard.queryRows("SHOW CREATE TABLE mixed")).containsExactly(definition);
+    assertThat(shard.queryRows("SHOW CREATE TABLE mixed"))
+        .containsExactly(definition.replace("=21001", "=90000"));
   }
 
   @Test
@@ -129,7 +138,7 @@ final class OnlineCopyTest {
     shard.mysql.getPrimary().execute("SET GLOBAL log_bin_trust_function_creators = OFF");
     assertRefused("ALTER TABLE number MODIFY n BIGINT", "log_bin_trust_function_creators=ON");
 
-    // R1: the revert of a small table's copy has the note of its rollout.
+    // The revert of a small table's copy has the note of its rollout.
     CommandResult small = shard.runRollout(widening.formatted("small"), "--wait");
     assertThat(small.errors()).contains("blocking: MySQL copies table small");
     CommandResult revert =
@@ -141,17 +150,31 @@ final class OnlineCopyTest {
     shard.startRollout(widening.formatted("audited") + ", LOCK=SHARED", "--wait");
   }
 
-  /** R1: an open transaction repeats no copy. */
+  @Test
+  void blockingCopyIsNotRepeatedBehindAnOpenTransaction() throws Exception {
+    // The hashes take over a second, after which the statement counts as long.
+    String sql = "ALTER TABLE slow ADD hash CHAR(128) AS (SHA2(REPEAT('x', weight), 512)) STORED";
+    try (Connection _ = shard.openTransaction("READ COMMITTED", "SELECT * FROM slow")) {
+      long alterCount = queryStatus("Com_alter_table");
+      long lockCount = queryStatus("Com_lock_tables");
+      String id = shard.startRollout(sql, "--allow-breaking");
+      waitUntil(() ->
+          queryStatus("Com_lock_tables") >= lockCount + 2
+              || queryStatus("Com_alter_table") > alterCount + 1);
+      assertThat(queryStatus("Com_alter_table")).isEqualTo(alterCount + 1);
+      shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
+    }
+  }
+
   @Test
   void copyWaitsForTransactionsAndCanBePausedAndCancelled() throws Exception {
     String sql = "ALTER TABLE stock MODIFY count BIGINT";
-    String id;
+    String id = shard.startRollout(sql, "--postpone-cut-over", "--wait");
     try (Connection _ = shard.openTransaction("READ COMMITTED", "SELECT * FROM stock LIMIT 1")) {
-      id = shard.startRollout(sql);
-      shard.waitForDetail(id, "holds a metadata lock");
       shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
-      shard.waitUntilClean();
+      assertThat(shard.queryRows("SHOW TRIGGERS LIKE 'stock'")).hasSize(3);
     }
+    shard.waitUntilClean();
 
     try (Connection older = shard.openTransaction("REPEATABLE READ", "SELECT * FROM small")) {
       id = shard.startRollout(sql);
@@ -175,17 +198,16 @@ final class OnlineCopyTest {
     }
     assertThatThrownBy(() -> shard.fleet.migrate("ALTER TABLE parent MODIFY count BIGINT"))
         .hasMessageContaining("add LOCK=SHARED");
-    List<String> renameCount = shard.queryRows("SHOW GLOBAL STATUS LIKE 'Com_rename_table'");
+    long renameCount = queryStatus("Com_rename_table");
 
     shard.fleet.migrate(sql, "ALTER TABLE routed ADD note INT");
 
-    assertThat(shard.queryRows("SHOW GLOBAL STATUS LIKE 'Com_rename_table'"))
-        .isNotEqualTo(renameCount);
+    assertThat(queryStatus("Com_rename_table")).isGreaterThan(renameCount);
     assertThat(shard.queryRows("SHOW CREATE TABLE routed").getFirst())
         .contains("`count` bigint", "`note` int");
   }
 
-  /** R2: a file that plain MySQL executes passes its check and its rollout. */
+  /** A file that plain MySQL executes passes its check and its rollout. */
   @Test
   void fileRunsUnderItsOwnSettings() {
     shard.startRollout(
@@ -196,6 +218,12 @@ final class OnlineCopyTest {
         """,
         "--allow-breaking",
         "--wait");
+  }
+
+  private static long queryStatus(String name) throws SQLException {
+    try (MysqlSession session = new MysqlSession(shard.mysql.getPrimary())) {
+      return session.queryStatus(name);
+    }
   }
 
   private static void assertRefused(String sql, String expectedCause) {

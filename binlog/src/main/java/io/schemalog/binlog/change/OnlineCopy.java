@@ -14,6 +14,7 @@ import io.schemalog.binlog.copy.ShadowTable.Progress;
 import io.schemalog.binlog.copy.TableLock;
 import io.schemalog.binlog.event.CutOver;
 import io.schemalog.binlog.schema.ShownTexts;
+import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.TopologyMonitor;
@@ -47,6 +48,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class OnlineCopy {
   static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+  private static final Duration SAVING_POLL_INTERVAL = Duration.ofMillis(5);
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
   private static final Duration STATEMENT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -170,6 +172,7 @@ final class OnlineCopy {
             plan.sql(),
             new MysqlSettings(variables, new TreeMap<>()).hasExplicitTimestampDefaults(),
             getTimeZone());
+    session.execute("SET sql_mode = '%s'".formatted(formatSqlMode()));
     TableLock.runLocked(
         session,
         primary.getConnector(),
@@ -177,6 +180,7 @@ final class OnlineCopy {
         lockFailureCount,
         () -> {
           shadow.requireNoViolation();
+          shadow.copyAutoIncrement();
           tool.finishCapture(shadow);
           new DdlSession(session).executeWithVariables(sql, variables);
         });
@@ -256,10 +260,7 @@ final class OnlineCopy {
         primary.getConnector(),
         shadow.listLockedTables(),
         lockFailureCount,
-        () -> {
-          shadow.copyAutoIncrement();
-          tool.startCapture(shadow);
-        });
+        () -> tool.startCapture(shadow));
     shadow.saveProgress(new Progress(Phase.COPYING, 0, ""));
   }
 
@@ -289,6 +290,7 @@ final class OnlineCopy {
                         Math.min(99, 100 * copiedCount / estimatedCount),
                         copiedCount,
                         Math.max(copiedCount, estimatedCount)));
+            control.waitUntilSaved();
           }
         });
   }
@@ -361,7 +363,8 @@ final class OnlineCopy {
     private final PrimarySession primary;
     private final ShadowTable shadow;
     private final ReplicaGate gate =
-        new ReplicaGate(shard, monitor, log.applied(), request.copyOptions().maxReplicaLag());
+        new ReplicaGate(shard, monitor, request.copyOptions().maxReplicaLag());
+    private String progress = "";
     private Deadline nextCheck = Deadline.after(Duration.ZERO);
 
     private Control(PrimarySession primary, ShadowTable shadow) {
@@ -380,11 +383,28 @@ final class OnlineCopy {
       }
     }
 
+    /**
+     * A router's write waits for a replica, which must therefore not be behind by several chunks.
+     */
+    private void waitUntilSaved() throws SQLException, InterruptedException {
+      GtidSet executed = primary.getSession().queryExecutedSet();
+      Deadline reportTime = Deadline.after(CHECK_INTERVAL);
+      while (log.applied().get().state() == null
+          || !log.applied().get().getSavedSet().containsAll(executed)) {
+        if (reportTime.hasPassed()) {
+          reportProgress(progress + "; throttled, since the last chunk is not saved yet");
+        }
+        checkRunning();
+        Thread.sleep(SAVING_POLL_INTERVAL);
+      }
+    }
+
     @Override
-    public void waitToContinue(String progress) throws SQLException, InterruptedException {
+    public void waitToContinue(String newProgress) throws SQLException, InterruptedException {
+      progress = newProgress;
       while (true) {
         checkRunning();
-        String lag = gate.findLag(primary.getSession());
+        String lag = gate.findLag();
         reportProgress(lag == null ? progress : progress + "; throttled, since " + lag);
         if (lag == null) {
           return;

@@ -1,14 +1,12 @@
 package io.schemalog.binlog.change;
 
 import io.schemalog.binlog.copy.CopyControl;
-import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
-import io.schemalog.protocol.rpc.Deadline;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -16,7 +14,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,27 +22,19 @@ import org.jspecify.annotations.Nullable;
  * does not replicate, is not waited for. Confined to one thread.
  */
 final class ReplicaGate {
-  /** Covers the time that saving takes without any lag. */
-  private static final Duration SAVING_DURATION = Duration.ofSeconds(1);
-
   private final MysqlShard shard;
   private final TopologyMonitor monitor;
-  private final Supplier<AppliedSource> applied;
   private final Duration maxLag;
   private final Map<String, Boolean> isDelayedByUuid = new HashMap<>();
-  private GtidSet sampledSet = GtidSet.EMPTY;
-  private Deadline savingDeadline = Deadline.after(Duration.ZERO);
 
-  ReplicaGate(
-      MysqlShard shard, TopologyMonitor monitor, Supplier<AppliedSource> applied, Duration maxLag) {
+  ReplicaGate(MysqlShard shard, TopologyMonitor monitor, Duration maxLag) {
     this.shard = shard;
     this.monitor = monitor;
-    this.applied = applied;
     this.maxLag = maxLag;
   }
 
-  /** Returns what lags by more than the limit, or null. */
-  @Nullable String findLag(MysqlSession primary) throws SQLException {
+  /** Describes a replica that lags by more than the limit, or null. */
+  @Nullable String findLag() {
     Topology topology = monitor.getTopology();
     for (int server : listReplicas(topology)) {
       ServerState state = topology.findState(server);
@@ -53,11 +42,7 @@ final class ReplicaGate {
         return "%s lags by %ds".formatted(shard.getAddress(server), state.lagSeconds());
       }
     }
-    if (applied.get().state() != null && applied.get().getSavedSet().containsAll(sampledSet)) {
-      sampledSet = primary.queryExecutedSet();
-      savingDeadline = Deadline.after(maxLag.plus(SAVING_DURATION));
-    }
-    return savingDeadline.hasPassed() ? "the primary's transactions are not saved yet" : null;
+    return null;
   }
 
   /** Returns the primary, and the replicas that are waited for once they have {@code executed}. */

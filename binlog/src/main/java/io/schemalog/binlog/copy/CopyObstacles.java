@@ -6,16 +6,19 @@ import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.ServerRequirements;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.ColumnDefault;
+import io.schemalog.catalog.ColumnType;
 import io.schemalog.catalog.Constraint;
 import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
+import io.schemalog.catalog.TypeKind.Family;
 import io.schemalog.sql.ddl.text.StorageLocations;
 import io.schemalog.sql.parser.TokenCursor;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -110,13 +113,45 @@ public record CopyObstacles(MysqlSession session, String database, CopyTool tool
       }
     }
     for (CopyPlan.ColumnPair pair : plan.listCopiedColumns()) {
-      if (!pair.source().type().equals(pair.target().type())
-          && List.of(pair.source().type().kind(), pair.target().type().kind())
-              .contains(TypeKind.TIMESTAMP)) {
-        return "would convert column %s in each writer's time zone".formatted(pair.source().name());
+      if (!convertsAsAlter(pair.source().type(), pair.target().type())) {
+        return "may convert column %s from %s to %s differently"
+            .formatted(
+                pair.source().name(), pair.source().type().toSql(), pair.target().type().toSql());
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether a value that an INSERT has converted, and that passes the verification, is the
+   * one that ALTER TABLE gives. The two differ for a number as an ENUM, and for a FLOAT or ZEROFILL
+   * value as text; a trigger converts a TIMESTAMP in the time zone of the write.
+   */
+  public static boolean convertsAsAlter(ColumnType from, ColumnType to) {
+    if (from.equals(to)) {
+      return true;
+    }
+    Set<TypeKind> kinds = EnumSet.of(from.kind(), to.kind());
+    if (kinds.contains(TypeKind.TIMESTAMP) || kinds.contains(TypeKind.VECTOR)) {
+      return false;
+    } else if (kinds.contains(TypeKind.SPATIAL)) {
+      return kinds.size() == 1;
+    }
+    Family target = to.family();
+    return switch (from.family()) {
+      case INTEGER, DECIMAL ->
+          target == Family.INTEGER
+              || target == Family.DECIMAL
+              || (target == Family.STRING && !from.zerofill());
+      case STRING ->
+          Set.of(Family.STRING, Family.BYTES, Family.ENUM, Family.JSON).contains(target)
+              || (target == Family.INTEGER && !from.kind().isLargeObject());
+      case BYTES -> target == Family.BYTES || target == Family.STRING;
+      case ENUM, SET, JSON -> target == from.family() || target == Family.STRING;
+      case FLOAT, DOUBLE -> target == Family.DOUBLE && to.length() == 0;
+      case DATE, DATETIME -> target == Family.DATE || target == Family.DATETIME;
+      default -> target == from.family();
+    };
   }
 
   private @Nullable String findDependent(CopyPlan plan, String currentName, String childDatabase)

@@ -122,7 +122,7 @@ public record CopyPlan(
    * Returns the condition that the source's row {@code original} is not intact in {@code shadow},
    * which is read with the {@code lockClause}.
    */
-  String formatMismatch(String shadow, String lockClause) {
+  public String formatMismatch(String shadow, String lockClause) {
     String equality =
         streamPairs()
             .filter(pair -> pair.target().generation() == null || isEquallyStored(pair))

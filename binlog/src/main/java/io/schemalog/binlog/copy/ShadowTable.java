@@ -165,7 +165,7 @@ public record ShadowTable(MysqlSession session, String database, CopyPlan plan, 
         1, NonBlockingDdl.queryStatistic(session, database, plan.table(), "table_rows"));
   }
 
-  /** Keeps the copy from generating an id again whose row was deleted before the capture. */
+  /** Keeps the copy from generating an id that was reserved, or whose row was deleted. */
   public void copyAutoIncrement() throws SQLException {
     long next = NonBlockingDdl.queryStatistic(session, database, plan.table(), "auto_increment");
     long copied =
