@@ -3,7 +3,8 @@
 
 For each number it prints the time until all shards follow MySQL, the CPU time and live heap of
 Schemalog's servers, and the primary's connections. It then writes to the shards, and exits with 1
-unless a stream has exactly those rows. Creating 64 shards of 5,000 tables takes about 15 GB of disk.
+unless a stream has exactly those rows. With 64 shards of 5,000 tables, each of the set's two
+servers takes 10 GB of disk.
 """
 
 import argparse
@@ -13,6 +14,7 @@ import json
 import pathlib
 import random
 import re
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -31,20 +33,33 @@ def create_database(port, shard, table_count):
         servers.execute_on_all([connection], [f"CREATE DATABASE orders_{shard}", f"USE orders_{shard}", *statements])
 
 
-def create_template(directory, options):
+def create_servers(directory, options):
     with servers.start_mysql(directory, options.base_port, [*servers.SHARD_OPTIONS, "--skip-log-bin"]) as (server, connection):
         with concurrent.futures.ThreadPoolExecutor(8) as pool:
             list(pool.map(lambda shard: create_database(options.base_port, shard, options.tables), range(max(options.shards))))
         connection.query("SHUTDOWN")
         server.wait()
     servers.create_template(directory, options.base_port)
+    shutil.copytree(directory, directory.with_name("replica"), ignore=shutil.ignore_patterns("*.sock*"))
+
+
+def start_servers(stack, directory, first_port):
+    """Returns a connection to the primary, which has one replica."""
+    primary, replica = (
+        stack.enter_context(servers.start_mysql(directory / name, port, [*servers.SHARD_OPTIONS, f"--server-id={port}"]))[1]
+        for port, name in enumerate(["primary", "replica"], first_port)
+    )
+    servers.execute_on_all([primary, replica], ["STOP REPLICA", "RESET REPLICA ALL", "RESET BINARY LOGS AND GTIDS"])
+    servers.start_replication([primary, replica], first_port)
+    return primary
 
 
 def write_mysql_file(directory, shard_count, first_port):
     file = servers.write_mysql_file(directory, [])
-    addresses = ", ".join(f"127.0.0.1:{first_port + index}" for index in range(3))
+    addresses = ", ".join(f"127.0.0.1:{first_port + index}" for index in range(2))
     with file.open("a") as output:
         output.writelines(f"  - {{servers: [{addresses}], database: orders_{shard}}}\n" for shard in range(shard_count))
+        output.write("confirmations: 1\n")
     return file
 
 
@@ -102,17 +117,17 @@ def main():
     parser.add_argument("--tables", type=int, default=5000)
     parser.add_argument("--write-rate", type=int, default=200, help="per second, for all shards")
     parser.add_argument("--write-seconds", type=int, default=15)
-    parser.add_argument("--template", type=pathlib.Path, help="keeps the created tables for later runs")
+    parser.add_argument("--data", type=pathlib.Path, help="keeps the servers' data for later runs")
     parser.add_argument("--base-port", type=int, default=13300)
     options = parser.parse_args()
     with contextlib.ExitStack() as stack:
         directory = pathlib.Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="schemalog-attach")))
-        template = options.template or directory / "created"
-        if not template.exists():
-            create_template(template, options)
-        (directory / "template").symlink_to(template.resolve())
-        _, connections = servers.start_shard(stack, directory / "template", options.base_port)
-        results = [run_cluster(directory, shard_count, connections[0], options) for shard_count in options.shards]
+        data = options.data or directory
+        if not (data / "primary").exists():
+            data.mkdir(exist_ok=True)
+            create_servers(data / "primary", options)
+        primary = start_servers(stack, data, options.base_port)
+        results = [run_cluster(directory, shard_count, primary, options) for shard_count in options.shards]
     print("Every stream had exactly the written rows." if all(results) else "A stream differed from the written rows.")
     sys.exit(not all(results))
 

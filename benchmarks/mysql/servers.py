@@ -104,11 +104,16 @@ def start_shard(stack, template, first_port):
         pids.append(server.pid)
         connections.append(connection)
     execute_on_all(connections, ["RESET BINARY LOGS AND GTIDS"])
+    start_replication(connections, first_port)
+    return pids, connections
+
+
+def start_replication(connections, first_port):
+    """Makes the servers of `connections` durable, and replicas of the first, which has `first_port`."""
     source = f"SOURCE_HOST='127.0.0.1', SOURCE_PORT={first_port}, SOURCE_USER='root', SOURCE_AUTO_POSITION=1"
     replication = [f"CHANGE REPLICATION SOURCE TO {source}", "START REPLICA", "SET GLOBAL super_read_only = ON"]
     execute_on_all(connections[1:], replication)
     set_durability(connections, 1)
-    return pids, connections
 
 
 def write_mysql_file(directory, first_ports):

@@ -43,6 +43,7 @@ import org.slf4j.LoggerFactory;
 
 /** A router's entry point for schema changes: from its sessions, and from operators' commands. */
 public final class RolloutService implements SchemaChangeService {
+  private static final int MAX_SHARDS_PER_SERVER = 8;
   private static final Logger LOG = LoggerFactory.getLogger(RolloutService.class);
   private static final Executor THREADS = Thread::startVirtualThread;
 
@@ -79,7 +80,7 @@ public final class RolloutService implements SchemaChangeService {
                 : new KeyReservingCaller(control::callPrimary, reservedKeySource),
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
-            new VirtualThreadScheduler(),
+            new VirtualThreadScheduler(() -> getShardLimit(controlLoop.getDirectory().config().findMysql())),
             mysql == null ? null : mysql.database(),
             () -> RolloutContext.Layout.of(controlLoop.getDirectory().config()));
     store = new RolloutStore(context);
@@ -282,5 +283,14 @@ public final class RolloutService implements SchemaChangeService {
 
   private static RouterResponse describe(Rollout rollout) {
     return new RouterResponse.Rollouts(List.of(rollout), List.of());
+  }
+
+  /** Each shard that is being checked or changed takes several connections of its MySQL primary. */
+  private static int getShardLimit(@Nullable MysqlSources mysql) {
+    return mysql != null
+            && mysql.listServers().stream()
+                .anyMatch(server -> mysql.listShardsOn(server).size() > MAX_SHARDS_PER_SERVER)
+        ? MAX_SHARDS_PER_SERVER
+        : Integer.MAX_VALUE;
   }
 }

@@ -1,5 +1,8 @@
 package io.schemalog.rollout;
 
+import java.util.function.IntSupplier;
+import java.util.function.Consumer;
+import java.util.Collection;
 import io.schemalog.protocol.rpc.Futures;
 import java.time.Duration;
 import java.time.Instant;
@@ -7,6 +10,23 @@ import java.util.concurrent.CompletableFuture;
 
 /** The system's clocks, and a virtual thread for each task. */
 final class VirtualThreadScheduler implements Scheduler {
+  private final IntSupplier concurrencyLimit;
+
+  VirtualThreadScheduler() {
+    this(() -> Integer.MAX_VALUE);
+  }
+
+  /** {@code concurrencyLimit} applies to each call of {@link #forEachConcurrently}. */
+  VirtualThreadScheduler(IntSupplier concurrencyLimit) {
+    this.concurrencyLimit = concurrencyLimit;
+  }
+
+  @Override
+  public <T> void forEachConcurrently(Collection<T> inputs, int maxConcurrency, Consumer<T> action) {
+    Scheduler.super.forEachConcurrently(
+        inputs, Math.min(maxConcurrency, concurrencyLimit.getAsInt()), action);
+  }
+
   @Override
   public long nanoTime() {
     return System.nanoTime();

@@ -150,6 +150,11 @@ final class PrimarySession implements AutoCloseable {
     long startNanos = System.nanoTime();
     waitUntilSaved(applied);
     Duration timeout = SERVER_TIMEOUT.plusNanos(2 * (System.nanoTime() - startNanos));
+    // Two shards that both hold that lock would block each other's statements.
+    if (shard.sharesServers()
+        && !session.queryValue("SELECT GET_LOCK('schemalog.definitions', 1)").equals("1")) {
+      throw new SQLTransientException("another shard of " + getAddress() + " is being changed");
+    }
     session.execute("LOCK INSTANCE FOR BACKUP");
     waitUntilSaved(applied, Deadline.after(timeout));
   }

@@ -70,6 +70,7 @@ record TailerContext(
   BinlogTranslator createTranslator(int server, SourceState start) {
     return new BinlogTranslator(
         shard.getDatabase(),
+        1 + shard.getSources().listOtherDatabases(shard.shard()).size(),
         createFacts(server),
         new DumpScanner(shard.getConnector(server, Tailer.QUERY_TIMEOUT)),
         history,

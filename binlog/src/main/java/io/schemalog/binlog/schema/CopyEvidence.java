@@ -1,5 +1,6 @@
 package io.schemalog.binlog.schema;
 
+import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -40,11 +41,16 @@ public final class CopyEvidence {
   /** Each reading of the dictionary opens every table of the server. */
   private static final Duration INSPECTION_INTERVAL = Duration.ofMinutes(1);
 
+  /** Bounds the tables that one reading by each shard of a server opens in all. */
+  private static final long MAX_SHARED_OPENING_COUNT = 200_000;
+
   /** One table or partition, whose {@code name} is in MySQL's encoding for file names. */
   private record InnodbTable(String name, long id, int rowVersionCount) {}
 
   private final String database;
   private final ServerFacts server;
+  private final int shardCount;
+  private final IntSupplier tableCount;
 
   /** By {@code TABLE_ID}, a set with every transaction that preceded its first reading. */
   private final Map<Long, GtidSet> firstReadings = new HashMap<>();
@@ -56,14 +62,25 @@ public final class CopyEvidence {
   private boolean hasUnreadIds;
   private boolean lacksPrivilege;
 
-  public CopyEvidence(String database, ServerFacts server) {
+  /** {@code shardCount} shards with about {@code tableCount} tables each are on the server. */
+  public CopyEvidence(String database, ServerFacts server, int shardCount, IntSupplier tableCount) {
+    this.shardCount = shardCount;
+    this.tableCount = tableCount;
     this.database = database;
     this.server = server;
   }
 
   /** Reads the tables' ids, which only statements after this reading can be compared with. */
   public void inspectServer() {
-    var _ = server.query(session -> readTables(session, SHORT_LOCK_TIMEOUT_SECONDS));
+    if (isAffordable()) {
+      var _ = server.query(session -> readTables(session, SHORT_LOCK_TIMEOUT_SECONDS));
+    }
+  }
+
+  /** MySQL cannot read the ids of one database alone, and takes minutes for 300,000 tables. */
+  private boolean isAffordable() {
+    return shardCount == 1
+        || (long) shardCount * shardCount * tableCount.getAsInt() <= MAX_SHARED_OPENING_COUNT;
   }
 
   /**
@@ -107,6 +124,8 @@ public final class CopyEvidence {
     int lockTimeoutSeconds = isOnlyProof ? LONG_LOCK_TIMEOUT_SECONDS : SHORT_LOCK_TIMEOUT_SECONDS;
     if (emptyTables.contains(change.sourceName())) {
       return true;
+    } else if (!isAffordable()) {
+      return false;
     }
     Boolean isProven =
         lookahead.queryTable(

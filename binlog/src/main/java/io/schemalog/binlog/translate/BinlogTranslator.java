@@ -102,6 +102,7 @@ public final class BinlogTranslator implements Closeable {
   /**
    * Creates a translator for the events that follow {@link SourceState#getResumeSet}.
    *
+   * @param shardCount how many shards have their databases on the server
    * @param history the applied history. Once a transaction has a {@link SourceTransaction#change},
    *     no event may be passed until the history includes that change.
    * @param loggedRecords read only if {@code start} is inside a transaction
@@ -109,6 +110,7 @@ public final class BinlogTranslator implements Closeable {
    */
   public BinlogTranslator(
       String database,
+      int shardCount,
       ServerFacts server,
       BinlogScanner scanner,
       Supplier<SchemaHistory> history,
@@ -130,7 +132,7 @@ public final class BinlogTranslator implements Closeable {
     this.spoolDirectory = spoolDirectory;
     this.limit = limit;
     this.rowReader = new RowEventReader(database, server, limit, new GroupDefinitions());
-    this.copyEvidence = new CopyEvidence(database, server);
+    this.copyEvidence = new CopyEvidence(database, server, shardCount, () -> history.get().catalog().size());
     this.context = start.context();
     this.returnedContext = context;
     this.unloggedWrites = new UnloggedWrites(context.scannedTables());

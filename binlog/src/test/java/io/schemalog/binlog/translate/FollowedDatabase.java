@@ -148,6 +148,7 @@ final class FollowedDatabase implements AutoCloseable {
     translator =
         new BinlogTranslator(
             "orders",
+            /* shardCount= */ 1,
             new ServerFacts(connector),
             this::scanEvents,
             () -> history,
