@@ -107,6 +107,12 @@ def run_cluster(directory, shard_count, primary, options):
         dump_count = servers.query_value(primary, "SELECT COUNT(*) FROM information_schema.processlist WHERE user = 'schemalog' AND command LIKE 'Binlog%'")
         print(f"  the primary has {query_status(primary, 'Threads_connected')} connections, {dump_count} of which read its binary log;"
               f" at most it had {query_status(primary, 'Max_used_connections')}", flush=True)
+        primary.query("FLUSH LOCAL STATUS")
+        cluster.run_command("cluster", "down")
+        start = time.monotonic()
+        cluster.run_command("cluster", "up")
+        servers.wait_until("all shards follow", lambda: all(each["state"] == "following" for each in get_status()["mysql"]))
+        print(f"  a restart takes {time.monotonic() - start:.1f} s, and at most {query_status(primary, 'Max_used_connections')} connections")
         events = map(json.loads, cluster.run_command("stream", "--from", "earliest", "--until", "now").splitlines())
         return sorted(rows) == sorted((event["source"]["shard"], event["after"]["id"]) for event in events if event.get("after"))
 

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.topology.ServerTurns;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -95,8 +96,10 @@ final class TailSession {
   /**
    * Returns once it has completed a partly saved transaction, before which the server may have
    * logged unsaved ones. Without such a transaction, it ends only with an exception.
+   *
+   * @param turn is closed once the server has been checked
    */
-  void followLog() throws IOException, SQLException, UnfollowableException, InterruptedException {
+  void followLog(ServerTurns.Turn turn) throws IOException, SQLException, UnfollowableException, InterruptedException {
     MysqlShard shard = context.shard();
     try (MysqlSession session = new MysqlSession(shard.getConnector(source, SILENCE_TIMEOUT));
         BinlogTranslator translator = context.createTranslator(source, start)) {
@@ -127,6 +130,7 @@ final class TailSession {
           context
               .createOpener(source)
               .open(session, anchor == null ? excluded : excluded.remove(anchor))) {
+        turn.close();
         if (anchor == null) {
           guard.markVerified();
         }

@@ -1,5 +1,6 @@
 package io.schemalog.binlog.follow;
 
+import io.schemalog.binlog.topology.ServerTurns;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -52,6 +53,9 @@ public final class Tailer implements AutoCloseable {
 
   /** For statements that may wait for a lock. */
   static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
+
+  private static final ServerTurns ATTACH_TURNS = new ServerTurns(4, Duration.ofMinutes(10));
+  private static final ServerTurns CHECK_TURNS = new ServerTurns(3, Duration.ofSeconds(30));
 
   private static final int MAX_REASON_LENGTH = 2_000;
   private static final String NO_PRIMARY_REASON = "no MySQL server that answers is a primary";
@@ -244,9 +248,13 @@ public final class Tailer implements AutoCloseable {
     try {
 
       if (needsDefinitions(applied)) {
-        attach(source, applied);
+        try (ServerTurns.Turn turn = ATTACH_TURNS.awaitTurn(address)) {
+          attach(source, applied, turn);
+        }
       } else {
-        new TailSession(context, source).followLog();
+        try (ServerTurns.Turn turn = CHECK_TURNS.awaitTurn(address)) {
+          new TailSession(context, source).followLog(turn);
+        }
       }
       return Duration.ZERO;
     } catch (IOException | SQLException e) {
@@ -269,7 +277,7 @@ public final class Tailer implements AutoCloseable {
         || applied.attachedIndex() == context.progress().getResyncIndex();
   }
 
-  private void attach(int source, AppliedSource applied)
+  private void attach(int source, AppliedSource applied, ServerTurns.Turn turn)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     SourceGuard guard = new SourceGuard(context, source, /* isAttaching= */ true);
     MysqlConnector connector = context.shard().getConnector(source, QUERY_TIMEOUT);
@@ -284,6 +292,7 @@ public final class Tailer implements AutoCloseable {
             .state()
             .withFirstAnchors(
                 new AnchorCheck(context, source, guard).readAnchors(definitions.state()));
+    turn.close();
     guard.awaitMajority(start.executed(), null, /* ageNanos= */ 0);
     String uuid = requireNonNull(guard.checkSource().findState(source)).uuid();
     SchemaChange change = definitions.change();

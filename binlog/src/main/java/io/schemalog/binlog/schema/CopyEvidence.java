@@ -1,6 +1,5 @@
 package io.schemalog.binlog.schema;
 
-import java.util.function.IntSupplier;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -42,7 +41,9 @@ public final class CopyEvidence {
   private static final Duration INSPECTION_INTERVAL = Duration.ofMinutes(1);
 
   /** Bounds the tables that one reading by each shard of a server opens in all. */
-  private static final long MAX_SHARED_OPENING_COUNT = 200_000;
+  private static final int MAX_SHARED_TABLE_COUNT = 200_000;
+
+  private static final int MAX_TABLE_COUNT = 50_000;
 
   /** One table or partition, whose {@code name} is in MySQL's encoding for file names. */
   private record InnodbTable(String name, long id, int rowVersionCount) {}
@@ -50,7 +51,6 @@ public final class CopyEvidence {
   private final String database;
   private final ServerFacts server;
   private final int shardCount;
-  private final IntSupplier tableCount;
 
   /** By {@code TABLE_ID}, a set with every transaction that preceded its first reading. */
   private final Map<Long, GtidSet> firstReadings = new HashMap<>();
@@ -61,11 +61,11 @@ public final class CopyEvidence {
   private Deadline nextInspection = Deadline.after(Duration.ZERO);
   private boolean hasUnreadIds;
   private boolean lacksPrivilege;
+  private boolean hasTooManyTables;
 
-  /** {@code shardCount} shards with about {@code tableCount} tables each are on the server. */
-  public CopyEvidence(String database, ServerFacts server, int shardCount, IntSupplier tableCount) {
+  /** {@code shardCount} shards have their databases on the server. */
+  public CopyEvidence(String database, ServerFacts server, int shardCount) {
     this.shardCount = shardCount;
-    this.tableCount = tableCount;
     this.database = database;
     this.server = server;
   }
@@ -79,8 +79,13 @@ public final class CopyEvidence {
 
   /** MySQL cannot read the ids of one database alone, and takes minutes for 300,000 tables. */
   private boolean isAffordable() {
-    return shardCount == 1
-        || (long) shardCount * shardCount * tableCount.getAsInt() <= MAX_SHARED_OPENING_COUNT;
+    int maxTableCount = Math.min(MAX_TABLE_COUNT, MAX_SHARED_TABLE_COUNT / shardCount);
+    hasTooManyTables =
+        hasTooManyTables
+            || !server
+                .queryRows("SELECT 1 FROM information_schema.tables LIMIT " + maxTableCount + ", 1")
+                .isEmpty();
+    return !hasTooManyTables;
   }
 
   /**

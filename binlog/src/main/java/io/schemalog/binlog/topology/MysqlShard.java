@@ -1,5 +1,6 @@
 package io.schemalog.binlog.topology;
 
+import java.sql.SQLTransientException;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * server keeps its number for as long as it is one of {@link #assignServers}. Thread-safe.
  */
 public final class MysqlShard {
+  /** Most sessions end about as fast as they begin, so this also bounds how many are open. */
+  private static final ServerTurns LOGIN_TURNS = new ServerTurns(2, Duration.ofSeconds(3));
+
   private final ClusterDirectory directory;
   private final int shard;
   private final List<Address> addresses;
@@ -111,7 +115,12 @@ public final class MysqlShard {
   public MysqlConnector getConnector(Address address, Duration timeout) {
     return () -> {
       directory.reloadConfig();
-      return readLogin().createConnector(address, timeout).connect();
+      try (ServerTurns.Turn _ = sharesServers() ? LOGIN_TURNS.awaitTurn(address) : () -> {}) {
+        return readLogin().createConnector(address, timeout).connect();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new SQLTransientException("the login to " + address + " was interrupted", e);
+      }
     };
   }
 

@@ -132,7 +132,7 @@ public final class BinlogTranslator implements Closeable {
     this.spoolDirectory = spoolDirectory;
     this.limit = limit;
     this.rowReader = new RowEventReader(database, server, limit, new GroupDefinitions());
-    this.copyEvidence = new CopyEvidence(database, server, shardCount, () -> history.get().catalog().size());
+    this.copyEvidence = new CopyEvidence(database, server, shardCount);
     this.context = start.context();
     this.returnedContext = context;
     this.unloggedWrites = new UnloggedWrites(context.scannedTables());
