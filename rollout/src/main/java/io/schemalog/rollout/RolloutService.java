@@ -80,7 +80,8 @@ public final class RolloutService implements SchemaChangeService {
                 : new KeyReservingCaller(control::callPrimary, reservedKeySource),
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
-            new VirtualThreadScheduler(() -> getShardLimit(controlLoop.getDirectory().config().findMysql())),
+            new VirtualThreadScheduler(
+                () -> getShardLimit(controlLoop.getDirectory().config().findMysql())),
             mysql == null ? null : mysql.database(),
             () -> RolloutContext.Layout.of(controlLoop.getDirectory().config()));
     store = new RolloutStore(context);

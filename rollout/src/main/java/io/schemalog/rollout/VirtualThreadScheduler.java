@@ -1,12 +1,12 @@
 package io.schemalog.rollout;
 
-import java.util.function.IntSupplier;
-import java.util.function.Consumer;
-import java.util.Collection;
 import io.schemalog.protocol.rpc.Futures;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 
 /** The system's clocks, and a virtual thread for each task. */
 final class VirtualThreadScheduler implements Scheduler {
@@ -22,7 +22,8 @@ final class VirtualThreadScheduler implements Scheduler {
   }
 
   @Override
-  public <T> void forEachConcurrently(Collection<T> inputs, int maxConcurrency, Consumer<T> action) {
+  public <T> void forEachConcurrently(
+      Collection<T> inputs, int maxConcurrency, Consumer<T> action) {
     Scheduler.super.forEachConcurrently(
         inputs, Math.min(maxConcurrency, concurrencyLimit.getAsInt()), action);
   }

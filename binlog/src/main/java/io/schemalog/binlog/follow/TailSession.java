@@ -1,6 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.binlog.topology.ServerTurns;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -11,6 +10,7 @@ import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.binlog.topology.ServerTurns;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.translate.BinlogTranslator;
 import io.schemalog.binlog.translate.SourceTransaction;
@@ -99,7 +99,8 @@ final class TailSession {
    *
    * @param turn is closed once the server has been checked
    */
-  void followLog(ServerTurns.Turn turn) throws IOException, SQLException, UnfollowableException, InterruptedException {
+  void followLog(ServerTurns.Turn turn)
+      throws IOException, SQLException, UnfollowableException, InterruptedException {
     MysqlShard shard = context.shard();
     try (MysqlSession session = new MysqlSession(shard.getConnector(source, SILENCE_TIMEOUT));
         BinlogTranslator translator = context.createTranslator(source, start)) {

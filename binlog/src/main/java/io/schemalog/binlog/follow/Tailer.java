@@ -1,6 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.binlog.topology.ServerTurns;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
@@ -16,6 +15,7 @@ import io.schemalog.binlog.source.SourceState;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;
+import io.schemalog.binlog.topology.ServerTurns;
 import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SchemaChange;

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.topology;
 
-import java.sql.SQLTransientException;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.MysqlConnector;
@@ -16,6 +15,7 @@ import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.Token;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;

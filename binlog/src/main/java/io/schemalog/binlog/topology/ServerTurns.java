@@ -1,12 +1,12 @@
 package io.schemalog.binlog.topology;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.schemalog.protocol.cluster.Address;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Limits how many of a process's shards do one kind of work on a MySQL server at once. After a
@@ -23,7 +23,9 @@ public final class ServerTurns {
   private final int permitCount;
   private final Duration timeout;
 
-  /** After {@code timeout}, a shard goes on without a turn, so that a blocked one stops no other. */
+  /**
+   * After {@code timeout}, a shard goes on without a turn, so that a blocked one stops no other.
+   */
   public ServerTurns(int permitCount, Duration timeout) {
     this.permitCount = permitCount;
     this.timeout = timeout;

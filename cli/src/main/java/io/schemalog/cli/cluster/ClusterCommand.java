@@ -150,7 +150,8 @@ public final class ClusterCommand {
           SourceOutput.waitUntilFollowing(
               new ControlClient(loop),
               loop.getDirectory().config(),
-              Deadline.after(STARTUP_TIMEOUT));
+              Deadline.after(STARTUP_TIMEOUT),
+              STARTUP_TIMEOUT);
           return;
         }
       }
@@ -165,6 +166,7 @@ public final class ClusterCommand {
       waitAndReport(
           cluster,
           STARTUP_TIMEOUT,
+          /* extension= */ STARTUP_TIMEOUT,
           () ->
               local.requireRunning(
                   nodes.stream().filter(cluster.open().config()::hasNode).toList()));
@@ -183,7 +185,7 @@ public final class ClusterCommand {
               paramLabel = "DURATION",
               description = "When to give up (default: 5m).")
           Duration timeout) {
-    waitAndReport(cluster, timeout, () -> {});
+    waitAndReport(cluster, timeout, /* extension= */ Duration.ZERO, () -> {});
   }
 
   @Command(
@@ -298,7 +300,7 @@ public final class ClusterCommand {
 
   /** Runs {@code processCheck} after each poll that finds a problem; it throws to end the wait. */
   private static void waitAndReport(
-      ClusterOption cluster, Duration timeout, Runnable processCheck) {
+      ClusterOption cluster, Duration timeout, Duration extension, Runnable processCheck) {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ProgressReporter progress = new ProgressReporter();
       Deadline deadline = Deadline.after(timeout);
@@ -313,7 +315,7 @@ public final class ClusterCommand {
       downRouters.forEach(router -> System.err.println("warning: " + router + " is down"));
       ClusterConfig config = loop.getDirectory().config();
       if (config.findMysql() != null) {
-        SourceOutput.waitUntilFollowing(new ControlClient(loop), config, deadline);
+        SourceOutput.waitUntilFollowing(new ControlClient(loop), config, deadline, extension);
         return;
       }
       System.out.printf(

@@ -38,11 +38,19 @@ final class SourceOutput {
   /**
    * Waits until every shard has its first definitions. One that has them serves its history and
    * streams, so its problems are only warnings.
+   *
+   * @param extension how long to wait after each further shard, also beyond {@code deadline}
    */
-  static void waitUntilFollowing(ControlClient control, ClusterConfig config, Deadline deadline) {
+  static void waitUntilFollowing(
+      ControlClient control, ClusterConfig config, Deadline deadline, Duration extension) {
+    Deadline progressDeadline = Deadline.after(Duration.ZERO);
+    long attachedCount = 0;
     ProgressReporter progress = new ProgressReporter();
     while (true) {
       NavigableMap<Integer, SourceStatus> statuses = collectStatuses(control, config);
+      long count = statuses.values().stream().filter(status -> status.attachedIndex() > 0).count();
+      progressDeadline = count > attachedCount ? Deadline.after(extension) : progressDeadline;
+      attachedCount = Math.max(attachedCount, count);
       String missing = null;
       for (int shard = config.shardCount() - 1; shard >= 0; shard--) {
         SourceStatus status = statuses.get(shard);
@@ -65,7 +73,7 @@ final class SourceOutput {
             "Following %d MySQL shard(s). See 'schemalog status', 'history' and 'stream'."
                 .formatted(config.shardCount()));
         return;
-      } else if (deadline.hasPassed()) {
+      } else if (deadline.hasPassed() && progressDeadline.hasPassed()) {
         throw new CommandException(ExitStatus.FAILURE, "timed out: " + missing);
       }
       progress.report("Waiting: " + missing);
