@@ -57,3 +57,6 @@ It also removes the row changes from the set of a version's request, so a member
 
 **A second fault, which the new test found:** a router took the first reported provenance of a table as the usual one, and checked only the former
 names of unusual ones. If the first report came after the swap, nothing was checked, for merged reads too.
+
+**Wrong guess:** that an executor in a server can always start at its own member's saved set. In a fault run all three members restarted without a leader, and 18
+requests on unchanged tables got 9001. Routers now keep a recent saved set, and offer it to an executor that doubts a table's names.

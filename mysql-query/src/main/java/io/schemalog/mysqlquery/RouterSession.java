@@ -158,6 +158,12 @@ final class RouterSession implements StatementExecutor.Session {
           table, uuid, gtids, version -> channel.respond(new QueryResponse.Version(id, version)));
       return true;
     }
+    if (request instanceof QueryRequest.OfferSavedSet offer) {
+      if (executor.ddlLog.needsSavedSet()) {
+        executor.ddlLog.recordSaved(offer.set());
+      }
+      return true;
+    }
     if (request instanceof QueryRequest.GetSavedSet(long id)) {
       channel.recordRequest();
       executor.versions.readSavedSet(saved -> channel.respond(new QueryResponse.Saved(id, saved)));

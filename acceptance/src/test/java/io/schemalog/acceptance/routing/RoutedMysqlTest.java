@@ -306,6 +306,22 @@ class RoutedMysqlTest {
   }
 
   @Test
+  void serverWithoutAHistoryServesUnchangedTables() throws Exception {
+    String select = "SELECT id FROM item WHERE seller_id = 56";
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO item (seller_id, id) VALUES (56, 1)");
+      assertThat(queryRows(connection, select)).containsExactly("1");
+      try {
+        NodeName.serversOf(0).forEach(fleet.getNodes()::kill);
+        fleet.getNodes().startNodes(List.of(NodeName.server(0, 1)), _ -> {});
+        assertThat(queryRows(connection, select)).containsExactly("1");
+      } finally {
+        fleet.getNodes().startAll();
+      }
+    }
+  }
+
+  @Test
   void pausedExecutorAppliesNoWriteAfterItsUnknownOutcome() throws Exception {
     String select = "SELECT id FROM item WHERE seller_id = 54 FOR SHARE";
     List<NodeName> servers = NodeName.serversOf(0);

@@ -75,6 +75,11 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryResponse.VersionRequired.class,
               QueryResponse.VersionRequired::encode,
               QueryResponse.VersionRequired::decode)
+          .add(
+              26,
+              QueryRequest.OfferSavedSet.class,
+              QueryRequest.OfferSavedSet::encode,
+              QueryRequest.OfferSavedSet::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

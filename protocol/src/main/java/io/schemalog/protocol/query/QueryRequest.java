@@ -246,6 +246,17 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /** Gives an executor whose member may have no history a start for its log. It has no response. */
+  record OfferSavedSet(SavedSet set) implements QueryRequest {
+    void encode(ByteWriter writer) {
+      set.encode(writer);
+    }
+
+    static OfferSavedSet decode(ByteReader reader) {
+      return new OfferSavedSet(SavedSet.decode(reader));
+    }
+  }
+
   /** Asks to end an unfinished statement, which still gets its response. It has none of its own. */
   record Cancel(long correlationId) implements QueryRequest {
     void encode(ByteWriter writer) {

@@ -205,6 +205,10 @@ final class ForwardedCall extends ShardCall {
 
   @Override
   void handleResponse(ServerLink source, QueryResponse response) {
+    SavedSetCache savedSets = shard.findSavedSets();
+    if (savedSets != null && planner.getViewIndex() > 0) {
+      savedSets.refreshIfDue();
+    }
     switch (response) {
       case QueryResponse.LastChunk last when endsTransactionUnexpectedly(last) ->
           fail(
@@ -226,6 +230,9 @@ final class ForwardedCall extends ShardCall {
       }
       case QueryResponse.DefinitionDiffers differs -> replan(differs);
       case QueryResponse.VersionRequired(_, String table) -> {
+        if (savedSets != null) {
+          savedSets.offerTo(source);
+        }
         if (planner.tryRequireVersions()) {
           retry(RoutingMetrics.Retry.ROUTER_BEHIND);
         } else {

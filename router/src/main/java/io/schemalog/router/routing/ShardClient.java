@@ -44,6 +44,7 @@ final class ShardClient {
   private final long sessionId;
   private final CallList calls = new CallList();
   private final FoundVersions foundVersions;
+  private final SavedSetCache savedSets;
 
   /** Never lowered: {@link RequestId} relies on it. */
   private long term;
@@ -97,6 +98,7 @@ final class ShardClient {
     this.sessionId = sessionId;
     this.nextCheckNanos = context.loop().nanoTime();
     this.avoidanceEndNanos = nextCheckNanos;
+    this.savedSets = new SavedSetCache(this, nextCheckNanos);
     this.nextReportNanos = nextCheckNanos;
   }
 
@@ -151,6 +153,11 @@ final class ShardClient {
 
   boolean isAvoided() {
     return context.loop().nanoTime() - avoidanceEndNanos < 0;
+  }
+
+  /** Returns null if this loop's own executor runs the statements. */
+  @Nullable SavedSetCache findSavedSets() {
+    return localExecutor == null ? savedSets : null;
   }
 
   FoundVersions getFoundVersions() {

@@ -144,6 +144,12 @@ final class ScriptedQueryServer implements PublisherHost, ConnectionHandler<Quer
       quorumReads.add(read);
       return;
     }
+    if (message instanceof QueryRequest.GetSavedSet(long correlationId)) {
+      if (!silent) {
+        source.send(new QueryResponse.Saved(correlationId, null));
+      }
+      return;
+    }
     if (message instanceof QueryRequest.GetClock(long correlationId)) {
       if (!silent) {
         source.send(new QueryResponse.Clock(correlationId, readClockNanos()));
