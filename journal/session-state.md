@@ -67,3 +67,4 @@ The tests run each statement through a router and on an unsharded database, and 
 - A routine's assignment to any session variable reserves a connection. Treating each undeclared `SET` target as one was rejected: the body does not list the parameters.
   A test compares the names with MySQL's.
 - Reading a variable before its first assignment in one statement is refused. `FROM t, (SELECT @r := 0)` is exempt, since it is common and MySQL resolves the subquery first.
+- The list of variables, the literals of `EXECUTE`, the random test's cast and that refusal have since been [replaced](stored-program-state.md).

@@ -14,7 +14,6 @@ import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
-import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -160,7 +159,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
           executor.servers.database,
           ConnectionSettings.decode(request.plan()),
           tableNames,
-          Pin.Purpose.of(StatementPayload.decode(request.parameters()).kind()),
+          StatementPayload.decode(request.parameters()),
           executor.loop.nanoTime(),
           this);
     }

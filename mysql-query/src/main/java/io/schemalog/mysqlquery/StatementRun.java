@@ -16,7 +16,6 @@ import io.schemalog.mysqlquery.StatementAttempt.Overflowed;
 import io.schemalog.mysqlquery.StatementAttempt.Unversioned;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
-import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
@@ -219,13 +218,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       onFinished.accept(new QueryResponse.Unavailable(getId(), monitor.describeServers()), null);
     } else {
       pool = executor.servers.getPool(server.address());
-      pool.borrow(
-          executor.servers.database,
-          settings,
-          tableNames,
-          Pin.Purpose.of(statement.kind()),
-          startNanos,
-          this);
+      pool.borrow(executor.servers.database, settings, tableNames, statement, startNanos, this);
     }
   }
 

@@ -10,6 +10,7 @@ import io.schemalog.launcher.LocalCluster;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.query.GuardFingerprint;
 import io.schemalog.mysql.query.StatementPayload;
+import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.MysqlFile;
@@ -37,6 +38,7 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -44,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** One MySQL shard with its cluster, and a connection to one executor in the place of a router. */
@@ -117,6 +120,13 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
   private Connection<QueryMessage> connection;
 
   ExecutorFixture(Path directory, MysqlSslMode sslMode, Settings settings) throws Exception {
+    this(directory, sslMode, settings, UnaryOperator.identity());
+  }
+
+  /** The cluster reaches the primary at the address that {@code primaryRoute} maps its own to. */
+  ExecutorFixture(
+      Path directory, MysqlSslMode sslMode, Settings settings, UnaryOperator<Address> primaryRoute)
+      throws Exception {
     mysql =
         new ReplicaSet(
             directory,
@@ -126,11 +136,13 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
     mysql.start("orders");
     executeDirectly("CREATE USER shop IDENTIFIED BY 'secret'", "GRANT ALL ON orders.* TO shop");
     mysql.waitForReplicas();
+    List<Address> addresses = new ArrayList<>(mysql.getAddresses());
+    addresses.set(0, primaryRoute.apply(addresses.getFirst()));
     MysqlSources sources =
         new MysqlSources(
             "orders",
             ReplicaSet.USER,
-            List.of(new MysqlSources.Shard(mysql.getAddresses(), "orders")),
+            List.of(new MysqlSources.Shard(addresses, "orders")),
             new Placement(List.of(), 1),
             List.of("shop"),
             1,

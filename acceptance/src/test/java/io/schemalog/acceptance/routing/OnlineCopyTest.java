@@ -226,6 +226,24 @@ final class OnlineCopyTest {
     }
   }
 
+  @Test
+  void copyKeepsAnOldName() throws Exception {
+    shard.fleet.migrate("CREATE TABLE renamed (id INT PRIMARY KEY, count INT)");
+    shard.fleet.executeDirectly("INSERT renamed SELECT n, n FROM number");
+
+    CommandResult rollout =
+        shard.runRollout(
+            "ALTER TABLE renamed CHANGE count total BIGINT", "--keep-old-names", "--wait");
+
+    rollout.requireSuccess();
+    assertThat(rollout.errors()).contains("copying: table renamed");
+    try (Connection connection = shard.fleet.connect("orders")) {
+      assertThat(
+              SessionPair.executeText(connection, "SELECT count, total FROM renamed WHERE id = 5"))
+          .isEqualTo("[count, total][5, 5]");
+    }
+  }
+
   private static void assertRefused(String sql, String expectedCause) {
     CommandResult result = shard.runRollout(sql);
     assertThat(result.errors()).contains(expectedCause, "--allow-blocking");

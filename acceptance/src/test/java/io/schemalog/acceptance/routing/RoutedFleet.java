@@ -34,6 +34,7 @@ public final class RoutedFleet implements AutoCloseable {
   private List<String> databases = List.of("orders");
   private List<String> placementRules = List.of();
   private List<String> clusterOptions = List.of();
+  private int routerCount = 1;
 
   RoutedFleet(Path directory) {
     this(directory, 2);
@@ -57,6 +58,11 @@ public final class RoutedFleet implements AutoCloseable {
    */
   RoutedFleet withDatabases(String... names) {
     databases = List.of(names);
+    return this;
+  }
+
+  RoutedFleet withRouterCount(int count) {
+    routerCount = count;
     return this;
   }
 
@@ -131,8 +137,10 @@ public final class RoutedFleet implements AutoCloseable {
                 "cluster",
                 "up",
                 "--mysql=" + file,
-                "--routers=1",
-                "--base-port=" + FreePorts.reservePorts(3 + 6 * shards.size() * databases.size())));
+                "--routers=" + routerCount,
+                "--base-port="
+                    + FreePorts.reservePorts(
+                        3 * routerCount + 6 * shards.size() * databases.size())));
     arguments.addAll(clusterOptions);
     runCommand(arguments.toArray(String[]::new)).requireSuccess();
   }
@@ -206,7 +214,15 @@ public final class RoutedFleet implements AutoCloseable {
   }
 
   int getRouterPort() {
-    return ClusterDirectory.open(cluster).config().getNode(NodeName.router(0)).address().port();
+    return getRouterPort(0);
+  }
+
+  int getRouterPort(int router) {
+    return ClusterDirectory.open(cluster)
+        .config()
+        .getNode(NodeName.router(router))
+        .address()
+        .port();
   }
 
   public LocalCluster getNodes() {

@@ -231,6 +231,22 @@ class RoutedMysqlTest {
   }
 
   @Test
+  void stringsOfATriggerNeitherHideNorImitateAStatement() throws Exception {
+    fleet.migrate(
+        "CREATE TABLE quoted (seller_id INT, note TEXT)",
+        "CREATE TABLE hiding (seller_id INT, note TEXT)");
+    fleet.executeDirectly(
+        "CREATE TRIGGER quote_note BEFORE INSERT ON quoted FOR EACH ROW SET NEW.note = 'it''s; CALL x()'",
+        "CREATE TRIGGER hide_move BEFORE INSERT ON hiding FOR EACH ROW SET NEW.note = '''', NEW.seller_id = 2, NEW.note = ''''");
+    try (Connection connection = fleet.connect("orders")) {
+      execute(connection, "INSERT INTO quoted (seller_id) VALUES (1)");
+      assertThat(fleet.queryDirectly(1, "SELECT note FROM quoted"))
+          .containsExactly("it's; CALL x()");
+      assertError(connection, "INSERT INTO hiding (seller_id) VALUES (1)", 1235, "hide_move");
+    }
+  }
+
+  @Test
   void cascadeThatCouldMisplaceARowNeedsANamedShard() throws Exception {
     fleet.migrate(
         "CREATE TABLE owner (seller_id INT PRIMARY KEY, code INT UNIQUE)",

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.ArrayList;
@@ -30,17 +31,19 @@ class ShardedApplicationsTest {
 
   @BeforeAll
   static void startFleet() throws Exception {
-    fleet =
-        new RoutedFleet(directory)
-            .withOptions("--transaction-mode=multi")
-            .withRules(
-                "{tables: ['django_*', 'auth_*', schema_migrations, ar_internal_metadata, alembic_version], shard: 0}",
-                "{tables: [market_country, plans, item], reference: true}",
-                "{tables: [market_seller, stores], column: id, function: modulo}",
-                "{tables: [products], column: store_id, function: modulo}",
-                "{tables: ['sbtest*'], column: id, function: hash}",
-                "{tables: [warehouse, district, customer, history, orders, new_order, order_line, stock], column: w_id, function: modulo}");
+    fleet = createFleet(directory).withOptions("--transaction-mode=multi");
     fleet.start();
+  }
+
+  static RoutedFleet createFleet(Path fleetDirectory) {
+    return new RoutedFleet(fleetDirectory)
+        .withRules(
+            "{tables: ['django_*', 'auth_*', schema_migrations, ar_internal_metadata, alembic_version], shard: 0}",
+            "{tables: [market_country, plans, item], reference: true}",
+            "{tables: [market_seller, stores], column: id, function: modulo}",
+            "{tables: [products], column: store_id, function: modulo}",
+            "{tables: ['sbtest*'], column: id, function: hash}",
+            "{tables: [warehouse, district, customer, history, orders, new_order, order_line, stock], column: w_id, function: modulo}");
   }
 
   @AfterAll
@@ -62,19 +65,28 @@ class ShardedApplicationsTest {
       @TempDir Path project)
       throws Exception {
     tool.require();
-    Path file = Path.of(requireNonNull(getClass().getResource(script)).toURI());
+    assertThat(runScript(fleet, interpreter, script, project, "multi"))
+        .isGreaterThan(minStatementCount);
+  }
+
+  /** Returns the number of statements that {@code script} has run. */
+  static int runScript(
+      RoutedFleet target, String interpreter, String script, Path project, String transactionMode)
+      throws URISyntaxException {
+    Path file = Path.of(requireNonNull(ShardedApplicationsTest.class.getResource(script)).toURI());
     String output =
         CommandResult.run(
                 List.of(
                     interpreter,
                     file.toString(),
-                    "" + fleet.getRouterPort(),
+                    "" + target.getRouterPort(),
                     RoutedFleet.PASSWORD,
-                    project.toString()))
+                    project.toString(),
+                    transactionMode))
             .requireSuccess();
     int statementCount = Integer.parseInt(output.lines().toList().getLast());
     System.out.println(script + ": " + statementCount + " statements");
-    assertThat(statementCount).isGreaterThan(minStatementCount);
+    return statementCount;
   }
 
   @Test

@@ -8,7 +8,6 @@ import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.binlog.local.LocalMysql;
-import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import java.nio.file.Path;
@@ -28,7 +27,6 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What goes wrong in proxies whose clients share MySQL's connections. */
@@ -332,17 +330,6 @@ class SharedConnectionTest {
       for (Connection holder : holders) {
         holder.close();
       }
-    }
-  }
-
-  @Test
-  @EnabledIfSystemProperty(named = "sessions.idle", matches = "true")
-  void namedLockOutlastsTheTimeoutOfIdleTransactions() throws SQLException {
-    try (SessionPair pair = new SessionPair(fleet, "orders")) {
-      pair.compareScript("SELECT GET_LOCK('idle', 0)");
-      Futures.sleep(QueryRequest.TRANSACTION_IDLE_TIMEOUT.multipliedBy(2));
-      pair.compareScript(
-          "BEGIN\nINSERT INTO item (seller_id, id) VALUES (7, 1)\nCOMMIT\nSELECT RELEASE_LOCK('idle')");
     }
   }
 

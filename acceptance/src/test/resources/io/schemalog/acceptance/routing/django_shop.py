@@ -1,4 +1,4 @@
-"""Usage: django_shop.py PORT PASSWORD DIRECTORY
+"""Usage: django_shop.py PORT PASSWORD DIRECTORY TRANSACTION_MODE
 
 Migrates Django's contrib applications and a sharded one, uses them, and migrates the sharded one
 forward and back. Prints the number of statements. Any failed statement ends the script.
@@ -157,6 +157,28 @@ def use_sharded_models():
     assert Item.objects.count() == 2
 
 
+def use_models_by_id():
+    from market.models import Item, Seller
+
+    for shard in 0, 1:
+        named = connection.Database.connect(**connection.get_connection_params() | {"database": f"orders:{shard}"})
+        named.query("INSERT INTO market_country VALUES (1, 'DE')")
+        named.commit()
+        named.close()
+    for id in 1, 2:
+        with transaction.atomic():
+            item = Item(id=10 * id, seller=Seller.objects.create(id=id, country_id=1))
+            item.save()
+            item.name = "pear"
+            item.save()
+    item = Item.objects.get(id=10)
+    item.stock = 7
+    item.save(update_fields=["stock"])
+    assert list(Item.objects.order_by("id").values_list("name", "stock")) == [("pear", 7), ("pear", 5)]
+    assert item.delete()[0] == 1
+    assert Seller.objects.get(id=2).delete()[0] == 2
+
+
 def count_statement(execute, *arguments):
     global statement_count
     statement_count += 1
@@ -164,15 +186,20 @@ def count_statement(execute, *arguments):
 
 
 statement_count = 0
+is_multi_mode = sys.argv[4] == "multi"
 create_project(pathlib.Path(sys.argv[3]))
 with connection.execute_wrapper(count_statement):
     call_command("migrate", "market", "0001", verbosity=0)
-    with connection.cursor() as cursor:
-        cursor.execute("INSERT INTO market_country (code) VALUES ('DE')")
-        cursor.execute("INSERT INTO market_seller (id, name, country_id) VALUES (1, 'a', 1), (2, 'b', 1)")
-        cursor.execute("INSERT INTO market_item (id, seller_id, details) VALUES (1, 1, '{}'), (2, 2, '{}')")
+    if is_multi_mode:
+        with connection.cursor() as cursor:
+            cursor.execute("INSERT INTO market_country (code) VALUES ('DE')")
+            cursor.execute("INSERT INTO market_seller (id, name, country_id) VALUES (1, 'a', 1), (2, 'b', 1)")
+            cursor.execute("INSERT INTO market_item (id, seller_id, details) VALUES (1, 1, '{}'), (2, 2, '{}')")
     call_command("migrate", verbosity=0)
     use_admin_site()
-    use_sharded_models()
+    if is_multi_mode:
+        use_sharded_models()
+    else:
+        use_models_by_id()
     call_command("migrate", "market", "zero", verbosity=0)
 print(statement_count)

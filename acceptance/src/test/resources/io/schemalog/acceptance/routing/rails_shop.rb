@@ -1,4 +1,4 @@
-# Usage: ruby rails_shop.rb PORT PASSWORD DIRECTORY
+# Usage: ruby rails_shop.rb PORT PASSWORD DIRECTORY TRANSACTION_MODE
 # Migrates sharded and unsharded models with Active Record, uses them, dumps the schema, and
 # migrates back. Prints the number of statements. Any failed statement ends the script.
 require "active_record"
@@ -56,6 +56,13 @@ class Product < ActiveRecord::Base
   validates :name, uniqueness: { scope: :store_id }
 end
 
+is_multi_mode = ARGV[3] == "multi"
+unless is_multi_mode
+  (0..1).each do |shard|
+    Mysql2::Client.new(database: "orders:#{shard}", username: "owner", host: "127.0.0.1", port: ARGV[0].to_i, password: ARGV[1])
+      .query("INSERT INTO plans VALUES (1, 'basic', '2020-01-01', '2020-01-01')")
+  end
+end
 plan = Plan.find_or_create_by!(name: "basic")
 (1..4).each do |id|
   Store.transaction do
@@ -70,7 +77,8 @@ plan = Plan.find_or_create_by!(name: "basic")
     store.with_lock { store.update!(name: "locked") }
   end
 end
-Product.upsert_all([{ id: 10, store_id: 1, name: "plum" }, { id: 21, store_id: 2, name: "fig" }])
+rows = [{ id: 10, store_id: 1, name: "plum" }, { id: 21, store_id: 2, name: "fig" }]
+rows.each_slice(is_multi_mode ? 2 : 1) { |slice| Product.upsert_all(slice) }
 check LocalJob.find(LocalJob.create!(arguments: { "store" => 1 }).id).arguments, { "store" => 1 }
 check Store.includes(:products, :plan).find(2).products.map(&:name).sort, %w[apple fig]
 check Store.joins(:plan, :products).where(id: 1).pluck("plans.name", "products.name"), [%w[basic plum]]

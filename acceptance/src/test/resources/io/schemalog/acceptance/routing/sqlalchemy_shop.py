@@ -1,4 +1,4 @@
-"""Usage: sqlalchemy_shop.py PORT PASSWORD DIRECTORY
+"""Usage: sqlalchemy_shop.py PORT PASSWORD DIRECTORY TRANSACTION_MODE
 
 Generates and runs Alembic migrations for sharded models, uses them, and migrates back. Prints the
 number of statements. Any failed statement ends the script.
@@ -58,16 +58,22 @@ def migrate_to_models():
 def use_models(session):
     for id in range(1, 5):
         session.add(Tenant(seller_id=id, name="new", invoices=[Invoice(number=n, total=id) for n in (1, 2)]))
+        if not is_multi_mode:
+            session.commit()
     session.commit()
     tenant = session.get(Tenant, 3, with_for_update=True)
     tenant.name = "locked"
     savepoint = session.begin_nested()
-    session.query(Invoice).update({"total": 0})
+    invoices = session.query(Invoice)
+    (invoices if is_multi_mode else invoices.filter_by(seller_id=3)).update({"total": 0})
     savepoint.rollback()
     tenant.invoices[0].total += 10
     session.commit()
-    upsert = insert(Invoice).values([dict(seller_id=id, number=1, total=5) for id in (1, 2)])
-    session.execute(upsert.on_duplicate_key_update(total=upsert.inserted.total))
+    for ids in [(1, 2)] if is_multi_mode else [(1,), (2,)]:
+        upsert = insert(Invoice).values([dict(seller_id=id, number=1, total=5) for id in ids])
+        session.execute(upsert.on_duplicate_key_update(total=upsert.inserted.total))
+        if not is_multi_mode:
+            session.commit()
     session.delete(session.get(Tenant, 4))
     session.commit()
     total = sa.func.sum(Invoice.total).label("total")
@@ -78,6 +84,7 @@ def use_models(session):
 
 
 statement_count = 0
+is_multi_mode = sys.argv[4] == "multi"
 engine = sa.create_engine(
     sa.engine.URL.create("mysql+mysqldb", "owner", sys.argv[2], "127.0.0.1", int(sys.argv[1]), "orders")
 )

@@ -179,7 +179,9 @@ final class BatchRun {
 
   private Optional<ChangeOutcome> executeStatement(PrimarySession primary, SchemaChange change)
       throws SQLException, InterruptedException {
-    String sql = formatStatement(change);
+    String sql =
+        AliasComment.formatPrefix(change, log.getHistory().catalog()::find)
+            + formatStatement(change);
     OnlineCopy copy = copies.findCopy(change, sql, progress -> waitReason = progress);
     if (copy != null) {
       return executeCopy(primary, change, copy);
@@ -336,10 +338,7 @@ final class BatchRun {
               && ImplicitIndexes.skipsForeignKeyChecks(change.ddl()))) {
         primary.getSession().execute("SET foreign_key_checks = OFF");
       }
-      new DdlSession(primary.getSession())
-          .executeWithVariables(
-              AliasComment.formatPrefix(change, log.getHistory().catalog()::find) + sql,
-              request.sessionVariables());
+      new DdlSession(primary.getSession()).executeWithVariables(sql, request.sessionVariables());
     } catch (SQLException failure) {
       if (failure.getErrorCode() == LOCK_WAIT_TIMEOUT_ERROR
           && shortAttempt.hasPassed()

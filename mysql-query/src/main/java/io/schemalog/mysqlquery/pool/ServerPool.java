@@ -3,6 +3,7 @@ package io.schemalog.mysqlquery.pool;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.wire.Capability;
 import io.schemalog.mysql.wire.ClientLogin;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
@@ -153,12 +154,12 @@ public final class ServerPool {
       ShardDatabase database,
       ConnectionSettings settings,
       List<String> tables,
-      Pin.Purpose purpose,
+      StatementPayload statement,
       long startNanos,
       Borrower borrower) {
     StatementQueue queue =
         queues.computeIfAbsent(
-            new StatementQueue.Key(database, settings, tables, purpose), StatementQueue::new);
+            StatementQueue.createKey(database, settings, tables, statement), StatementQueue::new);
     Ticket ticket = new Ticket(queue, startNanos, borrower);
     PooledConnection connection =
         isDispatchScheduled || !queue.waiters.isEmpty() || !mayRun(queue)

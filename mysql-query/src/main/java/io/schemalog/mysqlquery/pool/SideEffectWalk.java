@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.catalog.SqlError;
@@ -22,12 +23,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads and checks the triggers and cascades that a write to one table can reach. */
 public final class SideEffectWalk {
   /** These copy each row into the table's own online copy, on the same shard. */
   private static final String ONLINE_COPY_PREFIX = "pt_osc_";
+
+  /** Begins or ends a string, a quoted name or a comment. */
+  private static final Pattern DELIMITER = Pattern.compile("['\"`#]|--|/\\*|\\*/");
 
   private static final String COLUMN_QUERY =
       """
@@ -105,11 +110,15 @@ public final class SideEffectWalk {
         if (hasOtherEngine(columns)) {
           return walk.createEffects(Pin.describeEngineRefusal(next));
         }
+        List<Map<String, String>> triggers = new ArrayList<>();
+        for (Map<String, String> trigger : reader.readRows(walk.formatQuery(TRIGGER_QUERY, next))) {
+          triggers.add(
+              hasQuotes(trigger)
+                  ? replaceBody(trigger, reader.readRows(walk.formatShowCreate(trigger)))
+                  : trigger);
+        }
         walk.addFacts(
-            next,
-            columns,
-            reader.readRows(walk.formatQuery(TRIGGER_QUERY, next)),
-            reader.readRows(walk.formatQuery(CASCADE_QUERY, next)));
+            next, columns, triggers, reader.readRows(walk.formatQuery(CASCADE_QUERY, next)));
       }
       walk.factsByTable.forEach(walk::checkTable);
       return walk.createEffects(null);
@@ -135,31 +144,100 @@ public final class SideEffectWalk {
     Reply triggers = channel.sendQuery(formatQuery(TRIGGER_QUERY, table), _ -> {});
     channel.sendQuery(
         formatQuery(CASCADE_QUERY, table),
-        cascades -> {
-          String escape = null;
-          try {
-            if (hasOtherEngine(readRows(columns))) {
-              // Not an escape, since MySQL refuses a sentinel that locks tables of both kinds.
-              onFailure.accept(
-                  new SqlException(SqlError.NOT_SUPPORTED, Pin.describeEngineRefusal(table)));
-              return;
-            }
-            addFacts(table, readRows(columns), readRows(triggers), readRows(cascades));
-            if (factsByTable.size() < tables.size()) {
-              readNextTable(channel, onChecked, onFailure);
-              return;
-            }
-            factsByTable.forEach(this::checkTable);
-          } catch (IOException | SqlException e) {
-            if (!(e instanceof SqlException refusal) || refusal.error().isRetryable()) {
-              onFailure.accept(e);
-              return;
-            }
-            escape = refusal.getMessage();
-          }
-          onChecked.accept(createEffects(escape));
-        });
+        cascades ->
+            readExactBodies(
+                channel,
+                triggers,
+                onFailure,
+                exactTriggers -> {
+                  String escape = null;
+                  try {
+                    if (hasOtherEngine(readRows(columns))) {
+                      // Not an escape, since MySQL refuses a sentinel that locks tables of both
+                      // kinds.
+                      onFailure.accept(
+                          new SqlException(
+                              SqlError.NOT_SUPPORTED, Pin.describeEngineRefusal(table)));
+                      return;
+                    }
+                    addFacts(table, readRows(columns), exactTriggers, readRows(cascades));
+                    if (factsByTable.size() < tables.size()) {
+                      readNextTable(channel, onChecked, onFailure);
+                      return;
+                    }
+                    factsByTable.forEach(this::checkTable);
+                  } catch (IOException | SqlException e) {
+                    if (!(e instanceof SqlException refusal) || refusal.error().isRetryable()) {
+                      onFailure.accept(e);
+                      return;
+                    }
+                    escape = refusal.getMessage();
+                  }
+                  onChecked.accept(createEffects(escape));
+                }));
     channel.flush();
+  }
+
+  private void readExactBodies(
+      MysqlChannel channel,
+      Reply listed,
+      Consumer<Exception> onFailure,
+      Consumer<List<Map<String, String>>> onRead) {
+    try {
+      readExactBodies(channel, new ArrayList<>(readRows(listed)), 0, onFailure, onRead);
+    } catch (IOException e) {
+      onFailure.accept(e);
+    }
+  }
+
+  /** Replaces the bodies that have quotes in {@code triggers}, from {@code startIndex}. */
+  private void readExactBodies(
+      MysqlChannel channel,
+      List<Map<String, String>> triggers,
+      int startIndex,
+      Consumer<Exception> onFailure,
+      Consumer<List<Map<String, String>>> onRead) {
+    for (int index = startIndex; index < triggers.size(); index++) {
+      Map<String, String> trigger = triggers.get(index);
+      if (hasQuotes(trigger)) {
+        int quotingIndex = index;
+        channel.sendQuery(
+            formatShowCreate(trigger),
+            shown -> {
+              try {
+                triggers.set(quotingIndex, replaceBody(trigger, readRows(shown)));
+              } catch (IOException | SqlException e) {
+                onFailure.accept(e);
+                return;
+              }
+              readExactBodies(channel, triggers, quotingIndex + 1, onFailure, onRead);
+            });
+        channel.flush();
+        return;
+      }
+    }
+    onRead.accept(triggers);
+  }
+
+  /** {@code information_schema} drops the escapes of strings, and so shows other boundaries. */
+  private static boolean hasQuotes(Map<String, String> trigger) {
+    String body = trigger.getOrDefault("body", "");
+    return !trigger.getOrDefault("name", "").startsWith(ONLINE_COPY_PREFIX)
+        && (body.contains("'") || body.contains("\""));
+  }
+
+  private String formatShowCreate(Map<String, String> trigger) {
+    return "SHOW CREATE TRIGGER %s.%s"
+        .formatted(quoteIdentifier(database), quoteIdentifier(trigger.getOrDefault("name", "")));
+  }
+
+  private static Map<String, String> replaceBody(
+      Map<String, String> trigger, List<Map<String, String>> shown) {
+    Map<String, String> exact = new HashMap<>(trigger);
+    String statement = shown.getFirst().getOrDefault("SQL Original Statement", "");
+    exact.put("mode", shown.getFirst().getOrDefault("sql_mode", ""));
+    exact.put("body", TriggerBody.removeHeader(statement, createDialect(exact)));
+    return exact;
   }
 
   private static boolean hasOtherEngine(List<Map<String, String>> columns) {
@@ -206,7 +284,8 @@ public final class SideEffectWalk {
       if (!name.startsWith(ONLINE_COPY_PREFIX)) {
         hasOwnTriggers |= table.equals(tables.getFirst());
         try {
-          TriggerBody body = parseTrigger(trigger);
+          TriggerBody body =
+              TriggerBody.parse(trigger.getOrDefault("body", ""), createDialect(trigger));
           facts.triggers.put(name, body);
           body.statements()
               .forEach(statement -> statement.tables().forEach(used -> addTable(used.name())));
@@ -303,24 +382,28 @@ public final class SideEffectWalk {
   }
 
   private static boolean usesOnlyItsRow(Map<String, String> trigger) {
+    String body = trigger.getOrDefault("body", "");
     try {
-      return parseTrigger(trigger).statements().isEmpty();
+      // Without reliable quotes, any text can be a statement.
+      return TriggerBody.parse(
+              hasQuotes(trigger) ? DELIMITER.matcher(body).replaceAll(" ") : body,
+              createDialect(trigger))
+          .statements()
+          .isEmpty();
     } catch (SqlException _) {
       return false;
     }
   }
 
-  private static TriggerBody parseTrigger(Map<String, String> trigger) {
+  private static SqlDialect createDialect(Map<String, String> trigger) {
     String mode = trigger.getOrDefault("mode", "");
-    return TriggerBody.parse(
-        trigger.getOrDefault("body", ""),
-        new SqlDialect(
-            mode.contains("ANSI_QUOTES"),
-            mode.contains("NO_BACKSLASH_ESCAPES"),
-            false,
-            mode.contains("PIPES_AS_CONCAT"),
-            mode.contains("HIGH_NOT_PRECEDENCE"),
-            "utf8mb4"));
+    return new SqlDialect(
+        mode.contains("ANSI_QUOTES"),
+        mode.contains("NO_BACKSLASH_ESCAPES"),
+        false,
+        mode.contains("PIPES_AS_CONCAT"),
+        mode.contains("HIGH_NOT_PRECEDENCE"),
+        "utf8mb4");
   }
 
   private static CascadeCheck.KeyColumn readKeyColumn(Map<String, String> row) {

@@ -51,6 +51,11 @@ public final class ResultPackets {
     return Arrays.copyOfRange(reply, findLastPacket(reply), reply.length);
   }
 
+  /** Returns whether a complete result, in either protocol, has a row. */
+  public static boolean hasRow(byte[] reply) {
+    return findEndOfColumns(reply) < findLastPacket(reply);
+  }
+
   /** Returns the values of the first row of a complete text result, with null for NULL. */
   public static List<@Nullable String> readFirstRow(byte[] reply) {
     PacketReader row = readPayload(reply, findEndOfColumns(reply));

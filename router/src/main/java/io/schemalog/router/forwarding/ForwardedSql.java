@@ -110,8 +110,16 @@ public final class ForwardedSql implements ClientStatement {
 
   /** {@code effect} is what a routine or CREATE makes of the statement, and is not INSERT. */
   public ForwardedSql withKind(PlanKind effect) {
-    return new ForwardedSql(
-        findStatement(), readsMetadata, describedTable, parameterCount, effect, temporaryTables);
+    ForwardedSql copy =
+        new ForwardedSql(
+            findStatement(),
+            readsMetadata,
+            describedTable,
+            parameterCount,
+            effect,
+            temporaryTables);
+    copy.aliases = aliases;
+    return copy;
   }
 
   public ForwardedSql withTemporaryTables(Map<String, TemporaryTable> hiding) {

@@ -59,6 +59,10 @@ public final class StatementEncoder {
     return encode(kind, sql, null);
   }
 
+  public StatementPayload encodeRead(Sql sql) {
+    return encode(Kind.READ, sql, null);
+  }
+
   /** Encodes a statement of the client's kind with {@code number} between two parts. */
   StatementPayload encodeWithNumber(Sql before, long number, Sql after) {
     return protocol == Protocol.TEXT

@@ -14,6 +14,7 @@ import io.schemalog.router.forwarding.ColumnAliases;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.SpanRules;
+import io.schemalog.router.forwarding.WriteLocator;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.ShardLookup;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   private ShardLookup lookup = ShardLookup.UNREAD;
   private @Nullable LookupRead lookupRead;
   private @Nullable SpreadWrite spread;
+  private @Nullable ShardSearch search;
   private @Nullable ForwardedCall call;
   private @Nullable MergedRead merged;
   private boolean hasExcludedMoves;
@@ -68,6 +70,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     }
     if (spread != null) {
       spread.interrupt();
+    }
+    if (search != null) {
+      search.interrupt();
     }
     if (merged != null) {
       merged.interrupt();
@@ -208,6 +213,9 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
         spread.start(this);
       }
       case Destination.ManyShards many -> {
+        if (trySearchShard(route)) {
+          return;
+        }
         SpanRules.checkStatement(
             sql.getKind(), many, allowsSeveralShards(), context.settings().database());
         merged =
@@ -216,6 +224,34 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
         merged.start();
       }
     }
+  }
+
+  /** Returns false unless the statement is a write whose rows are usually on one shard. */
+  private boolean trySearchShard(PlacementRouter.Route route) {
+    // Only the session's own statements can read its variables.
+    WriteLocator locator =
+        query.payload().argumentVariables().isEmpty()
+            ? WriteLocator.find(
+                placement, query.sql(), query.payload().sql(), query.arguments(), route)
+            : null;
+    if (locator == null) {
+      return false;
+    }
+    Transaction transaction = options.transaction();
+    search = new ShardSearch(router, placement, locator, getDeadlineNanos());
+    search.start(
+        query,
+        route,
+        transaction == null ? -1 : transaction.findLockedShard(),
+        shard -> {
+          if (interrupted) {
+            throw Refusals.createInterrupted();
+          }
+          restartDeadline();
+          runOnShard(shard, route);
+        },
+        reply -> reply.sendTo(this));
+    return true;
   }
 
   private boolean allowsSeveralShards() {

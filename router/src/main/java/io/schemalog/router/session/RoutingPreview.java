@@ -23,6 +23,7 @@ import io.schemalog.router.forwarding.StatefulSql;
 import io.schemalog.router.forwarding.TableDdl;
 import io.schemalog.router.forwarding.TemporaryTable;
 import io.schemalog.router.forwarding.TextTemplate;
+import io.schemalog.router.forwarding.WriteLocator;
 import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.ShardLookup;
@@ -251,7 +252,10 @@ public final class RoutingPreview {
       if (route.destination() instanceof Destination.ManyShards many) {
         if (confinement != null) {
           throw SpanRules.createConfined(many.reason(), confinement);
-        } else if (!sql.isExplanation()) {
+        } else if (!sql.isExplanation()
+            && (isMultiMode
+                || WriteLocator.find(placement, sql, text, ForwardedExecution.NO_ARGUMENTS, route)
+                    == null)) {
           SpanRules.checkStatement(sql.getKind(), many, isMultiMode, database);
           result = planSeveralShards(sql, text, route);
         }

@@ -11,6 +11,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.catalog.placement.Placement;
+import io.schemalog.catalog.placement.PlacementRule;
 import io.schemalog.sql.dml.DmlParser;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Expression;
@@ -19,9 +20,11 @@ import io.schemalog.sql.dml.Query;
 import io.schemalog.sql.dml.Statement;
 import io.schemalog.sql.dml.SyntaxDetails;
 import io.schemalog.sql.dml.TableReference;
+import io.schemalog.sql.parser.TableName;
 import io.schemalog.sql.routing.Destination;
 import io.schemalog.sql.routing.RoutingPlan;
 import io.schemalog.sql.routing.ShardLookup;
+import io.schemalog.sql.routing.ShardingKey;
 import io.schemalog.sql.routing.SpreadQuery;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -41,6 +44,9 @@ import org.jspecify.annotations.Nullable;
  * one database. Not thread-safe.
  */
 public final class WritePlanner {
+  /** A name that needs no escape, and has the same bytes in every character set. */
+  private static final Pattern PLAIN_NAME = Pattern.compile("[\\w$ ]+");
+
   private static final Pattern CALL = Pattern.compile("(\\w+)\\(");
 
   /**
@@ -178,6 +184,95 @@ public final class WritePlanner {
     }
   }
 
+  /**
+   * Returns a query that has a row on each shard where the statement may match one. Returns null
+   * unless that is usually at most one shard: the statement gives a primary key that lacks the
+   * sharding column, or replaces the NULLs of a column, as a migration does before NOT NULL.
+   */
+  public @Nullable Sql createLocatingQuery(Map<String, TableDefinition> definitions) {
+    if (syntax instanceof Statement.Insert || hasQuery() || details.hasWriteLimit()) {
+      return null;
+    }
+    Query.Select rows = (Query.Select) createRowQuery().terms().getFirst();
+    if (!(rows.from() instanceof TableReference.Table(TableName name, _))
+        || !(placement.findRule(name.name()) instanceof PlacementRule.ByColumn rule)
+        || !PLAIN_NAME.matcher(name.name()).matches()) {
+      return null;
+    }
+    TableDefinition definition = requireNonNull(definitions.get(name.name()));
+    String filledColumn =
+        syntax instanceof Statement.Update update ? findFilledColumn(update) : null;
+    Sql condition =
+        filledColumn != null
+            ? Sql.of("`" + filledColumn + "` IS NULL")
+            : findKeyCondition(
+                rows.where(),
+                definition,
+                ShardingKey.find(name.name(), definition, rule, placement.shardCount()).column());
+    return condition == null
+        ? null
+        : Sql.concatenate("SELECT 1 FROM `" + name.name() + "` WHERE ", condition, " LIMIT 1");
+  }
+
+  private static @Nullable String findFilledColumn(Statement.Update update) {
+    return update.where()
+                instanceof Expression.Operation(String operator, List<Expression> operands)
+            && operator.equals("IS NULL")
+            && operands.getFirst() instanceof Expression.ColumnReference column
+            && PLAIN_NAME.matcher(column.name()).matches()
+            && update.assignments().stream()
+                .allMatch(assignment -> assignment.column().name().equalsIgnoreCase(column.name()))
+        ? column.name()
+        : null;
+  }
+
+  private @Nullable Sql findKeyCondition(
+      @Nullable Expression where, TableDefinition definition, Column shardingColumn) {
+    IndexDefinition key = definition.findPrimaryKey();
+    if (key == null) {
+      return null;
+    }
+    Sql condition = Sql.of("TRUE");
+    for (IndexDefinition.KeyPart part : key.parts()) {
+      String name = requireNonNull(definition.findColumnById(part.columnId())).name();
+      List<Expression> values = listColumnValues(where, name);
+      if (values.isEmpty()
+          || part.columnId() == shardingColumn.id()
+          || !PLAIN_NAME.matcher(name).matches()) {
+        return null;
+      }
+      Sql list = Sql.join("", values.stream().map(value -> text.copy(getSpan(value))).toList());
+      condition = Sql.concatenate(condition, " AND `" + name + "` IN (", list, ")");
+    }
+    return condition;
+  }
+
+  /** Returns the constants to which {@code condition} limits the column {@code name}, if any. */
+  private static List<Expression> listColumnValues(@Nullable Expression condition, String name) {
+    if (!(condition instanceof Expression.Operation(String operator, List<Expression> operands))) {
+      return List.of();
+    } else if (operator.equals("AND")) {
+      return operands.stream()
+          .map(operand -> listColumnValues(operand, name))
+          .filter(values -> !values.isEmpty())
+          .findFirst()
+          .orElse(List.of());
+    } else if (operands.size() != 2
+        || !(operands.getFirst() instanceof Expression.ColumnReference column)
+        || !column.name().equalsIgnoreCase(name)) {
+      return List.of();
+    }
+    List<Expression> values =
+        operator.equals("IN") && operands.getLast() instanceof Expression.Row row
+            ? row.operands()
+            : operator.equals("=") ? List.of(operands.getLast()) : List.of();
+    return values.stream().allMatch(WritePlanner::isConstant) ? values : List.of();
+  }
+
+  private static boolean isConstant(Expression value) {
+    return value instanceof Expression.Literal || value instanceof Expression.Parameter;
+  }
+
   private boolean hasQuery() {
     return text.hasKeyword("SELECT") || text.hasKeyword("TABLE") || text.hasKeyword("WITH");
   }
@@ -200,8 +295,7 @@ public final class WritePlanner {
         : operator.equals("=")
             && operands.getFirst() instanceof Expression.ColumnReference column
             && column.name().equalsIgnoreCase(name)
-            && (operands.getLast() instanceof Expression.Literal
-                || operands.getLast() instanceof Expression.Parameter);
+            && isConstant(operands.getLast());
   }
 
   /** Returns the insert of each shard's own rows. */
@@ -385,7 +479,7 @@ public final class WritePlanner {
     if (rows.isEmpty()
         || (skipsRows && rows.size() > 1)
         || (index < 0
-            ? insert.columnNames().isEmpty() || !name.matches("[\\w$ ]+")
+            ? insert.columnNames().isEmpty() || !PLAIN_NAME.matcher(name).matches()
             : !rows.stream().allMatch(row -> isGenerated(row, index)))) {
       throw createRefusal(
           "the copies of a reference table could get other values of its AUTO_INCREMENT column '%s'. Give them in all rows or, with a column list, in none; IGNORE and upserts can generate only one"

@@ -80,6 +80,17 @@ public record TriggerBody(
     return parsed;
   }
 
+  /** Returns the body of the {@code CREATE TRIGGER} that MySQL shows as {@code statement}. */
+  public static String removeHeader(String statement, SqlDialect dialect) {
+    SqlLexer lexer = dialect.createLexer(statement);
+    for (Token token = lexer.readToken(); token.kind() != Kind.END; token = lexer.readToken()) {
+      if (token.matches("EACH")) {
+        return statement.substring(lexer.readToken().end());
+      }
+    }
+    throw createEscape("its definition has no FOR EACH ROW");
+  }
+
   static SqlException createEscape(String reason) {
     return new SqlException(SqlError.NOT_SUPPORTED, reason);
   }
