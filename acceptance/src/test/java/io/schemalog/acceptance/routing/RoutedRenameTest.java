@@ -38,6 +38,9 @@ class RoutedRenameTest {
       SELECT <name>, amount FROM invoice i JOIN payment p ON i.<key> = p.seller_id AND i.id = p.id ORDER BY amount
       SELECT d.<name> FROM (SELECT <name>, id FROM invoice WHERE <key> = 1) d WHERE <name> > 'a' ORDER BY id
       WITH c AS (SELECT <name> FROM invoice WHERE <key> = 2) SELECT * FROM c UNION SELECT <name> FROM invoice WHERE <key> = 2 ORDER BY <name>
+      SELECT d.<name>, UPPER(<name>) FROM (SELECT * FROM invoice WHERE <key> = 1) d WHERE <name> > 'a' ORDER BY id
+      WITH c AS (SELECT i.* FROM invoice i WHERE <key> = 2) SELECT <name>, COUNT(*) FROM (SELECT * FROM c) d GROUP BY <name> ORDER BY <name>
+      SELECT id FROM (SELECT * FROM invoice WHERE <key> = 1 UNION SELECT * FROM invoice WHERE <key> = 1 ORDER BY <name> DESC LIMIT 1) d
       SELECT amount FROM payment p WHERE seller_id = 1 AND EXISTS (SELECT * FROM invoice WHERE invoice.<key> = 1 AND <name> = 'ann' AND id = p.id)
       SELECT id, RANK() OVER (PARTITION BY <name> ORDER BY id) AS place FROM invoice WHERE <key> = 1 ORDER BY id FOR UPDATE
       SELECT '<name>', _binary 'é<name>' /* <name> */ FROM invoice WHERE <key> = 1 AND <name> <> 'é' ORDER BY id
@@ -114,6 +117,7 @@ class RoutedRenameTest {
               List.of(
                   "SELECT buyer FROM invoice JOIN local_person USING (id)",
                   "SELECT id FROM local_person WHERE EXISTS (SELECT 1 FROM invoice WHERE buyer = 'ann')",
+                  "SELECT id FROM local_person WHERE EXISTS (SELECT 1 FROM (SELECT * FROM invoice) d WHERE buyer = 'ann')",
                   "SELECT total + 1 AS buyer FROM invoice GROUP BY buyer",
                   "SELECT amount FROM invoice JOIN payment USING (seller_id)",
                   "SELECT amount FROM invoice NATURAL JOIN payment",

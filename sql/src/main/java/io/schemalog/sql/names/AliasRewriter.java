@@ -118,13 +118,16 @@ public final class AliasRewriter extends NameWalk {
       }
       isFound |= hasOwner;
     }
-    String storedName = columns.getStoredName(rename);
+    String storedName =
+        owner instanceof Source.Derived ? rename.oldName() : columns.getStoredName(rename);
     if (!storedName.equalsIgnoreCase(column.name())) {
       requireVisible(owner, scope, rename);
       edits.add(
           new Edit(
               details.getNameSpan(column),
-              quoteIdentifier(owner.alias()) + "." + quoteIdentifier(storedName)));
+              // The result of a set operation has no alias.
+              (owner.alias().isEmpty() ? "" : quoteIdentifier(owner.alias()) + ".")
+                  + quoteIdentifier(storedName)));
     }
   }
 

@@ -30,14 +30,44 @@ record SourceColumns(
   record Output(Source.Named source, String name, String label) {}
 
   @Nullable ColumnRename findRename(Source.Named source, String name) {
-    return renames.stream()
-        .filter(rename ->
-            source instanceof Source.Table table
-                && rename.table().equals(table.name())
-                && (rename.oldName().equalsIgnoreCase(name)
-                    || rename.newName().equalsIgnoreCase(name)))
-        .findFirst()
-        .orElse(null);
+    return switch (source) {
+      case Source.Table table ->
+          renames.stream()
+              .filter(rename ->
+                  rename.table().equals(table.name())
+                      && (rename.oldName().equalsIgnoreCase(name)
+                          || rename.newName().equalsIgnoreCase(name)))
+              .findFirst()
+              .orElse(null);
+      case Source.Derived derived -> findRenameBehindStar(derived, name);
+    };
+  }
+
+  /** Returns the rename to {@code newName} of a column that a {@code *} gives {@code derived}. */
+  private @Nullable ColumnRename findRenameBehindStar(Source.Derived derived, String newName) {
+    Source.Block block = derived.block();
+    if (block == null
+        || !derived.columnNames().isEmpty()
+        || renames.stream().noneMatch(rename -> rename.newName().equalsIgnoreCase(newName))) {
+      return null;
+    }
+    List<String> labels = listLabels(derived, /* needsAll= */ false);
+    if (labels == null || labels.stream().anyMatch(newName::equalsIgnoreCase)) {
+      return null;
+    }
+    for (Query.Item item : block.items()) {
+      for (Source.Named leaf : NameWalk.listLeaves(block.from())) {
+        ColumnRename rename =
+            item.value() instanceof Expression.Star(TableName qualifier)
+                    && (qualifier == null || qualifier.name().equals(leaf.alias()))
+                ? findRename(leaf, newName)
+                : null;
+        if (rename != null && labels.stream().anyMatch(rename.oldName()::equalsIgnoreCase)) {
+          return rename;
+        }
+      }
+    }
+    return null;
   }
 
   /** Returns the name under which the definitions have the column of {@code rename}. */
@@ -65,9 +95,12 @@ record SourceColumns(
           : versions.isEmpty() ? Presence.UNKNOWN : Presence.ABSENT;
     }
     List<String> labels = listLabels((Source.Derived) source, /* needsAll= */ false);
-    return labels == null
-        ? Presence.UNKNOWN
-        : labels.stream().anyMatch(name::equalsIgnoreCase) ? Presence.PRESENT : Presence.ABSENT;
+    if (labels == null) {
+      return Presence.UNKNOWN;
+    }
+    return labels.stream().anyMatch(name::equalsIgnoreCase) || findRename(source, name) != null
+        ? Presence.PRESENT
+        : Presence.ABSENT;
   }
 
   /** Returns the columns of {@code *} over {@code source}, or null if they are not known. */
