@@ -56,7 +56,7 @@ public final class RoutedFleet implements AutoCloseable {
   /**
    * Gives each replica set a shard for each of {@code names}, the first of which is {@code orders}.
    */
-  RoutedFleet withDatabases(String... names) {
+  public RoutedFleet withDatabases(String... names) {
     databases = List.of(names);
     return this;
   }

@@ -24,14 +24,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 final class MysqlStatisticsTest extends StatisticsScenarios {
-  private static final int SHARD_COUNT = 3;
+  private static final int SHARD_COUNT = 10;
 
   private RoutedFleet fleet;
 
   @BeforeAll
   void startFleet(@TempDir Path directory) throws Exception {
-    fleet = new RoutedFleet(directory, SHARD_COUNT).withOptions("--set=tls=always");
-    fleet.start("GRANT ALL ON orders.* TO schemalog");
+    fleet =
+        new RoutedFleet(directory, 2)
+            .withDatabases("orders", "orders_1", "orders_2", "orders_3", "orders_4")
+            .withOptions("--set=tls=always", "--servers-per-process=" + SHARD_COUNT);
+    fleet.start("GRANT ALL ON *.* TO schemalog");
   }
 
   @AfterAll

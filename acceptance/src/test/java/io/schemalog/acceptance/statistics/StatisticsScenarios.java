@@ -153,6 +153,9 @@ abstract class StatisticsScenarios {
     assertThat(report.at("/tables/0/error_count").asInt()).isEqualTo(2);
     assertThat(report.at("/errors/0").toString())
         .contains("\"number\":1062", "\"count\":2", "\"shards\":[1]", "INSERT INTO ledger");
+    JsonNode busiest = readJson("statements", "--table=ledger", "--sort=count", "--limit=1");
+    assertThat(busiest.get("statements").findValuesAsText("count"))
+        .containsExactly(Integer.toString(listSellers().length + 2));
     assertThat(runCommand("statements", "--limit=1000").requireSuccess())
         .contains("1064 (syntax error)", "INSERT INTO ledger VALUES (...)")
         .doesNotContain("secret");

@@ -1,5 +1,6 @@
 package io.schemalog.protocol.statistics;
 
+import org.jspecify.annotations.Nullable;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.time.Duration;
@@ -28,6 +29,17 @@ public final class ShardTraffic {
 
   /** {@code id}, {@code text} and {@code isRead} are those of its digest. */
   public record Shape(long id, String text, boolean isRead) {
+    /** Looked up for every execution of an interval. */
+    @Override
+    public int hashCode() {
+      return Long.hashCode(id) + (isRead ? 1 : 0);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Shape shape && id == shape.id && isRead == shape.isRead;
+    }
+
     public boolean isOnOtherTables() {
       return id == OTHER_READS.id;
     }

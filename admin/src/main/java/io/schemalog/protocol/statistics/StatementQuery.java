@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param window is extended to a router's whole periods
  * @param table null for all tables
  * @param limit the length of each list; 0 gets only the total and the failures, which costs little
- * @param requiredIds the summaries to include even beyond {@code limit}
+ * @param requiredIds unless it is empty, exactly these summaries are listed
  */
 public record StatementQuery(
     Duration window, @Nullable String table, Order order, int limit, Set<Long> requiredIds) {
@@ -33,6 +33,10 @@ public record StatementQuery(
 
     Order(ToDoubleFunction<Summary> key) {
       this.key = key;
+    }
+
+    public double getKey(Summary summary) {
+      return key.applyAsDouble(summary);
     }
 
     public Comparator<Summary> createComparator() {

@@ -52,14 +52,10 @@ public record StatementReport(
     List<Summary> sorted =
         parts.collect(groupingBy(Summary::id)).values().stream()
             .map(Summary::sum)
+            .filter(summary -> summary.count() > 0)
             .sorted(query.order().createComparator())
             .toList();
-    return Stream.concat(
-            sorted.stream().limit(query.limit()),
-            sorted.stream()
-                .skip(query.limit())
-                .filter(summary -> query.requiredIds().contains(summary.id())))
-        .toList();
+    return query.requiredIds().isEmpty() ? sorted.stream().limit(query.limit()).toList() : sorted;
   }
 
   /** Like {@link #selectLongest}, with one execution of each shape. */

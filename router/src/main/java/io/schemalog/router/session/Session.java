@@ -128,7 +128,8 @@ final class Session implements SessionHandler {
   public void execute(Statement statement, @Nullable Object[] arguments) {
     trace.begin();
     if (statement instanceof QueryStatement prepared) {
-      trace.setDigest(prepared.query().getDigest(), prepared.query().tableName());
+      PreparedQuery query = prepared.query();
+      trace.setDigest(query.getDigestId(), query.getDigest(), query.tableName());
       executeQuery(
           prepared
               .query()

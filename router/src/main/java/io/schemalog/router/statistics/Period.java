@@ -1,5 +1,6 @@
 package io.schemalog.router.statistics;
 
+import java.util.ArrayList;
 import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
@@ -34,13 +35,14 @@ final class Period {
   /** The executions of one shape. */
   static final class Entry {
     final StatementDigest digest;
+    final int tag;
     private final LatencyDistribution latency = new LatencyDistribution();
     private long errorCount;
     private long totalMicros;
-    @Nullable Execution slowest;
 
     Entry(StatementDigest digest) {
       this.digest = digest;
+      this.tag = RecentSamples.computeTag(digest);
     }
 
     void addSample(long sample) {
@@ -50,10 +52,10 @@ final class Period {
     }
 
     /** The result shares this entry's distribution, so it is only to be summed. */
-    Summary summarize(long id, String name, double windowSeconds) {
+    Summary summarize(double windowSeconds) {
       return new Summary(
-          id,
-          name,
+          digest.id(),
+          digest.text(),
           digest.tables(),
           latency.getCount() / windowSeconds,
           errorCount,
@@ -61,8 +63,12 @@ final class Period {
           latency);
     }
 
-    boolean isEmpty() {
-      return latency.getCount() == 0;
+  }
+
+  /** The shapes on one table. */
+  record Table(long id, String name, List<Entry> entries) {
+    static long computeId(String name) {
+      return StatementDigest.hashText(0, name);
     }
   }
 
@@ -92,21 +98,22 @@ final class Period {
 
   final long startNanos;
   final Entry total = new Entry(OTHER_STATEMENTS);
+
+  /** The slowest execution of each shape that has had a slow one. */
+  final Map<Entry, Execution> slowest = new HashMap<>();
+
+  /** Once the period has ended, the highest of its lines for the latest kinds of query. */
+  final Map<List<Object>, List<Long>> cachedCandidates = new HashMap<>();
+
   private final long maxBytes;
   private final LongObjectHashMap<Entry> entries = new LongObjectHashMap<>();
+  private final Map<Long, Table> tables = new HashMap<>();
   private final Map<FailureKey, FailureCount> failures = new HashMap<>();
   private long usedBytes;
 
   Period(long startNanos, long maxBytes) {
     this.startNanos = startNanos;
     this.maxBytes = maxBytes;
-  }
-
-  /** Returns the id that the digest has with its table. */
-  static long computeId(StatementDigest digest, @Nullable String templateTable) {
-    return templateTable == null
-        ? digest.id()
-        : StatementDigest.hashText(digest.id(), templateTable);
   }
 
   @Nullable Entry findEntry(long id) {
@@ -129,6 +136,12 @@ final class Period {
     if (entry == null && usedBytes < limitBytes) {
       entry = new Entry(digest);
       entries.put(digest.id(), entry);
+      for (String name : digest.tables()) {
+        tables
+            .computeIfAbsent(Table.computeId(name), id -> new Table(id, name, new ArrayList<>(2)))
+            .entries()
+            .add(entry);
+      }
       usedBytes += ENTRY_BYTES + 2L * digest.text().length() + 64L * digest.tables().size();
     }
     return entry;
@@ -158,6 +171,14 @@ final class Period {
 
   Collection<Entry> getEntries() {
     return entries.values();
+  }
+
+  Collection<Table> getTables() {
+    return tables.values();
+  }
+
+  @Nullable Table findTable(long id) {
+    return tables.get(id);
   }
 
   Stream<Failures> streamFailures() {

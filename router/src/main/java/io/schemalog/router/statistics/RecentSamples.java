@@ -1,14 +1,13 @@
 package io.schemalog.router.statistics;
 
+import io.netty.util.collection.LongObjectHashMap;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.sql.parser.StatementDigest;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -22,8 +21,11 @@ final class RecentSamples {
   /** Of the shapes on the tables, this many frequent ones are listed, and as many failing ones. */
   static final int MAX_SHAPE_COUNT = 24;
 
-  static final int BYTES_PER_SAMPLE = 20;
+  static final int BYTES_PER_SAMPLE = 28;
   private static final int MAX_TEXT_LENGTH = 200;
+  private static final int NO_TABLE = 0;
+  private static final int SEVERAL_TABLES = 1;
+  private static final int TABLE_HASH_BITS = 14;
 
   /** Batches arrive late, so a sample can follow one that ended this much later. */
   private static final long MAX_DISORDER_NANOS = 3 * StatementRecorder.MAX_DELAY.toNanos();
@@ -40,6 +42,7 @@ final class RecentSamples {
   }
 
   private final @Nullable StatementDigest[] digests;
+  private final int[] tags;
   private final long[] endNanos;
   private final long[] samples;
   private final int mask;
@@ -49,14 +52,17 @@ final class RecentSamples {
   /** {@code capacity} is a power of two. */
   RecentSamples(int capacity) {
     digests = new StatementDigest[capacity];
+    tags = new int[capacity];
     endNanos = new long[capacity];
     samples = new long[capacity];
     mask = capacity - 1;
   }
 
-  void addSample(StatementDigest digest, long sampleEndNanos, long sample) {
+  /** {@code tag} is from {@link #computeTag}. */
+  void addSample(StatementDigest digest, int tag, long sampleEndNanos, long sample) {
     int slot = (int) addedCount++ & mask;
     digests[slot] = digest;
+    tags[slot] = tag;
     endNanos[slot] = sampleEndNanos;
     samples[slot] = sample;
   }
@@ -70,16 +76,41 @@ final class RecentSamples {
   }
 
   /**
+   * Returns what a scan needs to know about {@code digest} without reading it: whether it is a read
+   * in the lowest bit, and above it {@link #NO_TABLE}, {@link #SEVERAL_TABLES} or its table's hash.
+   */
+  static int computeTag(StatementDigest digest) {
+    int tableHash =
+        switch (digest.tables().size()) {
+          case 0 -> NO_TABLE;
+          case 1 -> hashTable(digest.tables().getFirst());
+          default -> SEVERAL_TABLES;
+        };
+    return tableHash << 1 | (digest.isRead() ? 1 : 0);
+  }
+
+  private static int hashTable(String table) {
+    return 2 + (int) (StatementDigest.hashText(0, table) >>> (Long.SIZE - TABLE_HASH_BITS));
+  }
+
+  /**
    * Returns the traffic on {@code tables}, or on all if that is empty, between each two successive
    * {@code boundaryNanos}, which ascend.
    */
   List<ShardTraffic> collectTraffic(Set<String> tables, long[] boundaryNanos) {
-    Map<Long, ShapeCount> shapes = new HashMap<>();
-    List<ShardTraffic> intervals = new ArrayList<>();
-    for (int index = 1; index < boundaryNanos.length; index++) {
-      intervals.add(new ShardTraffic());
-    }
-    forEachSlot(boundaryNanos, slot -> countShape(slot, tables, shapes));
+    BitSet candidates = new BitSet();
+    candidates.set(SEVERAL_TABLES, tables.isEmpty() ? 2 + (1 << TABLE_HASH_BITS) : SEVERAL_TABLES + 1);
+    tables.forEach(table -> candidates.set(hashTable(table)));
+    LongObjectHashMap<ShapeCount> shapes = new LongObjectHashMap<>();
+    forEachSlot(
+        boundaryNanos,
+        slot -> {
+          if (candidates.get(tags[slot] >> 1)) {
+            countShape(slot, tables, shapes);
+          }
+        });
+    List<ShardTraffic> intervals =
+        Stream.generate(ShardTraffic::new).limit(boundaryNanos.length - 1L).toList();
     if (shapes.isEmpty()) {
       return intervals;
     }
@@ -91,7 +122,11 @@ final class RecentSamples {
           while (endNanos[slot] - boundaryNanos[interval + 1] >= 0) {
             interval++;
           }
-          addToTraffic(slot, shapes, intervals.get(interval));
+          ShapeCount counted =
+              candidates.get(tags[slot] >> 1)
+                  ? shapes.get(requireNonNull(digests[slot]).id())
+                  : null;
+          addToTraffic(slot, counted, intervals.get(interval));
         });
     return intervals;
   }
@@ -110,7 +145,7 @@ final class RecentSamples {
     }
   }
 
-  private void countShape(int slot, Set<String> tables, Map<Long, ShapeCount> shapes) {
+  private void countShape(int slot, Set<String> tables, LongObjectHashMap<ShapeCount> shapes) {
     StatementDigest digest = requireNonNull(digests[slot]);
     for (String table : digest.tables()) {
       if (tables.isEmpty() || tables.contains(table)) {
@@ -150,13 +185,11 @@ final class RecentSamples {
     }
   }
 
-  private void addToTraffic(int slot, Map<Long, ShapeCount> shapes, ShardTraffic traffic) {
-    StatementDigest digest = requireNonNull(digests[slot]);
+  private void addToTraffic(int slot, @Nullable ShapeCount counted, ShardTraffic traffic) {
     long sample = samples[slot];
-    ShapeCount counted = shapes.get(digest.id());
-    if (!digest.tables().isEmpty()) {
+    if (tags[slot] >> 1 != NO_TABLE) {
       ShardTraffic.Shape other =
-          digest.isRead() ? ShardTraffic.OTHER_READS : ShardTraffic.OTHER_WRITES;
+          (tags[slot] & 1) == 1 ? ShardTraffic.OTHER_READS : ShardTraffic.OTHER_WRITES;
       traffic
           .getOutcomes(counted == null ? other : counted.shape, Sample.getShard(sample))
           .addExecution(Sample.getMicros(sample), Sample.getErrorNumber(sample));

@@ -24,7 +24,7 @@ public final class RouterStatistics {
   private static final int HEAP_DIVISOR = 16;
 
   /** A loop never waits for the aggregating thread: beyond this backlog, it drops its batches. */
-  private static final int MAX_QUEUED_BATCH_COUNT = 128;
+  private static final int MAX_QUEUED_BATCH_COUNT = 32;
 
   private final String router;
   private final Executor thread;
@@ -112,7 +112,9 @@ public final class RouterStatistics {
         aggregator.addBatch(filled);
       } finally {
         filled.clear();
-        freeBatches.add(filled);
+        if (freeBatches.size() < recorders.size()) {
+          freeBatches.add(filled);
+        }
         queuedBatchCount.decrementAndGet();
       }
     });

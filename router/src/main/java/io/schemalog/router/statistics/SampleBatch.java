@@ -1,18 +1,20 @@
 package io.schemalog.router.statistics;
 
 import io.schemalog.sql.parser.StatementDigest;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Finished statements on their way from a query loop to the aggregating thread. Reused. */
 final class SampleBatch {
-  static final int CAPACITY = 1024;
+  static final int CAPACITY = 4096;
 
   final StatementDigest[] digests = new StatementDigest[CAPACITY];
   final @Nullable String[] templateTables = new String[CAPACITY];
 
   /** Only of failed and slow statements. */
   final StatementTrace.@Nullable Client[] clients = new StatementTrace.Client[CAPACITY];
+
+  /** Each digest's id with its table. */
+  final long[] ids = new long[CAPACITY];
 
   final long[] endNanos = new long[CAPACITY];
 
@@ -22,7 +24,7 @@ final class SampleBatch {
   int size;
 
   void addStatement(
-      StatementDigest digest,
+      long id, StatementDigest digest,
       @Nullable String table,
       long nowNanos,
       long nanos,
@@ -32,31 +34,35 @@ final class SampleBatch {
     if (client != null) {
       clients[size] = client;
     }
-    addSample(digest, table, nowNanos, Sample.pack(nanos, shard, errorNumber, false));
+    addSample(id, digest, table, nowNanos, Sample.pack(nanos, shard, errorNumber, false));
   }
 
   void addPart(
-      StatementDigest digest,
+      long id, StatementDigest digest,
       @Nullable String table,
       long nowNanos,
       long nanos,
       int shard,
       int errorNumber) {
-    addSample(digest, table, nowNanos, Sample.pack(nanos, shard, errorNumber, true));
+    addSample(id, digest, table, nowNanos, Sample.pack(nanos, shard, errorNumber, true));
   }
 
   private void addSample(
-      StatementDigest digest, @Nullable String table, long nowNanos, long sample) {
+      long id, StatementDigest digest, @Nullable String table, long nowNanos, long sample) {
+    ids[size] = id;
     digests[size] = digest;
     templateTables[size] = table;
     endNanos[size] = nowNanos;
     samples[size++] = sample;
   }
 
+  /** Leaves the digests and tables, since each store of a reference runs the collector's barrier. */
   void clear() {
-    Arrays.fill(digests, 0, size, null);
-    Arrays.fill(templateTables, 0, size, null);
-    Arrays.fill(clients, 0, size, null);
+    for (int index = 0; index < size; index++) {
+      if (clients[index] != null) {
+        clients[index] = null;
+      }
+    }
     size = 0;
   }
 }

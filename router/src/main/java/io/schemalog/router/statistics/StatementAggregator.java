@@ -3,19 +3,15 @@ package io.schemalog.router.statistics;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.statistics.Execution;
-import io.schemalog.protocol.statistics.Failures;
 import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.protocol.statistics.StatementQuery;
 import io.schemalog.protocol.statistics.StatementReport;
-import io.schemalog.protocol.statistics.Summary;
 import io.schemalog.sql.parser.StatementDigest;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Adds batches to a router's statistics, and derives reports from them. Owned by one thread. */
@@ -27,8 +23,6 @@ final class StatementAggregator {
   private final LongSupplier nanoClock;
   private final Deque<Period> periods = new ArrayDeque<>();
   private final RecentSamples recent;
-  private final long[] batchIds = new long[SampleBatch.CAPACITY];
-  private final Period.@Nullable Entry[] batchEntries = new Period.Entry[SampleBatch.CAPACITY];
 
   /** The statistics take about {@code maxBytes} at most. */
   StatementAggregator(String router, long maxBytes, LongSupplier nanoClock) {
@@ -42,22 +36,23 @@ final class StatementAggregator {
     periods.add(createPeriod(nanoClock.getAsLong()));
   }
 
-  /** Each pass follows one pointer for every sample, so that the processor overlaps the misses. */
+  /** The lookups have a pass of their own, so that the processor overlaps their cache misses. */
   void addBatch(SampleBatch batch) {
     Period period = advancePeriods();
+    Period previous = periods.reversed().stream().skip(1).findFirst().orElse(period);
+    Period.@Nullable Entry[] batchEntries = new Period.Entry[batch.size];
     for (int index = 0; index < batch.size; index++) {
-      batchIds[index] = Period.computeId(batch.digests[index], batch.templateTables[index]);
-    }
-    for (int index = 0; index < batch.size; index++) {
-      batchEntries[index] = period.findEntry(batchIds[index]);
+      batchEntries[index] = period.findEntry(batch.ids[index]);
     }
     for (int index = 0; index < batch.size; index++) {
       Period.Entry entry = batchEntries[index];
       if (entry == null) {
-        entry = period.findOrAddEntry(getDigest(batch, index));
+        // Successive periods share their digests, which are most of the objects.
+        Period.Entry earlier = previous.findEntry(batch.ids[index]);
+        entry = period.findOrAddEntry(earlier == null ? getDigest(batch, index) : earlier.digest);
       }
       long sample = batch.samples[index];
-      recent.addSample(entry.digest, batch.endNanos[index], sample);
+      recent.addSample(entry.digest, entry.tag, batch.endNanos[index], sample);
       if (!Sample.isPart(sample)) {
         entry.addSample(sample);
         period.total.addSample(sample);
@@ -66,7 +61,6 @@ final class StatementAggregator {
         addExecution(period, entry, batch, index);
       }
     }
-    Arrays.fill(batchEntries, 0, batch.size, null);
   }
 
   private static StatementDigest getDigest(SampleBatch batch, int index) {
@@ -77,15 +71,16 @@ final class StatementAggregator {
   private void addExecution(Period period, Period.Entry entry, SampleBatch batch, int index) {
     long sample = batch.samples[index];
     long micros = Sample.getMicros(sample);
+    Execution slowest = period.slowest.get(entry);
     boolean isSlowest =
         micros >= StatementReport.MIN_SLOW_MICROS
-            && (entry.slowest == null || micros > entry.slowest.durationMicros());
+            && (slowest == null || micros > slowest.durationMicros());
     if (!isSlowest && Sample.getErrorNumber(sample) == 0) {
       return;
     }
     StatementTrace.Client client = requireNonNull(batch.clients[index]);
     StatementDigest digest =
-        entry.digest.id() == batchIds[index] ? entry.digest : getDigest(batch, index);
+        entry.digest.id() == batch.ids[index] ? entry.digest : getDigest(batch, index);
     long ageMicros = (nanoClock.getAsLong() - batch.endNanos[index]) / 1000 + micros;
     Execution execution =
         new Execution(
@@ -98,7 +93,7 @@ final class StatementAggregator {
             micros,
             Sample.getErrorNumber(sample));
     if (isSlowest) {
-      entry.slowest = execution;
+      period.slowest.put(entry, execution);
     }
     if (execution.errorNumber() != 0) {
       period.addFailure(entry, digest.tables(), execution);
@@ -147,43 +142,7 @@ final class StatementAggregator {
                     || overlapsWindow(period, nowNanos, query.window().toNanos()))
             .toList();
     long windowMillis = Math.max(1, (nowNanos - covered.getFirst().startNanos) / 1_000_000);
-    double seconds = windowMillis / 1e3;
-    String table = query.table();
-    List<Period.Entry> entries =
-        query.limit() == 0 && table == null
-            ? List.of()
-            : covered.stream()
-                .flatMap(period -> period.getEntries().stream())
-                .filter(entry -> !entry.isEmpty())
-                .filter(entry -> table == null || entry.digest.tables().contains(table))
-                .toList();
-    Stream<Period.Entry> totals =
-        table == null ? covered.stream().map(period -> period.total) : entries.stream();
-    return new StatementReport(
-        windowMillis,
-        Summary.sum(0, "", List.of(), totals.map(each -> each.summarize(0, "", seconds)).toList()),
-        StatementReport.selectSummaries(
-            entries.stream()
-                .flatMap(entry ->
-                    entry.digest.tables().stream()
-                        .filter(name -> table == null || name.equals(table))
-                        .map(name ->
-                            entry.summarize(StatementDigest.hashText(0, name), name, seconds))),
-            query),
-        StatementReport.selectSummaries(
-            entries.stream()
-                .map(entry -> entry.summarize(entry.digest.id(), entry.digest.text(), seconds)),
-            query),
-        Failures.merge(
-            covered.stream()
-                .flatMap(Period::streamFailures)
-                .filter(failures -> table == null || failures.tables().contains(table))
-                .toList(),
-            StatementReport.MAX_FAILURE_COUNT),
-        StatementReport.selectSlowest(
-            entries.stream().flatMap(entry -> Stream.ofNullable(entry.slowest)), query),
-        StatementReport.selectLongest(running.stream(), query),
-        droppedCount);
+    return new PeriodRange(covered, windowMillis, query).createReport(running, droppedCount);
   }
 
   /** See {@link RecentSamples#collectTraffic}. */

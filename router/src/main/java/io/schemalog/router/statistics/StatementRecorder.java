@@ -23,6 +23,7 @@ public final class StatementRecorder {
   private final ErrorMetrics errors;
   private final UnaryOperator<SampleBatch> exchanger;
   private final Set<StatementTrace> traces = new HashSet<>();
+  private final KeywordDigests keywordDigests = new KeywordDigests();
   private SampleBatch batch = new SampleBatch();
   private boolean isFlushScheduled;
 
@@ -57,6 +58,10 @@ public final class StatementRecorder {
 
   EventLoop getLoop() {
     return loop;
+  }
+
+  KeywordDigests getKeywordDigests() {
+    return keywordDigests;
   }
 
   long readClock() {

@@ -36,6 +36,9 @@ public final class StatementTrace implements ShardObserver {
   private @Nullable StatementDigest digest;
   private @Nullable String table;
 
+  /** That of the digest with its table. */
+  private long id;
+
   // What the digest is made from, if there is none.
   private byte @Nullable [] sql;
   private int offset;
@@ -76,6 +79,12 @@ public final class StatementTrace implements ShardObserver {
 
   /** Spares reading the text. {@code templateTable} is null unless the digest is a template. */
   public void setDigest(StatementDigest cached, @Nullable String templateTable) {
+    setDigest(cached.computeId(templateTable), cached, templateTable);
+  }
+
+  /** Also spares reading the table's name, which for a prepared statement is a cache miss. */
+  public void setDigest(long knownId, StatementDigest cached, @Nullable String templateTable) {
+    id = knownId;
     digest = cached;
     table = templateTable;
   }
@@ -95,9 +104,10 @@ public final class StatementTrace implements ShardObserver {
     if (isRunning) {
       shard = Execution.NO_SHARD;
       long nowNanos = recorder.readClock();
+      StatementDigest recorded = getDigest();
       recorder
           .getBatch()
-          .addPart(getDigest(), table, nowNanos, nowNanos - startNanos, partShard, partErrorNumber);
+          .addPart(id, recorded, table, nowNanos, nowNanos - startNanos, partShard, partErrorNumber);
     }
   }
 
@@ -120,10 +130,11 @@ public final class StatementTrace implements ShardObserver {
       long nowNanos = recorder.readClock();
       long nanos = nowNanos - startNanos;
       boolean isListed = errorNumber != 0 || nanos >= StatementReport.MIN_SLOW_MICROS * 1000;
+      StatementDigest recorded = getDigest();
       recorder
           .getBatch()
           .addStatement(
-              getDigest(),
+              id, recorded,
               table,
               nowNanos,
               nanos,
@@ -175,13 +186,20 @@ public final class StatementTrace implements ShardObserver {
 
   private StatementDigest getDigest() {
     if (digest == null) {
-      StatementDigest created = sql == null ? PREPARED : digester.createDigest(sql, offset, length);
-      // Only a refusal leaves the tables of a statement unknown, and the digest's guess in place.
-      digest =
-          tables != null || errorNumber == 0
-              ? created.withTables(tables == null ? List.of() : tables)
-              : created;
+      digest = sql == null ? PREPARED : createDigest(sql);
+      id = digest.id();
     }
     return digest;
+  }
+
+  private StatementDigest createDigest(byte[] text) {
+    if (tables == null) {
+      // Only a refusal leaves the tables of a statement unknown, and the digest's guess in place.
+      StatementDigest created = digester.createDigest(text, offset, length);
+      return errorNumber == 0 ? created.withTables(List.of()) : created;
+    }
+    return tables.isEmpty()
+        ? recorder.getKeywordDigests().getDigest(text, offset, length, digester)
+        : digester.createDigest(text, offset, length).withTables(tables);
   }
 }

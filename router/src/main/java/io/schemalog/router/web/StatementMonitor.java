@@ -21,8 +21,10 @@ final class StatementMonitor {
   private static final Duration WINDOW = Duration.ofMinutes(1);
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  /** A router must sum all of its shapes for a list. */
-  private static final Duration LIST_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration TABLE_INTERVAL = Duration.ofSeconds(3);
+
+  /** For a list of all tables, every router scans its shapes: 30 ms for 25,000. */
+  private static final Duration ALL_TABLES_INTERVAL = Duration.ofSeconds(10);
 
   private static final int LIST_LENGTH = 50;
   private static final int MAX_CACHED_LISTS = 8;
@@ -73,7 +75,7 @@ final class StatementMonitor {
         new StatementQuery(WINDOW, selection.table(), selection.order(), LIST_LENGTH);
     return samplers
         .get(
-            query, _ -> new Sampler<>(() -> readStatements(query), LIST_INTERVAL, System::nanoTime))
+            query, _ -> new Sampler<>(() -> readStatements(query), query.table() == null ? ALL_TABLES_INTERVAL : TABLE_INTERVAL, System::nanoTime))
         .getSample()
         .map(statements -> {
           StatementReport report = statements.report();

@@ -1,5 +1,6 @@
 package io.schemalog.sql.parser;
 
+import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.SqlException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -59,10 +60,15 @@ public record StatementDigest(long id, String text, List<String> tables, boolean
     return new StatementDigest(hashText(0, label), label, List.of(), false);
   }
 
+  /** Returns the id of {@link #forTable}, or this one's if {@code table} is null. */
+  public long computeId(@Nullable String table) {
+    return table == null ? id : hashText(id, table);
+  }
+
   public StatementDigest forTable(String table) {
     String name = formatName(table);
     return new StatementDigest(
-        hashText(id, table), text.replace(TABLE_PLACEHOLDER, name), List.of(name), isRead);
+        computeId(table), text.replace(TABLE_PLACEHOLDER, name), List.of(name), isRead);
   }
 
   public StatementDigest withTables(List<String> names) {

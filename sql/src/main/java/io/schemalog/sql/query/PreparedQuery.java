@@ -49,6 +49,7 @@ public final class PreparedQuery {
 
   private final Shape shape;
   private final ScannedStatement scanned;
+  private final long digestId;
   private final InstantSource clock;
   private final Supplier<List<TableDefinition>> definitions;
   private @Nullable ExactValues exactValues;
@@ -69,6 +70,7 @@ public final class PreparedQuery {
     }
     this.shape = shape;
     this.scanned = scanned;
+    this.digestId = shape.getDigest().computeId(scanned.tableName());
     this.clock = clock;
     this.definitions = definitions;
   }
@@ -83,6 +85,11 @@ public final class PreparedQuery {
   /** Returns a template, which lacks the table. */
   public StatementDigest getDigest() {
     return shape.getDigest();
+  }
+
+  /** Returns the id of the digest with its table. */
+  public long getDigestId() {
+    return digestId;
   }
 
   public int parameterCount() {
