@@ -69,6 +69,18 @@ final class MysqlStatisticsTest extends StatisticsScenarios {
     shard.waitForReplicas();
   }
 
+  /** The router cannot place such a row while shards differ, so no shard gives the error. */
+  @Test
+  void addedColumnPausesWhileInsertsListNoColumns() throws Exception {
+    createTable("visit");
+    try (SkewedLoad _ =
+        startLoad(
+            "INSERT INTO visit VALUES (%d, 1, 0, '') ON DUPLICATE KEY UPDATE code = code + 1")) {
+      String id = startRollout("ALTER TABLE visit ADD x INT").output().strip();
+      assertThat(assertPausedAtFirstShard(id)).contains("INSERT INTO visit VALUES (...)");
+    }
+  }
+
   @Test
   void statementThatWaitsForALockIsRunningAndThenSlow() throws Exception {
     createTable("wallet");

@@ -14,6 +14,7 @@ import java.sql.Statement;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
@@ -165,15 +166,18 @@ abstract class StatisticsScenarios {
     execute(
         "CREATE TABLE %s (seller_id BIGINT, id INT, code INT, note VARCHAR(20), PRIMARY KEY (seller_id, id), KEY by_code (code))"
             .formatted(name));
-    for (long seller : listSellers()) {
-      execute("INSERT INTO %s VALUES (%d, 1, 0, '')".formatted(name, seller));
-    }
+    execute(
+        LongStream.of(listSellers())
+            .mapToObj(seller -> "INSERT INTO %s VALUES (%d, 1, 0, '')".formatted(name, seller))
+            .toArray(String[]::new));
   }
 
-  void execute(String sql) throws SQLException {
+  void execute(String... statements) throws SQLException {
     try (Connection connection = connect(0);
         Statement statement = connection.createStatement()) {
-      statement.execute(sql);
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
     }
   }
 
@@ -198,7 +202,7 @@ abstract class StatisticsScenarios {
   }
 
   /** Returns the evidence. */
-  private String assertPausedAtFirstShard(String id) throws Exception {
+  String assertPausedAtFirstShard(String id) throws Exception {
     JsonNode rollout = readJson("rollout", "show", id);
     assertThat(rollout.get("status").asText()).as(rollout.toString()).isEqualTo("paused");
     assertThat(rollout.get("is_paused_for_harm").asBoolean()).isTrue();

@@ -1,6 +1,5 @@
 package io.schemalog.protocol.statistics;
 
-import org.jspecify.annotations.Nullable;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The statements on some tables that ended in one interval, by shape and shard. A read of several

@@ -24,6 +24,7 @@ final class ErrorComparison {
   private static final int MIN_SCHEMA_ERROR_COUNT = 5;
   private static final int MIN_OTHER_ERROR_COUNT = 10;
   private static final int MIN_SUSPECT_ERROR_COUNT = 3;
+  private static final double MIN_MISMATCH_SHARE = 0.9;
 
   /** An error that the change causes does not stay away for this many of its mean distances. */
   private static final int MAX_ONSET_DISTANCES = 5;
@@ -121,6 +122,40 @@ final class ErrorComparison {
       return Assessment.of(createHarm(number, failing));
     }
     return failing.isEmpty() ? Assessment.CLEAR : Assessment.SUSPECT;
+  }
+
+  /**
+   * Assesses error 9001. Statements of several shards get it by design while shards differ, and
+   * others briefly. A shape that keeps getting it where it ran on one shard does not fit the new
+   * definition, as an INSERT without a column list does not; it may then have no shard at all.
+   */
+  Assessment assessMismatch(int number) {
+    List<Integer> failing = new ArrayList<>();
+    long errorCount = 0;
+    long executionCount = 0;
+    int intervalCount = 0;
+    for (Map.Entry<Integer, ShardErrors> entry : shards.entrySet()) {
+      ShardErrors errors = entry.getValue();
+      ShardErrors.Count count = errors.counts.get(number);
+      if (entry.getKey() == Execution.NO_SHARD && errors.before.getCount() > 0) {
+        continue;
+      }
+      executionCount += errors.afterCount;
+      if (count != null && count.errorCount > 0) {
+        failing.add(entry.getKey());
+        errorCount += count.errorCount;
+        intervalCount = Math.max(intervalCount, count.intervalCount);
+      }
+    }
+    long workingCount = unchanged.getCount() - unchanged.countErrors();
+    if (errorCount == 0
+        || errorCount < MIN_MISMATCH_SHARE * executionCount
+        || workingCount < Math.max(MIN_OTHER_ERROR_COUNT, MIN_RATIO * unchanged.countErrors())) {
+      return Assessment.CLEAR;
+    }
+    return errorCount >= MIN_OTHER_ERROR_COUNT && intervalCount >= Attribution.MIN_INTERVAL_COUNT
+        ? Assessment.of(createHarm(number, failing))
+        : Assessment.SUSPECT;
   }
 
   /** Assesses an error that a tenant's data or one client could cause as well. */

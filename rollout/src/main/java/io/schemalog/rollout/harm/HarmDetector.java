@@ -1,5 +1,6 @@
 package io.schemalog.rollout.harm;
 
+import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.statistics.ErrorCause;
 import io.schemalog.protocol.statistics.Outcomes;
 import io.schemalog.protocol.statistics.ShardTraffic;
@@ -99,8 +100,13 @@ public final class HarmDetector {
           case SCHEMA -> parts.add(history.errors.assessSchemaError(number));
           case STATEMENT, STORAGE ->
               parts.add(history.errors.assessOtherError(number, this::getChangedMillis, nowMillis));
-          // Timeouts count as latency. A pause would only prolong the errors of shards that differ.
-          case OUTAGE, TIMEOUT, CONFLICT -> {}
+          case CONFLICT -> {
+            if (number == SqlError.SCHEMA_MISMATCH.number()) {
+              parts.add(history.errors.assessMismatch(number));
+            }
+          }
+          // Timeouts count as latency.
+          case OUTAGE, TIMEOUT -> {}
         }
       }
     });

@@ -97,6 +97,16 @@ final class HarmSimulationTest {
   }
 
   @Test
+  void lastingMismatchStopsTheRollout() {
+    assertStopsInFirstTenth(
+        9001,
+        1,
+        rollout ->
+            rollout.effects.add(
+                Effect.ofErrors(0, FOREVER_MILLIS, selectChanged(rollout, UPDATE), 9001, 1)));
+  }
+
+  @Test
   void narrowedColumnStopsTheRollout() {
     assertStopsInFirstTenth(
         1406,

@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Caches the digests of short statements without tables, such as {@code COMMIT}, for which no parser
- * has a cache. Owned by one event loop.
+ * Caches the digests of short statements without tables, such as {@code COMMIT}, for which no
+ * parser has a cache. Owned by one event loop.
  */
 final class KeywordDigests {
   private static final int SLOT_COUNT = 64;

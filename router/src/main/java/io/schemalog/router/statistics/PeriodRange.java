@@ -1,6 +1,5 @@
 package io.schemalog.router.statistics;
 
-import java.util.function.Supplier;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
 import io.schemalog.protocol.statistics.StatementQuery;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
@@ -32,7 +32,10 @@ record PeriodRange(List<Period> periods, long windowMillis, StatementQuery query
     List<Summary> totals =
         table == null
             ? periods.stream().map(period -> summarize(period.total)).toList()
-            : periods.stream().flatMap(period -> listEntries(period).stream()).map(this::summarize).toList();
+            : periods.stream()
+                .flatMap(period -> listEntries(period).stream())
+                .map(this::summarize)
+                .toList();
     return new StatementReport(
         windowMillis,
         Summary.sum(0, "", List.of(), totals),
@@ -62,7 +65,16 @@ record PeriodRange(List<Period> periods, long windowMillis, StatementQuery query
     Set<Long> ids = new HashSet<>(query.requiredIds());
     if (ids.isEmpty()) {
       for (Period period : periods) {
-        ids.addAll(getCandidates(period, "shapes", () -> selectHighest(listEntries(period), entry -> query.order().getKey(summarize(entry))).stream().map(entry -> entry.digest.id()).toList()));
+        ids.addAll(
+            getCandidates(
+                period,
+                "shapes",
+                () ->
+                    selectHighest(
+                            listEntries(period), entry -> query.order().getKey(summarize(entry)))
+                        .stream()
+                        .map(entry -> entry.digest.id())
+                        .toList()));
       }
     }
     List<Summary> parts = new ArrayList<>();
@@ -80,7 +92,14 @@ record PeriodRange(List<Period> periods, long windowMillis, StatementQuery query
       ids.add(Period.Table.computeId(query.table()));
     } else if (ids.isEmpty()) {
       for (Period period : periods) {
-        ids.addAll(getCandidates(period, "tables", () -> selectHighest(period.getTables(), this::computeKey).stream().map(Period.Table::id).toList()));
+        ids.addAll(
+            getCandidates(
+                period,
+                "tables",
+                () ->
+                    selectHighest(period.getTables(), this::computeKey).stream()
+                        .map(Period.Table::id)
+                        .toList()));
       }
     }
     List<Summary> parts = new ArrayList<>();
@@ -147,6 +166,9 @@ record PeriodRange(List<Period> periods, long windowMillis, StatementQuery query
 
   private Summary summarize(Period.Table table) {
     return Summary.sum(
-        table.id(), table.name(), List.of(), table.entries().stream().map(this::summarize).toList());
+        table.id(),
+        table.name(),
+        List.of(),
+        table.entries().stream().map(this::summarize).toList());
   }
 }

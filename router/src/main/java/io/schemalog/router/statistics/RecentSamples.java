@@ -1,11 +1,11 @@
 package io.schemalog.router.statistics;
 
-import io.netty.util.collection.LongObjectHashMap;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
+import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.statistics.ShardTraffic;
 import io.schemalog.sql.parser.StatementDigest;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -99,7 +99,8 @@ final class RecentSamples {
    */
   List<ShardTraffic> collectTraffic(Set<String> tables, long[] boundaryNanos) {
     BitSet candidates = new BitSet();
-    candidates.set(SEVERAL_TABLES, tables.isEmpty() ? 2 + (1 << TABLE_HASH_BITS) : SEVERAL_TABLES + 1);
+    candidates.set(
+        SEVERAL_TABLES, tables.isEmpty() ? 2 + (1 << TABLE_HASH_BITS) : SEVERAL_TABLES + 1);
     tables.forEach(table -> candidates.set(hashTable(table)));
     LongObjectHashMap<ShapeCount> shapes = new LongObjectHashMap<>();
     forEachSlot(

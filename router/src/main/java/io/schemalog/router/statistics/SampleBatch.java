@@ -24,7 +24,8 @@ final class SampleBatch {
   int size;
 
   void addStatement(
-      long id, StatementDigest digest,
+      long id,
+      StatementDigest digest,
       @Nullable String table,
       long nowNanos,
       long nanos,
@@ -38,7 +39,8 @@ final class SampleBatch {
   }
 
   void addPart(
-      long id, StatementDigest digest,
+      long id,
+      StatementDigest digest,
       @Nullable String table,
       long nowNanos,
       long nanos,
@@ -56,7 +58,9 @@ final class SampleBatch {
     samples[size++] = sample;
   }
 
-  /** Leaves the digests and tables, since each store of a reference runs the collector's barrier. */
+  /**
+   * Leaves the digests and tables, since each store of a reference runs the collector's barrier.
+   */
   void clear() {
     for (int index = 0; index < size; index++) {
       if (clients[index] != null) {

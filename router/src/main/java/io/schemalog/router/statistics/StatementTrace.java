@@ -107,7 +107,8 @@ public final class StatementTrace implements ShardObserver {
       StatementDigest recorded = getDigest();
       recorder
           .getBatch()
-          .addPart(id, recorded, table, nowNanos, nowNanos - startNanos, partShard, partErrorNumber);
+          .addPart(
+              id, recorded, table, nowNanos, nowNanos - startNanos, partShard, partErrorNumber);
     }
   }
 
@@ -134,7 +135,8 @@ public final class StatementTrace implements ShardObserver {
       recorder
           .getBatch()
           .addStatement(
-              id, recorded,
+              id,
+              recorded,
               table,
               nowNanos,
               nanos,

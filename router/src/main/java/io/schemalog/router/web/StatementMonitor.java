@@ -75,7 +75,12 @@ final class StatementMonitor {
         new StatementQuery(WINDOW, selection.table(), selection.order(), LIST_LENGTH);
     return samplers
         .get(
-            query, _ -> new Sampler<>(() -> readStatements(query), query.table() == null ? ALL_TABLES_INTERVAL : TABLE_INTERVAL, System::nanoTime))
+            query,
+            _ ->
+                new Sampler<>(
+                    () -> readStatements(query),
+                    query.table() == null ? ALL_TABLES_INTERVAL : TABLE_INTERVAL,
+                    System::nanoTime))
         .getSample()
         .map(statements -> {
           StatementReport report = statements.report();

@@ -16,6 +16,7 @@ import { h } from "./preact.js";
 
 const STATE_TONES = { failed: "critical", rejected: "warning", done: "good" };
 const SHARD_TONES = { failed: "critical", held: "warning", saved: "good" };
+const COPY_PROGRESS = /^online copy of table .*: (?:copying|verifying), (\d+)%/;
 const STOPPED_STATES = ["paused", "failed", "cancelled", "rejected", "done"];
 
 export function Rollouts({ report }) {
@@ -122,12 +123,14 @@ function RolloutDetails({ rollout, report }) {
 
 function ShardGroup({ group }) {
   const [shard] = parseShards(group.shards);
+  const percent = group.reason?.match(COPY_PROGRESS)?.[1];
   return [
     h(
       Line,
       null,
       h(Badge, { tone: SHARD_TONES[group.state] ?? "notice" }, group.state),
       h(SelectionLink, { changes: { shard }, target: "shard" }, formatShards(group.shards)),
+      percent && h("progress", { max: 100, value: percent, "aria-hidden": true }),
     ),
     group.reason && h("p", { class: group.state === "pending" ? "" : "error" }, group.reason),
   ];

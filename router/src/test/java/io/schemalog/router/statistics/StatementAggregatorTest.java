@@ -32,7 +32,15 @@ final class StatementAggregatorTest {
   private void addStatement(
       StatementDigest digest, String table, long micros, int shard, int errorNumber) {
     StatementTrace.Client client = new StatementTrace.Client(7, "app@10.0.0.1");
-    batch.addStatement(digest.computeId(table), digest, table, nowNanos, micros * 1000, shard, errorNumber, client);
+    batch.addStatement(
+        digest.computeId(table),
+        digest,
+        table,
+        nowNanos,
+        micros * 1000,
+        shard,
+        errorNumber,
+        client);
     aggregator.addBatch(batch);
     batch.clear();
   }

@@ -1,6 +1,5 @@
 package io.schemalog.sql.parser;
 
-import org.jspecify.annotations.Nullable;
 import io.schemalog.catalog.SqlException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement's text without its literals and comments, under which statistics are kept. Lists of
