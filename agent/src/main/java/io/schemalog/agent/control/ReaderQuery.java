@@ -51,6 +51,7 @@ record ReaderQuery(
   ControlResponse listReaders() {
     return new ControlResponse.Readers(
         history.knownIndex(),
+        lastEventIndex,
         stored.stream()
             .map(record -> evaluateRecord(ReaderRecord.fromRecord(record).withConnected(false)))
             .toList(),

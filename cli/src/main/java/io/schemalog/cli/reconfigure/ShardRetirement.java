@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** Removes the last shards, which have no routed rows, once their readers have all their events. */
 record ShardRetirement(ChangeContext context) {
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(20);
+  private static final int SURVEY_COUNT = 3;
+  private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
 
   /** Servers that have already stopped cannot take the notice. */
   private static final Duration NOTICE_TIMEOUT = Duration.ofSeconds(3);
@@ -38,13 +40,17 @@ record ShardRetirement(ChangeContext context) {
     for (int shard = shardCount; shard < config.getJoinedShardCount(); shard++) {
       int number = shard;
       if (retirements.stream().noneMatch(end -> end.shard() == number && !end.isFinished())) {
-        retirements.add(new Retirement(shard, fetchLastIndex(shard), 0));
+        retirements.add(new Retirement(shard, fetchLastEventIndex(shard), 0));
       }
     }
     if (!retirements.equals(history.retirements())) {
       storeHistory(history.withRetirements(retirements));
     }
-    context.waitUntilNoProblem(READER_TIMEOUT, () -> findUnfinishedReader(retirements));
+    // A survey misses an unnamed reader that is connecting, or whose server answers too late.
+    for (int survey = 0; survey < SURVEY_COUNT; survey++) {
+      Futures.sleep(SURVEY_INTERVAL);
+      context.waitUntilNoProblem(READER_TIMEOUT, () -> findUnfinishedReader(retirements));
+    }
     int version = context.getConfig().revision().version() + 1;
     retirements.replaceAll(
         end -> end.isFinished() ? end : new Retirement(end.shard(), end.lastIndex(), version));
@@ -81,14 +87,20 @@ record ShardRetirement(ChangeContext context) {
     var _ = Futures.awaitCompletion(CompletableFuture.allOf(notices), NOTICE_TIMEOUT);
   }
 
-  private long fetchLastIndex(int shard) {
+  private long fetchLastEventIndex(int shard) {
     var _ = context.awaitSaved(shard);
-    return context
-        .control
-        .callPrimary(
-            shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class)
-        .position()
-        .index();
+    long endIndex =
+        context
+            .control
+            .callPrimary(
+                shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class)
+            .position()
+            .index();
+    // Unlike the first request, this one is also answered by a server that has just been deposed.
+    ControlResponse.Readers readers =
+        context.control.callPrimary(
+            shard, new ControlRequest.ListReaders(), ControlResponse.Readers.class);
+    return readers.appliedIndex() >= endIndex ? readers.lastEventIndex() : endIndex;
   }
 
   private @Nullable String findUnfinishedReader(List<Retirement> retirements) {

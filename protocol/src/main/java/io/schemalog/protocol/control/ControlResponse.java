@@ -442,19 +442,26 @@ public sealed interface ControlResponse {
   /**
    * The stream readers that one server knows of.
    *
+   * @param lastEventIndex no later entry has an event
    * @param stored what the shard's log has through {@code appliedIndex}
    * @param observed the server's connected readers, and those whose exit is not logged yet
    */
-  record Readers(long appliedIndex, List<ReaderProgress> stored, List<ReaderProgress> observed)
+  record Readers(
+      long appliedIndex,
+      long lastEventIndex,
+      List<ReaderProgress> stored,
+      List<ReaderProgress> observed)
       implements ControlResponse {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(appliedIndex);
+      writer.writeVarLong(lastEventIndex);
       writer.writeList(stored, ReaderProgress::encode);
       writer.writeList(observed, ReaderProgress::encode);
     }
 
     private static Readers decode(ByteReader reader) {
       return new Readers(
+          reader.readVarLong(),
           reader.readVarLong(),
           reader.readList(ReaderProgress::decode),
           reader.readList(ReaderProgress::decode));
