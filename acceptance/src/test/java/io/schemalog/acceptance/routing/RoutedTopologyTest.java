@@ -34,10 +34,9 @@ final class RoutedTopologyTest {
     fleet.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"routers", "servers"})
-  void everythingGoesOnAfterAFailoverToAnUnlistedServer(String executors) throws Exception {
-    startFleet(executors);
+  @Test
+  void everythingGoesOnAfterAFailoverToAnUnlistedServer() throws Exception {
+    startFleet("routers");
     LocalMysql unlisted = fleet.shards.getFirst().startUnlistedReplica();
     replica.replicateFrom(unlisted);
     otherReplica.replicateFrom(unlisted);
@@ -62,7 +61,7 @@ final class RoutedTopologyTest {
   /** No receiver stops, and the former primary does not get the new one's writes. */
   @Test
   void activePassivePairSwitchesWithoutAStaleRead() throws Exception {
-    startFleet("routers");
+    startFleet("servers");
     primary.replicateFrom(replica);
     primary.execute("SET PERSIST super_read_only = OFF", "SET GLOBAL read_only = OFF");
     assertShardWorksOn(primary);

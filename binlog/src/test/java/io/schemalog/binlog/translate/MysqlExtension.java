@@ -20,7 +20,7 @@ import org.junit.jupiter.api.extension.ParameterResolver;
  * Gives each test a {@link FollowedDatabase} on one shared {@code mysqld}. Without that program the
  * tests are skipped, or fail if {@code schemalog.requireTools} is set.
  */
-final class MysqlExtension implements ExecutionCondition, ParameterResolver {
+public final class MysqlExtension implements ExecutionCondition, ParameterResolver {
   private final String program;
 
   /** Uses the server under test. */
