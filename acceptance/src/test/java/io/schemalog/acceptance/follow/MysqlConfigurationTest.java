@@ -88,7 +88,12 @@ final class MysqlConfigurationTest extends FollowedShardFixture {
     shard.execute("ALTER TABLE item ADD note TEXT");
 
     shard.waitUntilSaved();
-    assertThat(getServerStatuses().get(follower).primaryMember()).isNotEqualTo(leader);
+    // The third server can have taken over before the follower listens.
+    ControlResponse.Status restarted;
+    do {
+      restarted = getServerStatuses().get(follower);
+    } while (restarted == null);
+    assertThat(restarted.primaryMember()).isNotEqualTo(leader);
   }
 
   private static void replaceFile(Path file, String text) throws IOException {

@@ -25,6 +25,7 @@ import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.LogReader;
 import java.io.IOException;
@@ -54,7 +55,7 @@ public final class Tailer implements AutoCloseable {
   /** For statements that may wait for a lock. */
   static final Duration QUERY_TIMEOUT = Duration.ofMinutes(1);
 
-  private static final ServerTurns ATTACH_TURNS = new ServerTurns(4, Duration.ofMinutes(10));
+  private static final ServerTurns ATTACH_TURNS = new ServerTurns(2, Duration.ofMinutes(10));
   private static final ServerTurns CHECK_TURNS = new ServerTurns(3, Duration.ofSeconds(30));
 
   private static final int MAX_REASON_LENGTH = 2_000;
@@ -279,14 +280,16 @@ public final class Tailer implements AutoCloseable {
 
   private void attach(int source, AppliedSource applied, ServerTurns.Turn turn)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
-    SourceGuard guard = new SourceGuard(context, source, /* isAttaching= */ true);
+    LogFeed.Incarnation incarnation;
     MysqlConnector connector = context.shard().getConnector(source, QUERY_TIMEOUT);
     try (MysqlSession session = new MysqlSession(connector)) {
       ResumeCheck.checkRequirements(session, context.shard(), source);
+      incarnation = LogFeed.Incarnation.query(session);
     }
     context.progress().setWaitReason(null);
     FirstDefinitions definitions =
         FirstDefinitions.read(connector, context.shard().getDatabase(), context.history().get());
+    SourceGuard guard = createGuardAfterReading(source, connector, incarnation);
     SourceState start =
         definitions
             .state()
@@ -309,6 +312,23 @@ public final class Tailer implements AutoCloseable {
         .monitor()
         .getRecords()
         .setBaseline(context.applied().get().attachedIndex(), start.executed(), uuid);
+  }
+
+  /** Opening many tables can delay MySQL's answer to a poll, which must not discard the result. */
+  private SourceGuard createGuardAfterReading(
+      int source, MysqlConnector connector, LogFeed.Incarnation incarnation)
+      throws IOException, SQLException, InterruptedException {
+    Deadline deadline = Deadline.after(TailSession.SILENCE_TIMEOUT);
+    while (context.monitor().getTopology().findState(source) == null && !deadline.hasPassed()) {
+      Thread.sleep(RECONNECT_DELAY);
+    }
+    SourceGuard guard = new SourceGuard(context, source, /* isAttaching= */ true);
+    try (MysqlSession session = new MysqlSession(connector)) {
+      if (!LogFeed.Incarnation.query(session).equals(incarnation)) {
+        throw new IOException("it has restarted, or has reset its binary log");
+      }
+    }
+    return guard;
   }
 
   private void setWaitReason(String reason) {

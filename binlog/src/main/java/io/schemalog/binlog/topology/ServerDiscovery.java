@@ -129,6 +129,8 @@ final class ServerDiscovery {
   private void considerPeer(Peer peer, Observation voucher, Topology topology) {
     Attempt last = attempts.get(peer);
     if (topology.findServer(peer.uuid()) != Topology.NO_SERVER
+        || shard.getListedServers().stream()
+            .anyMatch(listed -> listed.port() == peer.port() && listed.host().equals(peer.host()))
         || (last != null && !last.retryDue.hasPassed())) {
       return;
     }
@@ -163,7 +165,7 @@ final class ServerDiscovery {
     Address address = new Address(peer.host(), peer.port());
     Map<String, Address> discovered = records.getDiscoveredServers();
     boolean isReplica = !requireNonNull(voucher.state()).sources().contains(peer);
-    if (address.equals(discovered.get(peer.uuid())) || shard.getListedServers().contains(address)) {
+    if (address.equals(discovered.get(peer.uuid()))) {
       return "it does not answer";
     } else if (!shard.getSources().mayDiscover(address)) {
       return "it is in ignored_servers, or is listed under another shard";

@@ -25,6 +25,7 @@ final class ServerPoller {
   static final Duration SERVER_TIMEOUT = Duration.ofSeconds(3);
   static final Duration MAX_POLL_INTERVAL = Duration.ofSeconds(5);
   static final Duration ROLE_INTERVAL = Duration.ofMillis(500);
+  private static final Duration QUERY_DURATION = Duration.ofMillis(100);
   private static final Duration LEASE_INTERVAL = Duration.ofSeconds(2);
 
   /**
@@ -45,13 +46,15 @@ final class ServerPoller {
    * @param connectionNumber changes whenever the server may have been replaced or restarted
    * @param clock null if its reading took too long
    * @param replicas those that were recently connected to the server
+   * @param queryDeadline after which listeners leave their queries to a later poll
    */
   record Sample(
       ServerState state,
       long polledMillis,
       long connectionNumber,
       @Nullable ClockReading clock,
-      List<ServerState.Peer> replicas) {}
+      List<ServerState.Peer> replicas,
+      Deadline queryDeadline) {}
 
   /** Called on the poller's thread, and possibly once more after its removal. */
   interface Listener {
@@ -155,7 +158,14 @@ final class ServerPoller {
       boolean isPrompt =
           ClockReading.readMonotonicMillis() - beforeMillis <= ClockReading.MAX_DURATION_MILLIS;
       ClockReading clock = isPrompt ? new ClockReading(state.clockMillis(), beforeMillis) : null;
-      Sample sample = new Sample(state, polledMillis, connectionNumber, clock, replicas);
+      Sample sample =
+          new Sample(
+              state,
+              polledMillis,
+              connectionNumber,
+              clock,
+              replicas,
+              Deadline.after(QUERY_DURATION));
       for (Listener listener : listeners) {
         listener.onSample(sample, session);
       }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The settings and privileges that following a MySQL server requires; see docs/mysql.md. */
@@ -76,6 +77,7 @@ public final class ServerRequirements {
           "Replicate_Wild_Ignore_Table",
           "Replicate_Rewrite_DB");
 
+  private static final Pattern LIKE_ELEMENT = Pattern.compile("\\\\?(.)");
   private static final String FILTER_PREFIX = "remove the filter ";
 
   private ServerRequirements() {}
@@ -247,9 +249,7 @@ public final class ServerRequirements {
       if (pattern == null) {
         missingGlobal.removeAll(privileges);
         missingOnDatabase.removeAll(privileges);
-      } else if (session
-          .queryValue("SELECT ? LIKE BINARY ?", database, pattern.replace("``", "`"))
-          .equals("1")) {
+      } else if (matchesGrant(database, pattern.replace("``", "`"))) {
         var _ =
             grant.group(1).equals("GRANT")
                 ? missingOnDatabase.removeAll(privileges)
@@ -272,6 +272,21 @@ public final class ServerRequirements {
               + grantee);
     }
     return grants;
+  }
+
+  /** A grant's {@code pattern} has the wildcards and the escape character of LIKE. */
+  private static boolean matchesGrant(String database, String pattern) {
+    return database.matches(
+        LIKE_ELEMENT
+            .matcher(pattern)
+            .results()
+            .map(element ->
+                switch (element.group()) {
+                  case "%" -> ".*";
+                  case "_" -> ".";
+                  default -> Pattern.quote(element.group(1));
+                })
+            .collect(Collectors.joining()));
   }
 
   /** A filter drops changes and keeps their GTIDs, so nothing would show that they are missing. */

@@ -269,9 +269,12 @@ public final class TopologyMonitor implements AutoCloseable {
       }
       ServerPoller.Sample previous = lastSample;
       if (previous == null
-          || requirementsDue.hasPassed()
           || (!(problems.isEmpty() && state.replicaProblems().isEmpty())
               && earliestRequirementsCheck.hasPassed())) {
+        requirementsDue.expire();
+      }
+      if (requirementsDue.hasPassed()
+          && !(shard.sharesServers() && sample.queryDeadline().hasPassed())) {
         problems = ServerRequirements.findProblems(session, shard.getDatabase());
         requirementsDue = Deadline.after(REQUIREMENTS_INTERVAL);
         earliestRequirementsCheck = Deadline.after(ServerPoller.ROLE_INTERVAL.dividedBy(2));

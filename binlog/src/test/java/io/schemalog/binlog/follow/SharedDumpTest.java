@@ -58,7 +58,8 @@ final class SharedDumpTest {
         while (!insideEvent.readEvent()) {
           // A heartbeat is no event.
         }
-        events.add(insideEvent.getEvent().getBodyLength() > 1_000_000 ? "" : describeEvent(insideEvent));
+        events.add(
+            insideEvent.getEvent().getBodyLength() > 1_000_000 ? "" : describeEvent(insideEvent));
       } while (!events.getLast().isEmpty());
       session.execute("FLUSH LOCAL BINARY LOGS");
       insertRows(900_000, 900_000, 900_000, 900_000, 900_000, 900_000, 6_000_000, 100);
