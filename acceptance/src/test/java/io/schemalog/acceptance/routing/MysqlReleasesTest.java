@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import java.util.UUID;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -144,8 +145,13 @@ final class MysqlReleasesTest {
   void rollingUpgradeAndFailoversLoseNothing() throws Exception {
     ReplicaSet upgraded = fleet.shards.getFirst();
     upgrade(upgraded.getReplicas(), ExternalTool.MYSQL_8_4);
+    for (LocalMysql replica : upgraded.getReplicas()) {
+      // The primary cannot read a GTID set with this transaction.
+      replica.execute("SET gtid_next = '" + new UUID(7, 7) + ":job:1'", "BEGIN", "COMMIT");
+    }
     fleet.executeOnShard(0, "ALTER TABLE item ADD c INT /*!80400 , ADD skipped INT */");
     insertOnEachShard();
+    fleet.runCommand("stream", "--from", "snapshot", "--until", "now").requireSuccess();
 
     upgraded.waitForReplicas();
     LocalMysql former = upgraded.failOver();

@@ -131,6 +131,13 @@ public record GtidSet(SortedMap<String, List<Interval>> intervals) {
     return subtract(EMPTY.add(gtid));
   }
 
+  /** Returns the transactions that a server without tagged GTIDs can have, and can be told of. */
+  public GtidSet removeTagged() {
+    SortedMap<String, List<Interval>> untagged = new TreeMap<>(intervals);
+    untagged.keySet().removeIf(source -> source.contains(":"));
+    return new GtidSet(untagged);
+  }
+
   public GtidSet subtract(GtidSet other) {
     SortedMap<String, List<Interval>> result = new TreeMap<>();
     for (Map.Entry<String, List<Interval>> entry : intervals.entrySet()) {
