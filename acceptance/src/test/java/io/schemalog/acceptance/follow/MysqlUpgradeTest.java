@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A cluster that has followed MySQL under release 0.4.1 continues under this release. */
-@RequiresTool(ExternalTool.MYSQL_SERVER)
+@RequiresTool(ExternalTool.MYSQL_8_4)
 final class MysqlUpgradeTest {
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -40,6 +40,8 @@ final class MysqlUpgradeTest {
         ReplicaSet second = new ReplicaSet(directory)) {
       List<ReplicaSet> shards = List.of(first, second);
       for (ReplicaSet shard : shards) {
+        // The earlier release follows no other.
+        shard.setProgram(ExternalTool.MYSQL_8_4.getProgram());
         shard.start("shop");
         execute(
             shard,

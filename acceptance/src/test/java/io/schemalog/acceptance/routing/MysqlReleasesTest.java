@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import java.util.UUID;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;

@@ -84,7 +84,11 @@ final class BinlogDump implements EventStream {
 
   /** Requests all transactions but {@code excluded}. Only closing {@code session} ends the dump. */
   BinlogDump(MysqlSession session, GtidSet excluded) throws SQLException {
-    this(session, new Request(session.getVersion().hasTaggedGtids() ? excluded : excluded.removeTagged(), new BinlogOffset("", FIRST_EVENT_POSITION)));
+    this(
+        session,
+        new Request(
+            session.getVersion().hasTaggedGtids() ? excluded : excluded.removeTagged(),
+            new BinlogOffset("", FIRST_EVENT_POSITION)));
   }
 
   /** Requests the events from {@code start} to the current end of the log. */
