@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -61,6 +62,7 @@ final class PackedProcess {
                 Credential.NODE,
                 names.get(index).toString());
         loop.setFailureHandler(failureHandler);
+        TimeSlice.shorten(loop);
         loops.add(loop);
       }
       servers.add(

@@ -28,7 +28,7 @@ public sealed interface QueryResponse extends QueryMessage {
    *
    * @param term the server's term when it read the rows
    * @param content {@code rowCount} length-prefixed rows in the row codec
-   * @param table the table that was read, if its creation is known
+   * @param table the table that was read, if the plan is a part of a merge
    */
   record Rows(
       long correlationId,

@@ -1,5 +1,6 @@
 package io.schemalog.server.query;
 
+import io.schemalog.catalog.identity.TableLineages;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -54,7 +55,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   private final Reservation memory;
   private final long deadlineNanos;
   private @Nullable TableReader table;
-  private @Nullable TableIdentity identity;
+  private TableLineages lineages = TableLineages.EMPTY;
   private @Nullable Execution execution;
   private @Nullable StoreSnapshot snapshot;
   private boolean usesWorker;
@@ -89,6 +90,9 @@ abstract class StatementRun implements SliceScheduler.Task {
   }
 
   final QueryResponse.Rows createResponse(long term, ExecutionResult.Rows rows) {
+    // Only a merge compares the shards' tables.
+    TableIdentity identity =
+        rows.columns().plan().partial() ? lineages.getIdentity(request.table()) : null;
     return new QueryResponse.Rows(
         request.correlationId(), term, rows.rowCount(), rows.content(), identity);
   }
@@ -114,9 +118,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   /** Starts to execute, and returns false if the statement continues in slices. */
   final boolean execute(TableReader table) {
     this.table = table;
-    if (!kind.isWrite()) {
-      identity = service.getContext().state().getLineages().getIdentity(request.table());
-    }
+    lineages = service.getContext().state().getLineages();
     long remainingNanos = deadlineNanos - service.getContext().loop().nanoTime();
     boolean startsNow = !usesWorker && !mustYield();
     if (remainingNanos <= 0) {
