@@ -1,6 +1,5 @@
 package io.schemalog.agent;
 
-import io.schemalog.protocol.transport.TimeSlice;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
@@ -9,6 +8,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.protocol.transport.NettyEventLoop;
+import io.schemalog.protocol.transport.TimeSlice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package io.schemalog.server.query;
 
-import io.schemalog.catalog.identity.TableLineages;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -9,6 +8,7 @@ import io.schemalog.agent.query.QueryGuard;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.identity.TableIdentity;
+import io.schemalog.catalog.identity.TableLineages;
 import io.schemalog.plan.PlanCodec;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
