@@ -40,12 +40,12 @@ Skipping the wait when all routers acknowledge would need a registry of lease ho
 Pausing whole tables would stop everything when the shard count changes. A router computes both routes, and runs the statement if they are the same single shard. Such writes keep the result of the row check true. Triggers are proven
 under both placements, and a server that lacks the router's epoch passes the write on.
 
-Rows are always checked, and there is no option to assert that they have moved: a forgotten table would be a silent omission.
+Rows are always checked, and there is no option to assert that they have moved: a forgotten table would be a silent omission. A check of 1,000,000 distinct values without an index took 3 s, in one run on a busy machine.
 
 ## Readers
 
 An added shard starts with a snapshot, since rows can be cloned to it before its log begins. A checkpoint records the version whose shards it covers; without that, a reader that was stopped while a shard was added
-and retired would resume without a trace of it. A retirement records the shard's last index once, because readers' own records keep extending the log.
+and retired would resume without a trace of it. A retirement records the index of the shard's last event, not the log's end, which readers' own records and other databases' transactions keep extending.
 
 ## Wrong guesses
 
@@ -53,3 +53,4 @@ and retired would resume without a trace of it. A retirement records the shard's
   does that job, and is part of its log's id.
 - That `cluster up` could wait for all routers afterwards, as it does at a start. The paused router of the race test held the finished command for five minutes.
 - That a read-only directory could pass its creation markers to the state directory. They are never consumed there, so three lost volumes would restart a shard empty. `--new-shard` is explicit.
+- That any change of the shards' history should close the readers' connections. The start of a retirement did so just before it surveyed the readers, and so did not wait for unnamed ones.

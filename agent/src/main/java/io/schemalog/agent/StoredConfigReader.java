@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.protocol.cluster.ConfigRevision.ShardHistory;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.protocol.admin.ConfigRecords;
 import io.schemalog.protocol.cluster.ClusterConfig;
@@ -39,7 +40,7 @@ final class StoredConfigReader {
     recordVersion = record.version();
     loop.getDirectory().adoptStoredConfig(ConfigRecords.parseContent(record));
     ClusterConfig current = loop.getDirectory().config();
-    if (!current.revision().shards().equals(announced.revision().shards())) {
+    if (!getReadersHistory(current).equals(getReadersHistory(announced))) {
       loop.closeConnections(Set.of(Service.STREAM));
     }
     // Routers of MySQL shards poll the version instead.
@@ -50,5 +51,11 @@ final class StoredConfigReader {
       loop.closeConnections(Set.of(Service.TRACKER));
     }
     announced = current;
+  }
+
+  /** Omits unfinished retirements, which look for the readers that are connected. */
+  private static ShardHistory getReadersHistory(ClusterConfig config) {
+    ShardHistory history = config.revision().shards();
+    return history.withRetirements(history.listFinishedRetirements());
   }
 }

@@ -82,7 +82,7 @@ class ShardListChangeTest {
         }
         Checkpoint beforeRetirement = live.getCheckpoint();
 
-        retireShard(client, live);
+        retireShard(client, live, consumer);
         for (Checkpoint outdated : List.of(beforeAddition, beforeRetirement)) {
           assertThatThrownBy(() ->
                   ChangeStreamReader.open(consumer, new ReaderOptions("late").resume(outdated)))
@@ -125,10 +125,17 @@ class ShardListChangeTest {
         fleet.runCommand("rollout", "revert", "r1", "--allow-breaking"), "shards have changed");
   }
 
-  private void retireShard(Connection client, ChangeStreamReader live) throws Exception {
+  private void retireShard(Connection client, ChangeStreamReader live, Path consumer) throws Exception {
     assertRefused(mysql.applyFile(1, RULES), "--retire-shards");
     assertRefused(mysql.applyFile(1, RULES, "--retire-shards"), "shard 1: table 'sale' has rows");
     fleet.executeOnShard(1, "DELETE FROM sale");
+    ReaderOptions batchOptions = new ReaderOptions("batch").unnamed().untilNow(true);
+    Checkpoint afterLastEvent;
+    try (ChangeStreamReader batch =
+        ChangeStreamReader.open(consumer, batchOptions.from(StartPoint.EARLIEST))) {
+      assertThat(pollRows(batch, Integer.MAX_VALUE)).contains("1 -1", "1 -3");
+      afterLastEvent = batch.getCheckpoint();
+    }
     LocalCluster nodes = fleet.getNodes();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       Future<CommandResult> retirement =
@@ -146,6 +153,10 @@ class ShardListChangeTest {
     waitUntil(() -> NodeName.serversOf(1).stream().noneMatch(nodes::isHosted));
     execute(client, "INSERT INTO sale (seller_id) VALUES (5)", "ALTER TABLE sale ADD tax INT");
     assertThat(pollRows(live, 1)).containsExactly("0 +5");
+    try (ChangeStreamReader batch =
+        ChangeStreamReader.open(consumer, batchOptions.resume(afterLastEvent))) {
+      assertThat(pollRows(batch, Integer.MAX_VALUE)).containsExactly("0 +5");
+    }
     assertThat(fleet.runCommand("status").requireSuccess()).doesNotContain("shard1");
   }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Removes the last shards, which have no routed rows, once their readers have all their events. */
 record ShardRetirement(ChangeContext context) {
   private static final Duration READER_TIMEOUT = Duration.ofSeconds(20);
-  private static final int SURVEY_COUNT = 3;
+  private static final int SURVEY_COUNT = 2;
   private static final Duration SURVEY_INTERVAL = Duration.ofSeconds(1);
 
   /** Servers that have already stopped cannot take the notice. */
