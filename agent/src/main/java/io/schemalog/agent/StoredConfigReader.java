@@ -1,9 +1,9 @@
 package io.schemalog.agent;
 
-import io.schemalog.protocol.cluster.ConfigRevision.ShardHistory;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.protocol.admin.ConfigRecords;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.cluster.ConfigRevision.ShardHistory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SystemRecord;
 import io.schemalog.protocol.transport.NettyEventLoop;

@@ -5,16 +5,20 @@ import io.schemalog.launcher.StateDirectory;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.transport.ConfigTransfer;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The option that names the cluster directory. */
 public final class ClusterOption {
+  private static final Duration NODE_LOOKUP_TIMEOUT = Duration.ofSeconds(30);
+
   @Option(
       names = "--cluster",
       paramLabel = "DIR",
@@ -32,6 +36,8 @@ public final class ClusterOption {
   private boolean isLinked;
 
   private boolean isUpdated;
+
+  private boolean hasUpdateTimedOut;
 
   /** Has what nodes have reported, which a read-only directory cannot keep. */
   private @Nullable ClusterDirectory latestDirectory;
@@ -83,8 +89,17 @@ public final class ClusterOption {
 
   /** Asks the running cluster only if the directory does not list {@code node}. */
   public ClusterDirectory openWithNode(NodeName node) {
+    Deadline deadline = Deadline.after(NODE_LOOKUP_TIMEOUT);
     ClusterDirectory directory = open();
-    return directory.config().hasNode(node) ? directory : openCurrent();
+    while (!directory.config().hasNode(node) && !deadline.hasPassed()) {
+      isUpdated = false;
+      hasUpdateTimedOut = false;
+      directory = openCurrent();
+      if (!hasUpdateTimedOut) {
+        break;
+      }
+    }
+    return directory;
   }
 
   /** Locks the existing cluster against other commands; {@link #open} then reads a stable file. */
@@ -103,7 +118,7 @@ public final class ClusterOption {
     NettyEventLoop loop = NettyEventLoop.start(open(), credential, "command");
     if (!isUpdated) {
       isUpdated = true;
-      ConfigTransfer.updateDirectory(loop);
+      hasUpdateTimedOut = !ConfigTransfer.tryUpdateDirectory(loop);
       loop.getDirectory().saveStoredConfig();
     }
     latestDirectory = loop.getDirectory();

@@ -61,10 +61,15 @@ class MembershipTest {
             runCommand("first", "cluster", "add-router", "--port=" + port, "--no-start")
                 .requireSuccess())
         .contains("router1");
-    startNode("router", "router1");
+    Process secondRouter = startNode("router", "router1");
     waitUntil(
         "router1 serves",
-        () -> runCommand("second", "status").output().matches("(?s).*router1 +\\S+ +up.*"));
+        () -> {
+          assertThat(secondRouter.isAlive())
+              .as(Files.readString(directory.resolve("router1.log")))
+              .isTrue();
+          return runCommand("second", "status").output().matches("(?s).*router1 +\\S+ +up.*");
+        });
 
     runCommand("second", "cluster", "remove-router", "router0").requireSuccess();
     assertThat(firstRouter.waitFor()).isZero();

@@ -125,7 +125,8 @@ class ShardListChangeTest {
         fleet.runCommand("rollout", "revert", "r1", "--allow-breaking"), "shards have changed");
   }
 
-  private void retireShard(Connection client, ChangeStreamReader live, Path consumer) throws Exception {
+  private void retireShard(Connection client, ChangeStreamReader live, Path consumer)
+      throws Exception {
     assertRefused(mysql.applyFile(1, RULES), "--retire-shards");
     assertRefused(mysql.applyFile(1, RULES, "--retire-shards"), "shard 1: table 'sale' has rows");
     fleet.executeOnShard(1, "DELETE FROM sale");

@@ -50,7 +50,12 @@ public final class ConfigTransfer {
 
   /** Adopts what two servers of shard 0 know, as far as they answer. Needs no leader. Blocks. */
   public static void updateDirectory(NettyEventLoop loop) {
-    CompletableFuture<Void> done = new CompletableFuture<>();
+    var _ = tryUpdateDirectory(loop);
+  }
+
+  /** Like {@link #updateDirectory}. Returns false after a timeout, but not after refusals. */
+  public static boolean tryUpdateDirectory(NettyEventLoop loop) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
     AtomicInteger answerCount = new AtomicInteger();
     CompletableFuture<?>[] fetches =
         NodeName.serversOf(0).stream()
@@ -58,12 +63,12 @@ public final class ConfigTransfer {
                 fetchConfig(loop, server)
                     .thenRun(() -> {
                       if (answerCount.incrementAndGet() == 2) {
-                        done.complete(null);
+                        done.complete(true);
                       }
                     }))
             .toArray(CompletableFuture<?>[]::new);
-    var _ = CompletableFuture.allOf(fetches).whenComplete((_, _) -> done.complete(null));
-    done.completeOnTimeout(null, UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
+    var _ = CompletableFuture.allOf(fetches).whenComplete((_, _) -> done.complete(true));
+    return done.completeOnTimeout(false, UPDATE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS).join();
   }
 
   /** Completes on the loop, once its directory has at least the version of {@code node}. */
