@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Parsed statements, grouped into batches. A batch is a run of statements on disjoint tables, which
@@ -86,12 +85,12 @@ record ParsedScript(List<Step> steps, List<List<Step>> batches, int aliasStepCou
    * database}.
    */
   static List<RolloutSpec.Statement> removeQualifiers(
-      List<RolloutSpec.Statement> statements, @Nullable String database) {
+      List<RolloutSpec.Statement> statements, String database) {
     List<RolloutSpec.Statement> unqualified = new ArrayList<>();
     for (RolloutSpec.Statement statement : statements) {
       try {
         unqualified.add(
-            database == null || !statement.sql().contains(".")
+            !statement.sql().contains(".")
                 ? statement
                 : new RolloutSpec.Statement(
                     statement.line(),

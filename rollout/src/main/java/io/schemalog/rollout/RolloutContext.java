@@ -9,6 +9,7 @@ import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ConfigRevision;
+import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -43,10 +44,21 @@ record RolloutContext(
     @Nullable String mysqlDatabase,
     Supplier<Layout> layout) {
 
-  /** The cluster's shards at one time, which can change if they are MySQL's. */
-  record Layout(int shardCount, Placement placement, ConfigRevision revision) {
+  /**
+   * The cluster's shards at one time, which can change if they are MySQL's.
+   *
+   * @param hasOwnNames whether a shard's database has another name than clients use
+   */
+  record Layout(int shardCount, Placement placement, ConfigRevision revision, boolean hasOwnNames) {
     static Layout of(ClusterConfig config) {
-      return new Layout(config.getJoinedShardCount(), config.getPlacement(), config.revision());
+      MysqlSources mysql = config.findMysql();
+      return new Layout(
+          config.getJoinedShardCount(),
+          config.getPlacement(),
+          config.revision(),
+          mysql != null
+              && mysql.shards().stream()
+                  .anyMatch(shard -> !shard.database().equals(mysql.database())));
     }
   }
 
@@ -65,7 +77,7 @@ record RolloutContext(
         knownDefinitions,
         scheduler,
         mysqlDatabase,
-        () -> new Layout(shardCount, placement, ConfigRevision.NONE));
+        () -> new Layout(shardCount, placement, ConfigRevision.NONE, /* hasOwnNames= */ false));
   }
 
   private static final Duration WAIT_POLL_INTERVAL = Duration.ofMillis(200);

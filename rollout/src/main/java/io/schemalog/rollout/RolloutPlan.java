@@ -44,7 +44,10 @@ record RolloutPlan(RolloutSpec spec, NavigableMap<Integer, ParsedScript> scripts
       RolloutContext context) {
     DdlRules rules = context.createRules(Collation.SERVER_DEFAULT);
     List<RolloutSpec.Statement> statements =
-        ParsedScript.removeQualifiers(givenStatements, context.mysqlDatabase());
+        context.layout().get().hasOwnNames()
+            ? ParsedScript.removeQualifiers(
+                givenStatements, requireNonNull(context.mysqlDatabase()))
+            : givenStatements;
     ParsedScript ddl = ParsedScript.parse(statements, rules);
     List<Integer> shards =
         selectedShards.isEmpty()

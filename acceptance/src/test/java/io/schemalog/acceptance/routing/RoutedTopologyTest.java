@@ -52,6 +52,8 @@ final class RoutedTopologyTest {
     fleet.runCommand("cluster", "down").requireSuccess();
     fleet.runCommand("cluster", "up").requireSuccess();
     assertShardWorksOn(unlisted);
+    assertThat(fleet.runCommand("history", "--shard=0").requireSuccess())
+        .contains("note1", "note2", "note3");
     assertThat(fleet.runCommand("status").output())
         .containsPattern(":" + unlisted.getPort() + " +primary, unlisted");
   }
@@ -108,7 +110,6 @@ final class RoutedTopologyTest {
           "INSERT INTO entry (seller_id, %s) VALUES (%d, 7)".formatted(column, rowCount));
     }
     ReplicaSet.waitUntilExecuted(otherReplica, ReplicaSet.queryExecutedSet(server));
-    assertThat(fleet.runCommand("history", "--shard=0").requireSuccess()).contains(column);
     for (String start : List.of("earliest", "snapshot")) {
       assertThat(
               fleet.runCommand("stream", "--from=" + start, "--until=now").requireSuccess().lines())

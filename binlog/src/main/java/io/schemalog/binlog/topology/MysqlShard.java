@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -65,9 +66,12 @@ public final class MysqlShard {
     return !getSources().listOtherDatabases(shard).isEmpty();
   }
 
-  /** Throws error 1235 if {@code ddl} names the database of another shard on the same servers. */
+  /** Throws error 1235 if {@code ddl} names a database that is, or can be, another shard's. */
   public void checkDatabases(String ddl) {
-    Set<String> others = getSources().listOtherDatabases(shard);
+    Set<String> others = new HashSet<>(getSources().listOtherDatabases(shard));
+    if (!getSources().database().equalsIgnoreCase(getDatabase())) {
+      others.add(getSources().database().toLowerCase(Locale.ROOT));
+    }
     List<Token> tokens =
         others.isEmpty() ? List.of() : DatabaseReferences.readTokens(ddl, SqlDialect.DEFAULT);
     for (DatabaseReferences.Reference reference : DatabaseReferences.find(tokens)) {
