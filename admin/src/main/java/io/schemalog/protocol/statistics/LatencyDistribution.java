@@ -22,19 +22,9 @@ public final class LatencyDistribution {
   private long count;
 
   public void addLatency(long micros) {
-    addToBucket(computeBucket(micros), 1);
-  }
-
-  /** Returns the number of latencies in the bucket of {@code micros}. */
-  public int countSimilar(long micros) {
-    int index = computeBucket(micros) - firstBucket;
-    return index >= 0 && index < counts.length ? counts[index] : 0;
-  }
-
-  private static int computeBucket(long micros) {
     long bounded = Math.clamp(micros, 0, MAX_MICROS);
     int shift = Math.max(0, 63 - Long.numberOfLeadingZeros(bounded) - MANTISSA_BITS);
-    return shift * BUCKETS_PER_OCTAVE + (int) (bounded >> shift);
+    addToBucket(shift * BUCKETS_PER_OCTAVE + (int) (bounded >> shift), 1);
   }
 
   public void addAll(LatencyDistribution other) {

@@ -1,5 +1,6 @@
 package io.schemalog.router.statistics;
 
+import java.util.ArrayList;
 import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
@@ -7,7 +8,6 @@ import io.schemalog.protocol.statistics.LatencyDistribution;
 import io.schemalog.protocol.statistics.Summary;
 import io.schemalog.sql.parser.StatementDigest;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,7 +36,7 @@ final class Period {
   static final class Entry {
     final StatementDigest digest;
     final int tag;
-    final LatencyDistribution latency = new LatencyDistribution();
+    private final LatencyDistribution latency = new LatencyDistribution();
     private long errorCount;
     private long totalMicros;
 
@@ -62,6 +62,7 @@ final class Period {
           totalMicros,
           latency);
     }
+
   }
 
   /** The shapes on one table. */

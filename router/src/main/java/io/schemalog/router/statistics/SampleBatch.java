@@ -1,70 +1,72 @@
 package io.schemalog.router.statistics;
 
+import static java.util.Objects.requireNonNull;
 import io.schemalog.sql.parser.StatementDigest;
 import org.jspecify.annotations.Nullable;
 
-/** Finished statements on their way from a query loop to the aggregating thread. Reused. */
+/**
+ * Finished statements on their way from a query loop to the aggregating thread. Reused. A sample's
+ * fields are adjacent, since a loop has lost each array from its cache by the next statement.
+ */
 final class SampleBatch {
   static final int CAPACITY = 4096;
+  private static final int FIELD_COUNT = 3;
 
-  final StatementDigest[] digests = new StatementDigest[CAPACITY];
-  final @Nullable String[] templateTables = new String[CAPACITY];
+  /** For each sample: its digest's id with the table, its end, and its {@link Sample}. */
+  private final long[] numbers = new long[FIELD_COUNT * CAPACITY];
 
-  /** Only of failed and slow statements. */
-  final StatementTrace.@Nullable Client[] clients = new StatementTrace.Client[CAPACITY];
-
-  /** Each digest's id with its table. */
-  final long[] ids = new long[CAPACITY];
-
-  final long[] endNanos = new long[CAPACITY];
-
-  /** As {@link Sample} packs them. */
-  final long[] samples = new long[CAPACITY];
+  /** For each sample: its digest, a template's table, and the client of a failed or slow one. */
+  private final @Nullable Object[] references = new Object[FIELD_COUNT * CAPACITY];
 
   int size;
 
-  void addStatement(
+  void addSample(
       long id,
       StatementDigest digest,
-      @Nullable String table,
-      long nowNanos,
-      long nanos,
-      int shard,
-      int errorNumber,
+      @Nullable String templateTable,
+      long endNanos,
+      long sample,
       StatementTrace.@Nullable Client client) {
+    int offset = FIELD_COUNT * size++;
+    numbers[offset] = id;
+    numbers[offset + 1] = endNanos;
+    numbers[offset + 2] = sample;
+    references[offset] = digest;
+    references[offset + 1] = templateTable;
     if (client != null) {
-      clients[size] = client;
+      references[offset + 2] = client;
     }
-    addSample(id, digest, table, nowNanos, Sample.pack(nanos, shard, errorNumber, false));
   }
 
-  void addPart(
-      long id,
-      StatementDigest digest,
-      @Nullable String table,
-      long nowNanos,
-      long nanos,
-      int shard,
-      int errorNumber) {
-    addSample(id, digest, table, nowNanos, Sample.pack(nanos, shard, errorNumber, true));
+  long getId(int index) {
+    return numbers[FIELD_COUNT * index];
   }
 
-  private void addSample(
-      long id, StatementDigest digest, @Nullable String table, long nowNanos, long sample) {
-    ids[size] = id;
-    digests[size] = digest;
-    templateTables[size] = table;
-    endNanos[size] = nowNanos;
-    samples[size++] = sample;
+  long getEndNanos(int index) {
+    return numbers[FIELD_COUNT * index + 1];
   }
 
-  /**
-   * Leaves the digests and tables, since each store of a reference runs the collector's barrier.
-   */
+  long getSample(int index) {
+    return numbers[FIELD_COUNT * index + 2];
+  }
+
+  /** Returns the digest with its table. */
+  StatementDigest createDigest(int index) {
+    StatementDigest digest = (StatementDigest) requireNonNull(references[FIELD_COUNT * index]);
+    return references[FIELD_COUNT * index + 1] instanceof String table
+        ? digest.forTable(table)
+        : digest;
+  }
+
+  StatementTrace.@Nullable Client findClient(int index) {
+    return (StatementTrace.Client) references[FIELD_COUNT * index + 2];
+  }
+
+  /** Leaves the digests and tables, since each store of a reference runs the collector's barrier. */
   void clear() {
     for (int index = 0; index < size; index++) {
-      if (clients[index] != null) {
-        clients[index] = null;
+      if (findClient(index) != null) {
+        references[FIELD_COUNT * index + 2] = null;
       }
     }
     size = 0;

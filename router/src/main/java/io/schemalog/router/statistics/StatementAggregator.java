@@ -12,23 +12,17 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Adds batches to a router's statistics, and derives reports from them. Owned by one thread. */
 final class StatementAggregator {
   private static final long PERIOD_NANOS = Period.LENGTH.toNanos();
-
-  /** The entries of this many samples stay in the first-level cache. */
-  private static final int CHUNK_SIZE = 64;
 
   private final String router;
   private final long maxPeriodsBytes;
   private final LongSupplier nanoClock;
   private final Deque<Period> periods = new ArrayDeque<>();
   private final RecentSamples recent;
-
-  /** Keeps the compiler from removing the reads that only load the cache. */
-  @SuppressWarnings("unused")
-  private long prefetchChecksum;
 
   /** The statistics take about {@code maxBytes} at most. */
   StatementAggregator(String router, long maxBytes, LongSupplier nanoClock) {
@@ -42,62 +36,35 @@ final class StatementAggregator {
     periods.add(createPeriod(nanoClock.getAsLong()));
   }
 
+  /** The lookups have a pass of their own, so that the processor overlaps their cache misses. */
   void addBatch(SampleBatch batch) {
     Period period = advancePeriods();
     Period previous = periods.reversed().stream().skip(1).findFirst().orElse(period);
-    for (int start = 0; start < batch.size; start += CHUNK_SIZE) {
-      addChunk(period, previous, batch, start, Math.min(CHUNK_SIZE, batch.size - start));
+    Period.@Nullable Entry[] batchEntries = new Period.Entry[batch.size];
+    for (int index = 0; index < batch.size; index++) {
+      batchEntries[index] = period.findEntry(batch.getId(index));
     }
-  }
-
-  /** Each short loop follows one pointer for every sample, so that its cache misses overlap. */
-  private void addChunk(Period period, Period previous, SampleBatch batch, int start, int size) {
-    Period.Entry[] entries = new Period.Entry[size];
-    for (int offset = 0; offset < size; offset++) {
-      Period.Entry entry = period.findEntry(batch.ids[start + offset]);
-      entries[offset] = entry != null ? entry : addEntry(period, previous, batch, start + offset);
-    }
-    long checksum = 0;
-    for (Period.Entry entry : entries) {
-      checksum += entry.tag;
-    }
-    for (Period.Entry entry : entries) {
-      checksum += entry.latency.getCount();
-    }
-    for (int offset = 0; offset < size; offset++) {
-      checksum +=
-          entries[offset].latency.countSimilar(Sample.getMicros(batch.samples[start + offset]));
-    }
-    prefetchChecksum += checksum;
-    for (int offset = 0; offset < size; offset++) {
-      Period.Entry entry = entries[offset];
-      int index = start + offset;
-      long sample = batch.samples[index];
-      recent.addSample(entry.digest, entry.tag, batch.endNanos[index], sample);
+    for (int index = 0; index < batch.size; index++) {
+      Period.Entry entry = batchEntries[index];
+      if (entry == null) {
+        // Successive periods share their digests, which are most of the objects.
+        Period.Entry earlier = previous.findEntry(batch.getId(index));
+        entry = period.findOrAddEntry(earlier == null ? batch.createDigest(index) : earlier.digest);
+      }
+      long sample = batch.getSample(index);
+      recent.addSample(entry.digest, entry.tag, batch.getEndNanos(index), sample);
       if (!Sample.isPart(sample)) {
         entry.addSample(sample);
         period.total.addSample(sample);
       }
-      if (batch.clients[index] != null) {
+      if (batch.findClient(index) != null) {
         addExecution(period, entry, batch, index);
       }
     }
   }
 
-  /** Successive periods share their digests, which are most of the objects. */
-  private static Period.Entry addEntry(
-      Period period, Period previous, SampleBatch batch, int index) {
-    Period.Entry earlier = previous.findEntry(batch.ids[index]);
-    return period.findOrAddEntry(earlier == null ? getDigest(batch, index) : earlier.digest);
-  }
-
-  private static StatementDigest getDigest(SampleBatch batch, int index) {
-    String table = batch.templateTables[index];
-    return table == null ? batch.digests[index] : batch.digests[index].forTable(table);
-  }
-
   private void addExecution(Period period, Period.Entry entry, SampleBatch batch, int index) {
-    long sample = batch.samples[index];
+    long sample = batch.getSample(index);
     long micros = Sample.getMicros(sample);
     Execution slowest = period.slowest.get(entry);
     boolean isSlowest =
@@ -106,10 +73,10 @@ final class StatementAggregator {
     if (!isSlowest && Sample.getErrorNumber(sample) == 0) {
       return;
     }
-    StatementTrace.Client client = requireNonNull(batch.clients[index]);
+    StatementTrace.Client client = requireNonNull(batch.findClient(index));
     StatementDigest digest =
-        entry.digest.id() == batch.ids[index] ? entry.digest : getDigest(batch, index);
-    long ageMicros = (nanoClock.getAsLong() - batch.endNanos[index]) / 1000 + micros;
+        entry.digest.id() == batch.getId(index) ? entry.digest : batch.createDigest(index);
+    long ageMicros = (nanoClock.getAsLong() - batch.getEndNanos(index)) / 1000 + micros;
     Execution execution =
         new Execution(
             digest.text(),

@@ -107,8 +107,7 @@ public final class StatementTrace implements ShardObserver {
       StatementDigest recorded = getDigest();
       recorder
           .getBatch()
-          .addPart(
-              id, recorded, table, nowNanos, nowNanos - startNanos, partShard, partErrorNumber);
+          .addSample(id, recorded, table, nowNanos, Sample.pack(nowNanos - startNanos, partShard, partErrorNumber, /* isPart= */ true), null);
     }
   }
 
@@ -134,15 +133,7 @@ public final class StatementTrace implements ShardObserver {
       StatementDigest recorded = getDigest();
       recorder
           .getBatch()
-          .addStatement(
-              id,
-              recorded,
-              table,
-              nowNanos,
-              nanos,
-              shard,
-              errorNumber,
-              isListed ? getClient() : null);
+          .addSample(id, recorded, table, nowNanos, Sample.pack(nanos, shard, errorNumber, /* isPart= */ false), isListed ? getClient() : null);
     }
     isRunning = false;
     sql = null;

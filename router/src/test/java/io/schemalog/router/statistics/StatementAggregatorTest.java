@@ -32,15 +32,7 @@ final class StatementAggregatorTest {
   private void addStatement(
       StatementDigest digest, String table, long micros, int shard, int errorNumber) {
     StatementTrace.Client client = new StatementTrace.Client(7, "app@10.0.0.1");
-    batch.addStatement(
-        digest.computeId(table),
-        digest,
-        table,
-        nowNanos,
-        micros * 1000,
-        shard,
-        errorNumber,
-        client);
+    batch.addSample(digest.computeId(table), digest, table, nowNanos, Sample.pack(micros * 1000, shard, errorNumber, false), client);
     aggregator.addBatch(batch);
     batch.clear();
   }
@@ -102,7 +94,7 @@ final class StatementAggregatorTest {
     nowNanos += SECOND_NANOS;
     addStatement(LOOKUP, "invoice", 100, 3, 1054);
     addStatement(LOOKUP, "payout", 100, 3, 0);
-    batch.addPart(LOOKUP.computeId("invoice"), LOOKUP, "invoice", nowNanos, 100_000, 4, 0);
+    batch.addSample(LOOKUP.computeId("invoice"), LOOKUP, "invoice", nowNanos, Sample.pack(100_000, 4, 0, true), null);
     addStatement(LOOKUP, "invoice", 100, Execution.NO_SHARD, 0);
 
     List<ShardTraffic> intervals =
