@@ -183,7 +183,7 @@ final class TrafficMonitor {
         context.scheduler().startThread("rollout-primaries", this::recordPrimaries);
       }
     }
-    if (hasTraffic) {
+    if (hasTraffic && !traffic.isPartial()) {
       plot = plot.withObservation(observation);
       lease.setTrafficPlot(plot);
     }

@@ -53,6 +53,7 @@ public final class ShardTraffic {
   private final Map<Shape, Map<Integer, Outcomes>> outcomesByShape = new LinkedHashMap<>();
   private final Outcomes total;
   private int longRunningCount;
+  private boolean isPartial;
 
   public ShardTraffic() {
     this(new Outcomes());
@@ -70,6 +71,15 @@ public final class ShardTraffic {
   /** Returns the statements on the tables that had been running long when the interval ended. */
   public int getLongRunningCount() {
     return longRunningCount;
+  }
+
+  /** Returns whether a router no longer had the start of the interval, so that counts are low. */
+  public boolean isPartial() {
+    return isPartial;
+  }
+
+  public void markPartial() {
+    isPartial = true;
   }
 
   public void addLongRunning(int count) {
@@ -91,6 +101,7 @@ public final class ShardTraffic {
   public void addAll(ShardTraffic other) {
     total.addAll(other.total);
     longRunningCount += other.longRunningCount;
+    isPartial |= other.isPartial;
     other.outcomesByShape.forEach((shape, shards) ->
         shards.forEach((shard, outcomes) -> getOutcomes(shape, shard).addAll(outcomes)));
   }
@@ -98,6 +109,7 @@ public final class ShardTraffic {
   public void encode(ByteWriter writer) {
     total.encode(writer);
     writer.writeVarInt(longRunningCount);
+    writer.writeBoolean(isPartial);
     writer.writeList(
         outcomesByShape.entrySet(),
         (entry, _) -> {
@@ -116,6 +128,7 @@ public final class ShardTraffic {
   public static ShardTraffic decode(ByteReader reader) {
     ShardTraffic traffic = new ShardTraffic(Outcomes.decode(reader));
     traffic.longRunningCount = reader.readVarInt();
+    traffic.isPartial = reader.readBoolean();
     for (int shapeCount = reader.readLength(); shapeCount > 0; shapeCount--) {
       Map<Integer, Outcomes> shards = new HashMap<>();
       traffic.outcomesByShape.put(

@@ -640,6 +640,7 @@ public final class ClientConnection {
   }
 
   private void finishReply(PacketWriter writer, ChannelPromise promise) {
+    commands.getSession().onReplySent();
     Runnable next = nextStatement;
     ChannelPromise written = promise;
     nextStatement = null;
@@ -664,7 +665,6 @@ public final class ClientConnection {
       channel.writeAndFlush(
           new ChunkedStream(writer.drainToStream(), CHUNK_BYTES), written.unvoid());
     }
-    commands.getSession().onReplySent();
     if (next == null) {
       commands.onReplySent();
     }

@@ -67,7 +67,7 @@ public interface SessionHandler {
   /** Called for every error that the client gets. */
   default void onErrorSent(int number, String message) {}
 
-  /** Called after the reply to a command, or to one of its statements, is written. */
+  /** Called as the end of the reply to a command, or to one of its statements, is sent. */
   default void onReplySent() {}
 
   /** Returns the session to its state after connecting, but keeps its database. */

@@ -1,6 +1,5 @@
 package io.schemalog.router.statistics;
 
-import java.util.ArrayList;
 import io.netty.util.collection.LongObjectHashMap;
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
@@ -8,6 +7,7 @@ import io.schemalog.protocol.statistics.LatencyDistribution;
 import io.schemalog.protocol.statistics.Summary;
 import io.schemalog.sql.parser.StatementDigest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -62,7 +62,6 @@ final class Period {
           totalMicros,
           latency);
     }
-
   }
 
   /** The shapes on one table. */

@@ -69,9 +69,10 @@ final class RecentSamples {
 
   /** Releases the digests of the samples that ended before {@code nanos}. */
   void discardBefore(long nanos) {
-    firstRetained = Math.max(firstRetained, addedCount - digests.length);
-    while (firstRetained < addedCount && endNanos[(int) firstRetained & mask] - nanos < 0) {
-      digests[(int) firstRetained++ & mask] = null;
+    long position = Math.max(firstRetained, addedCount - digests.length);
+    while (position < addedCount && endNanos[(int) position & mask] - nanos < 0) {
+      digests[(int) position++ & mask] = null;
+      firstRetained = position;
     }
   }
 
@@ -112,6 +113,14 @@ final class RecentSamples {
         });
     List<ShardTraffic> intervals =
         Stream.generate(ShardTraffic::new).limit(boundaryNanos.length - 1L).toList();
+    if (addedCount - firstRetained > digests.length) {
+      long oldestNanos = endNanos[(int) addedCount & mask];
+      for (int index = 0; index < intervals.size(); index++) {
+        if (boundaryNanos[index] - oldestNanos < 0) {
+          intervals.get(index).markPartial();
+        }
+      }
+    }
     if (shapes.isEmpty()) {
       return intervals;
     }

@@ -1,6 +1,7 @@
 package io.schemalog.router.statistics;
 
 import static java.util.Objects.requireNonNull;
+
 import io.schemalog.sql.parser.StatementDigest;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,9 @@ final class SampleBatch {
     return (StatementTrace.Client) references[FIELD_COUNT * index + 2];
   }
 
-  /** Leaves the digests and tables, since each store of a reference runs the collector's barrier. */
+  /**
+   * Leaves the digests and tables, since each store of a reference runs the collector's barrier.
+   */
   void clear() {
     for (int index = 0; index < size; index++) {
       if (findClient(index) != null) {

@@ -107,7 +107,13 @@ public final class StatementTrace implements ShardObserver {
       StatementDigest recorded = getDigest();
       recorder
           .getBatch()
-          .addSample(id, recorded, table, nowNanos, Sample.pack(nowNanos - startNanos, partShard, partErrorNumber, /* isPart= */ true), null);
+          .addSample(
+              id,
+              recorded,
+              table,
+              nowNanos,
+              Sample.pack(nowNanos - startNanos, partShard, partErrorNumber, /* isPart= */ true),
+              null);
     }
   }
 
@@ -133,7 +139,13 @@ public final class StatementTrace implements ShardObserver {
       StatementDigest recorded = getDigest();
       recorder
           .getBatch()
-          .addSample(id, recorded, table, nowNanos, Sample.pack(nanos, shard, errorNumber, /* isPart= */ false), isListed ? getClient() : null);
+          .addSample(
+              id,
+              recorded,
+              table,
+              nowNanos,
+              Sample.pack(nanos, shard, errorNumber, /* isPart= */ false),
+              isListed ? getClient() : null);
     }
     isRunning = false;
     sql = null;

@@ -32,7 +32,13 @@ final class StatementAggregatorTest {
   private void addStatement(
       StatementDigest digest, String table, long micros, int shard, int errorNumber) {
     StatementTrace.Client client = new StatementTrace.Client(7, "app@10.0.0.1");
-    batch.addSample(digest.computeId(table), digest, table, nowNanos, Sample.pack(micros * 1000, shard, errorNumber, false), client);
+    batch.addSample(
+        digest.computeId(table),
+        digest,
+        table,
+        nowNanos,
+        Sample.pack(micros * 1000, shard, errorNumber, false),
+        client);
     aggregator.addBatch(batch);
     batch.clear();
   }
@@ -88,13 +94,33 @@ final class StatementAggregatorTest {
   }
 
   @Test
+  void intervalWhoseSamplesAreOverwrittenIsPartial() {
+    long startNanos = nowNanos;
+    for (int count = 0; count < 10_000; count++) {
+      addStatement(LOOKUP, "invoice", 100, 0, 0);
+      nowNanos += SECOND_NANOS / 1000;
+    }
+    List<ShardTraffic> intervals =
+        aggregator.collectTraffic(
+            Set.of("invoice"), new long[] {startNanos, nowNanos - SECOND_NANOS, nowNanos});
+    assertThat(intervals).extracting(ShardTraffic::isPartial).containsExactly(true, false);
+    assertThat(intervals.getLast().getTotal().getCount()).isEqualTo(1000);
+  }
+
+  @Test
   void trafficSeparatesIntervalsShardsPartsAndOtherTables() {
     long startNanos = nowNanos;
     addStatement(LOOKUP, "invoice", 100, 3, 0);
     nowNanos += SECOND_NANOS;
     addStatement(LOOKUP, "invoice", 100, 3, 1054);
     addStatement(LOOKUP, "payout", 100, 3, 0);
-    batch.addSample(LOOKUP.computeId("invoice"), LOOKUP, "invoice", nowNanos, Sample.pack(100_000, 4, 0, true), null);
+    batch.addSample(
+        LOOKUP.computeId("invoice"),
+        LOOKUP,
+        "invoice",
+        nowNanos,
+        Sample.pack(100_000, 4, 0, true),
+        null);
     addStatement(LOOKUP, "invoice", 100, Execution.NO_SHARD, 0);
 
     List<ShardTraffic> intervals =
