@@ -46,6 +46,7 @@ public final class StoredTable {
     this.layout = layout;
   }
 
+  OrderedMap getMap() { return map; }
   public TableLayout getLayout() {
     return layout;
   }

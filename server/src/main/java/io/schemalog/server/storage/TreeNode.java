@@ -57,6 +57,8 @@ final class TreeNode extends PackedKeys {
     return new TreeNode(generation, leaf);
   }
 
+  boolean isLeafNode() { return leaf; }
+  int touchNode() { return touchKeys() + (values == null ? 0 : values.length); }
   SortedView.Entry getEntry(int index) {
     return new SortedView.Entry(copyKey(index), getValue(index));
   }
@@ -293,11 +295,11 @@ final class TreeNode extends PackedKeys {
     return values == null ? Keyspace.EMPTY : (byte[]) values[index];
   }
 
-  private TreeNode getChild(int index) {
+  TreeNode getChild(int index) {
     return (TreeNode) requireNonNull(values)[index];
   }
 
-  private int findChildIndex(byte[] key) {
+  int findChildIndex(byte[] key) {
     int index = searchKey(1, key);
     return index < 0 ? -index - 2 : index;
   }

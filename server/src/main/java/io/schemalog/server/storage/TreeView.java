@@ -65,7 +65,7 @@ final class TreeView implements SortedView {
     cursors.add(cursor);
   }
 
-  private TreeNode requireRoot() {
+  TreeNode requireRoot() {
     TreeNode tree = root;
     if (tree == null) {
       throw new SqlException(
