@@ -202,14 +202,6 @@ public final class StandInExecutor implements StatementExecutor {
 
   private void executeBestEffort(
       RouterConnection connection, QueryRequest.Execute read, long witnessedTerm) {
-    if (ReadBatch.CURRENT.get().countRead() == 2) {
-      ReadBatch.CURRENT.get().add(this, connection, read, witnessedTerm);
-    } else {
-      executeNow(connection, read, witnessedTerm);
-    }
-  }
-
-  void executeNow(RouterConnection connection, QueryRequest.Execute read, long witnessedTerm) {
     if (connection.getChannel().tryAdmit(read)) {
       execute(connection, read, true, witnessedTerm);
     }

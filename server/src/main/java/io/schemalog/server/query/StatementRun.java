@@ -48,7 +48,6 @@ abstract class StatementRun implements SliceScheduler.Task {
   private static final String WAITED_TOO_LONG =
       "The statement has waited too long to finish within query_timeout";
 
-  static final boolean ALWAYS = System.getProperty("sun.java.command").contains(" shard0-" + System.getenv("IDENTITY") + " ");
   final StandInExecutor service;
   final RouterConnection connection;
   final QueryRequest.Execute request;
@@ -93,7 +92,7 @@ abstract class StatementRun implements SliceScheduler.Task {
   final QueryResponse.Rows createResponse(long term, ExecutionResult.Rows rows) {
     // Only a merge compares the shards' tables.
     TableIdentity identity =
-        rows.columns().plan().partial() || ReadBatch.processMode == 0 ? lineages.getIdentity(request.table()) : null;
+        rows.columns().plan().partial() ? lineages.getIdentity(request.table()) : null;
     return new QueryResponse.Rows(
         request.correlationId(), term, rows.rowCount(), rows.content(), identity);
   }

@@ -30,7 +30,6 @@ sealed class PackedKeys permits TreeNode {
     }
   }
 
-  final int touchKeys() { int n = bytes.length; return offsets[0] + offsets[16] + (n == 0 ? 0 : bytes[n >> 2] + bytes[n >> 1] + bytes[n - 1 - (n >> 2)]); }
   final int size() {
     return size;
   }

@@ -46,7 +46,6 @@ public final class StoredTable {
     this.layout = layout;
   }
 
-  OrderedMap getMap() { return map; }
   public TableLayout getLayout() {
     return layout;
   }

@@ -57,8 +57,6 @@ final class TreeNode extends PackedKeys {
     return new TreeNode(generation, leaf);
   }
 
-  boolean isLeafNode() { return leaf; }
-  int touchNode() { return touchKeys() + (values == null ? 0 : values.length); }
   SortedView.Entry getEntry(int index) {
     return new SortedView.Entry(copyKey(index), getValue(index));
   }
@@ -295,11 +293,11 @@ final class TreeNode extends PackedKeys {
     return values == null ? Keyspace.EMPTY : (byte[]) values[index];
   }
 
-  TreeNode getChild(int index) {
+  private TreeNode getChild(int index) {
     return (TreeNode) requireNonNull(values)[index];
   }
 
-  int findChildIndex(byte[] key) {
+  private int findChildIndex(byte[] key) {
     int index = searchKey(1, key);
     return index < 0 ? -index - 2 : index;
   }

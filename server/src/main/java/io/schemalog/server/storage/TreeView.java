@@ -65,7 +65,7 @@ final class TreeView implements SortedView {
     cursors.add(cursor);
   }
 
-  TreeNode requireRoot() {
+  private TreeNode requireRoot() {
     TreeNode tree = root;
     if (tree == null) {
       throw new SqlException(
