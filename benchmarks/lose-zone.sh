@@ -25,7 +25,7 @@ reboot_seconds=${SECONDS_AFTER_REBOOT:-60}
 # The audit reads every table in this time.
 start_delay_seconds=${START_DELAY_SECONDS:-10}
 rate_per_generator=${RATE_PER_GENERATOR:-100000}
-rate_per_generator_thread=${RATE_PER_GENERATOR_THREAD:-25000}
+rate_per_generator_thread=${RATE_PER_GENERATOR_THREAD:-18000}
 read -ra run_options <<<"${RUN_OPTIONS:-}"
 
 schemalog=${SCHEMALOG:-$(dirname "$0")/../bin/schemalog}

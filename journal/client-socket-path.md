@@ -32,7 +32,7 @@ in µs a query, in three successive intervals of 10 s. Compilation had not ended
 | 2 | Generational Shenandoah, with compressed references and huge pages | 83, 80, 83 | No |
 | 2 | G1 with those, and a pause goal of 3 ms | 79, 85, 90 | No; it also paused for 4 to 8 ms every second |
 | 3 | A soft heap limit of 256 MB, as it is | 85, 85, 77 | |
-| 3 | 640 MB | 80, 71, 67 | Undecided, and costs 384 MB a router |
+| 3 | 640 MB | 80, 71, 67 | Undecided then; [large clusters now have 512](one-machine-capacity.md) |
 | 3 | No proactive collections, and a higher fragmentation limit | 72, 69, 67 | Undecided |
 
 The wrong guess was that smaller references and huge pages must help a profile made of cache misses. Both collectors that offer them were slower.

@@ -25,9 +25,70 @@ The runs at 30,000 still include compilation. 0.4.1's p99 there is mostly its ge
 No run on the disk met the limits above 30,000; 140,000 missed the read p99 by 1.7 ms. With the logs on tmpfs, 200 tables, no audit and fixed poll intervals, 140,000 had a read p99 of 5.5 and 6.1 ms
 for 26 s (`polling-under-load.md`). 0.4.1 was not run above 30,000 here; it had reached about 50,000, at 325 µs a query and with 5,000 tables.
 
+## With 5,000 tables
+
+All runs below had 256 shards of 5,000 tables and 10,000 rows, 2 consumers, the audit and a rollout, on 32 idle virtual cores. Each restarted its cluster. No answer was wrong.
+
+**The generator was the first limit.** A thread costs 30 to 40 µs a request there, and had been given 25,000 a second. At 100,000 queries/s and five routers, in alternating runs of 15 s:
+
+| Generator threads | Read p99, ms | Send delay p99 | Write p99 |
+|---|---|---|---|
+| 4 | 406, 257, 270 | 401, 254, 268 | 408, 257, 274 |
+| 6 | 57, 25, 9.7 | 51, 13, 2.8 | 60, 74, 70 |
+
+The three runs with six threads had the default settings, `server_threads=4` and `router_heap=4GB`. They went on to higher rates, with a thread for every 18,000:
+
+| Queries/s | Read p50 | Read p99 | Write p99 | Servers + routers + generator, µs | Busy cores |
+|---|---|---|---|---|---|
+| 100,000 | 2.3, 2.4, 1.9 | 57, 25, 9.7 | 60, 74, 70 | 82 to 88 + 77 to 82 + 40 | 19 to 20 |
+| 140,000 | 2.4, 2.8, 2.5 | 21, 16, 27 | 28, 37, 49 | 58 to 62 + 54 to 60 + 37 | 20 to 21 |
+| 180,000 | 3.7, 4.2, 3.6 | 40, 47, 21 | 55, 74, 83 | 47 to 50 + 46 to 52 + 34 | 23 |
+
+Server loops used 7.2 to 8.1 cores at every rate, since a longer poll interval pays for the added queries. Three earlier runs of 60 s with four threads had a read p99 of 188 to 199 ms at 100,000, and with three, 68 to 133 ms at 60,000.
+
+**The run queue is the second.** A probe, which was not kept, divided every loop iteration of over 5 ms into CPU time, time in the run queue (`schedstat`) and the rest. It costs some CPU itself.
+These are single runs of 20 s with six routers, after the first four changes below, and after only 12 s at the rate.
+
+| Queries/s, variant | Read p50; p99, ms | Failed | µs | Busy cores | Long iterations of servers; routers; generator: seconds of CPU / of run queue |
+|---|---|---|---|---|---|
+| 150,000 | 3.6; 56 | 0 | 60 + 62 + 30 | 22.5 | 6.5 / 6.7; 1.4 / 0.7; 2.2 / 6.0 |
+| 200,000 | 6,291; 9,830 | 25,670 | 48 + 50 + 34 | 27.0 | 32 / 38; 3.4 / 4.1; 13 / 27 |
+| 200,000, 4 server loops and 7 generator threads | 655; 3,260 | 0 | 49 + 56 + 30 | 27.2 | 33 / 16; 3.9 / 2.7; 14 / 16 |
+| The same, polling every 1.2 ms | 2,048; 3,949 | 0 | 45 + 53 + 34 | 27.1 | 32 / 20; 5.7 / 4.0; 6.3 / 4.2 |
+| The same at 0.7 ms, each loop pinned to a core | 9.7; 1,581 | 0 | 46 + 54 + 27 | 25.6 | 15 / 7.9; 1.7 / 1.9; 5.4 / 7.3 |
+| 250,000 | 5,767; 9,241 | 13,130 | 37 + 41 + 28 | 27.1 | 24 / 28; 3.4 / 3.2; 14 / 35 |
+
+From 200,000 on, a backlog formed in the warm-up and hardly drained, so the machine saturates at about that rate. Threads wait for a core while 5 to 9 cores are idle, and one stalled thread then hands a burst to the next.
+Blocking was under a tenth of the long iterations, so collections and file writes are not the cause. Syncs of the shared log took at most 18 ms.
+
+## Changes and experiments
+
+| Change | Its own gain |
+|---|---|
+| A busy generator polls at intervals, and writes straight to its sockets. Its delay still counts as latency. | 36 to 37 µs at 140,000 before, and 30 at 150,000 after; not alternated |
+| A large cluster's routers collect in half of their heap, not a quarter | A quarter of 4 GB took 54 and 46 µs, against 58 to 60 and 50 to 52, in the runs above. Half of 1 GB was not timed alone. It costs 256 MB a router. |
+| Segments beside the shared log are not filled with zeros, and that log is four times as large | Not timed alone. The write p99 was up to 62 ms above the read p99 before, and 14 ms in the one run after without a backlog. |
+| Definitions are searched in distinct catalogs, not in every shard; flatter counters | Not timed; 4% of a router's profile and 3% of a server's |
+| A read identifies its table only for a merge | 76.5 to 74.6 µs a read |
+| **Reads in stages** (76d40146, removed): a poll's reads go together through the table's lookup, the shard's state and each level of the tree, so that their cache misses overlap | **None:** 74.6 to 77.7 µs a read |
+| Packed loops ask for short time slices, like routers | Not timed |
+
+The two figures in µs a read are means of 11 intervals of 21 s, in which three server processes changed their mode every half second. That was at 24,000 queries/s with one loop a process, at a load average near 100.
+Staging was slower in 8 of the 11. An earlier run had 13 reads a batch; it gave each process one mode, and they differed by 20% for other reasons.
+
+**Wrong guesses:** that idle cores mean room for more load; that the generator's stalls were collections or compilation; and that overlapping cache misses must pay. The staged lookups are 11% of a server's profile, and doing them twice cost more than it saved.
+
 ## What is left
 
-A query costs 105 to 118 µs, against a limit of 10 to 22. `client-socket-path.md` has the router's profile: 45% is the kernel, and the rest is spread over cache misses.
+A query costs about 100 µs at 180,000, against a limit of 10 to 22. Shares of the loops at 60,000, on a shared machine:
 
-At 160,000 only 21 of the 32 cores were busy, and the generator's own p99 delay was two thirds of the read p99. So the tail there may be the generator, or compilation after the short warm-up, rather than a
-lack of cores. That was not traced. The next steps are a longer warm-up, a cheaper generator, and fewer packets from servers, where sending them is a fifth of the time.
+| | Server | Router |
+|---|---|---|
+| Sending and receiving datagrams | 19% | 12% |
+| The client's socket | | 22% |
+| Polling and sleeping | 13% | 13% |
+| Reads; in a router, parsing, routing and encoding | 31% | 45% |
+| Writes, replication and applying, on three servers | 27% | |
+
+No method of ours has over 2.5%. A p99 of 10 ms needs about 60% of the saturating rate, so 200,000 needs a query that is a third cheaper, the generator included. The candidates are fewer packets, by one path for each pair
+of processes instead of loops, and pinned loops on a dedicated machine.
