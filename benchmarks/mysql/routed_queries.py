@@ -47,6 +47,7 @@ ACCOUNT = "shop"
 BUSIEST_TABLE = "orders_0000"
 SUBJECTS = ["direct", "haproxy", "shardingsphere", "schemalog"]
 SCENARIOS = ["rollout", "cpu", "lock", "faults"]
+LATENCY_ROWS = {"reads": "reads", "writes": "writes", "merged": "reads, multi-shard, outside failovers"}
 LOCK_SECONDS = 3
 LOCK_PERIOD_SECONDS = 8
 FAULT_DELAY_SECONDS = 5
@@ -211,9 +212,9 @@ class Load:
         if "violations" not in report:
             raise RuntimeError(f"bench run failed: {text[-3000:]}")
         figures = {"rate": round(report["requests per second"][0])}
-        for name in ("reads", "writes"):
-            if name in report:
-                figures[f"{name}_ms"] = "/".join(map(str, report[name][1:]))
+        for name, row in LATENCY_ROWS.items():
+            if row in report:
+                figures[f"{name}_ms"] = "/".join(map(str, report[row][1:]))
         (first_time, first), (last_time, last) = samples
         query_count = figures["rate"] * (last_time - first_time)
         figures["cpu_us"] = " ".join(f"{name}:{(last[name] - first[name]) / query_count * 1e6:.0f}" for name in groups)
