@@ -76,8 +76,6 @@ final class Router {
   /** Clients are refused, and so use other routers, until the views arrive or for this long. */
   private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(3);
 
-  private static final Duration SPIN_TIME = Duration.ofMillis(1);
-
   private Router() {}
 
   /** Starts the router's daemon threads, and returns once it listens on all its ports. */
@@ -143,9 +141,6 @@ final class Router {
       }
       TimeSlice.shorten(loop);
       PollScheduler.addLoop(loop);
-      if (config.settings().get(Settings.ROUTER_POLL_BATCHING) == Settings.PollBatchingMode.SPIN) {
-        loop.getThread().setSpinNanos(SPIN_TIME.toNanos());
-      }
       RoutingContext context =
           new RoutingContext(
               loop,

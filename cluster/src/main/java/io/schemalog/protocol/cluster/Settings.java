@@ -40,8 +40,7 @@ public final class Settings {
   /** Whether a router's query loops may delay events to handle several in one wake-up. */
   public enum PollBatchingMode {
     AUTO,
-    NEVER,
-    SPIN
+    NEVER
   }
 
   /** Which nodes have the connections on which MySQL runs routers' statements. */

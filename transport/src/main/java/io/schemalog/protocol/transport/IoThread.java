@@ -61,11 +61,6 @@ public final class IoThread implements AutoCloseable {
     pacer.setLoadIntervalNanos(intervalNanos);
   }
 
-  /** Makes this thread poll for {@code nanos} after its work, before it sleeps. Needs epoll. */
-  public void setSpinNanos(long nanos) {
-    pacer.setSpinNanos(nanos);
-  }
-
   /** Returns a bootstrap for outgoing connections on this thread; the caller adds the handler. */
   public Bootstrap createBootstrap() {
     return new Bootstrap()

@@ -12,10 +12,7 @@ import java.util.concurrent.locks.LockSupport;
 final class PollPacer implements SelectStrategy {
   private long intervalNanos;
   private volatile long loadIntervalNanos;
-  private volatile long spinNanos;
   private long pollNanos;
-  private boolean wasBusy;
-  private long idleSinceNanos;
 
   void setIntervalNanos(long newIntervalNanos) {
     intervalNanos = newIntervalNanos;
@@ -26,18 +23,11 @@ final class PollPacer implements SelectStrategy {
     loadIntervalNanos = newIntervalNanos;
   }
 
-  /** Sets for how long an idle loop polls before it sleeps. Thread-safe. */
-  void setSpinNanos(long newSpinNanos) {
-    spinNanos = newSpinNanos;
-  }
-
   @Override
   public int calculateStrategy(IntSupplier nonBlockingPoll, boolean hasTasks) throws Exception {
     long loadNanos = loadIntervalNanos;
     if (loadNanos > intervalNanos) {
       return pollAfterInterval(loadNanos, nonBlockingPoll, hasTasks);
-    } else if (spinNanos > 0 && intervalNanos == 0) {
-      return pollWithoutSleeping(nonBlockingPoll, hasTasks);
     } else if (hasTasks) {
       return nonBlockingPoll.get();
     } else if (intervalNanos == 0) {
@@ -51,14 +41,6 @@ final class PollPacer implements SelectStrategy {
     }
     pollNanos = nowNanos;
     return SELECT;
-  }
-
-  private int pollWithoutSleeping(IntSupplier nonBlockingPoll, boolean hasTasks) throws Exception {
-    long nowNanos = System.nanoTime();
-    idleSinceNanos = wasBusy ? nowNanos : idleSinceNanos;
-    int readyCount = hasTasks || nowNanos - idleSinceNanos < spinNanos ? nonBlockingPoll.get() : SELECT;
-    wasBusy = hasTasks || readyCount != 0;
-    return readyCount;
   }
 
   /**
