@@ -73,6 +73,8 @@ final class ConnectorSettingsTest {
             "name",
             "connector.class",
             "task.class",
+            ConnectorSettings.TASK_SHARDS,
+            ConnectorSettings.TASK_SHARD_COUNT,
             "tasks.max",
             "key.converter",
             "value.converter.schemas.enable",
