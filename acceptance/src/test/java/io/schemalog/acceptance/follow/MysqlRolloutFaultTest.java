@@ -95,6 +95,7 @@ final class MysqlRolloutFaultTest {
               .getFirst()
               .id();
       waitUntilOnlyPrimaryCommits(0, "STOP REPLICA SQL_THREAD");
+      shards.getFirst().waitUntilReceiving();
       shards.getFirst().getPrimary().kill();
       for (LocalMysql replica : shards.getFirst().getReplicas()) {
         replica.execute("START REPLICA SQL_THREAD");

@@ -140,7 +140,10 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
 
   /** Ends the process as a crash does, and waits for that. */
   public void kill() {
-    process.destroyForcibly().onExit().join();
+    // For a process that has ended, onExit waits for any other that has reused its id.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   /**
