@@ -14,7 +14,6 @@ import multiprocessing
 import os
 import pathlib
 import random
-import re
 import subprocess
 import sys
 import tempfile
@@ -25,7 +24,7 @@ import servers
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "streams"))
 from harness import Cluster  # noqa: E402
 
-WRITER_COUNT = 8
+WRITER_COUNT = 32
 BASELINE_SECONDS = 15
 BATCH_ROW_COUNT = 500_000
 STATEMENT = "ALTER TABLE purchase MODIFY id BIGINT NOT NULL AUTO_INCREMENT"
@@ -89,6 +88,13 @@ def measure_writes(label, options, router_port, task):
     return len(latencies)
 
 
+def count_copied_rows(primary):
+    """Returns InnoDB's estimate, or 0 before the shadow table exists."""
+    primary.query("SET information_schema_stats_expiry = 0")
+    sql = "SELECT SUM(table_rows) FROM information_schema.tables WHERE table_schema = 'orders_schemalog_new'"
+    return servers.query_value(primary, sql) or 0
+
+
 def start_cluster(stack, directory, options):
     """Returns the cluster, its router's port and a connection to the primary."""
     account = ["CREATE USER shop IDENTIFIED BY 'benchmark'", "GRANT ALL ON orders.* TO shop"]
@@ -112,21 +118,24 @@ def run(stack, directory, options):
         command = cluster.create_command("rollout", *arguments)
         return subprocess.run(command, stdout=subprocess.PIPE, stderr=options.log, text=True, check=True).stdout.strip()
 
+    def time_command(*arguments):
+        start_time = time.monotonic()
+        run_command(*arguments)
+        return time.monotonic() - start_time
+
     def cancel_copy():
         rollout_id = run_command("start", "--sql", STATEMENT)
-        pattern = re.compile(r"copying, [1-9]\d*%")
-        progress = servers.wait_until("rows are copied", lambda: pattern.search(run_command("show", rollout_id)))[0]
-        start_time = time.monotonic()
-        run_command("cancel", rollout_id)
-        seconds = time.monotonic() - start_time
+        servers.wait_until("rows are copied", lambda: count_copied_rows(primary) > options.rows / 20)
+        seconds = time_command("cancel", rollout_id)
         leftover_count = len(servers.query_rows(primary, LEFTOVER_QUERY))
-        print(f"cancel: {seconds:.2f} s with the start of its JVM, {leftover_count} objects left; at {progress}")
+        print(f"cancel: {seconds:.2f} s, {leftover_count} objects left; show: {time_command('show', rollout_id):.2f} s")
 
     def change_table():
         arguments = ["revert", rollout_ids[-1]] if rollout_ids else ["start", "--sql", STATEMENT]
         rollout_ids.append(run_command(*arguments, "--wait"))
 
-    tasks = [("no rollout", lambda: time.sleep(BASELINE_SECONDS)), ("cancelled copy", cancel_copy)]
+    tasks = [(label, lambda: time.sleep(BASELINE_SECONDS)) for label in ("warm-up", "no rollout")]
+    tasks += [("cancelled copy", cancel_copy)]
     tasks += [("revert" if index else "copy", change_table) for index in range(options.copies)]
     write_count = 0
     for label, task in tasks:

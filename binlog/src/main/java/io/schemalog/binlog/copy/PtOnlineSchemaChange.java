@@ -66,8 +66,8 @@ public final class PtOnlineSchemaChange implements CopyTool {
           "--max-load=Threads_running=1000000",
           "--critical-load=Threads_running=1000000",
           "--chunk-index=PRIMARY",
-          // A write to a row of the current chunk waits for its end.
-          "--chunk-time=0.1",
+          // A write waits for a chunk that has its row, and a routed one until a replica has it.
+          "--chunk-time=0.05",
           "--chunk-size-limit=0",
           "--no-check-plan",
           "--tries=copy_rows:1:1",
