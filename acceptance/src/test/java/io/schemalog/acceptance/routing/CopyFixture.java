@@ -1,5 +1,10 @@
 package io.schemalog.acceptance.routing;
 
+import io.schemalog.protocol.control.CopyMode;
+import java.time.Duration;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
+import io.schemalog.protocol.admin.RolloutClient;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -39,6 +44,7 @@ final class CopyFixture implements AutoCloseable {
   final ReplicaSet mysql;
   final ControlClient control;
   private final NettyEventLoop loop;
+  private final RolloutClient rollouts;
 
   /** Runs {@code statements}, which can use the table {@code number}, before the cluster starts. */
   CopyFixture(Path directory, String... statements) throws Exception {
@@ -70,6 +76,7 @@ final class CopyFixture implements AutoCloseable {
         NettyEventLoop.start(
             ClusterDirectory.open(directory.resolve("cluster")), Credential.ADMIN, "test");
     control = new ControlClient(loop);
+    rollouts = new RolloutClient(loop, loop.getDirectory().config());
   }
 
   List<LocalMysql> listServers() {
@@ -82,8 +89,33 @@ final class CopyFixture implements AutoCloseable {
             .toArray(String[]::new));
   }
 
-  String startRollout(String sql, String... options) {
-    return runRollout(sql, options).requireSuccess().strip();
+  /** Like {@code rollout start --allow-breaking}, without the start of a JVM. */
+  String startRollout(String sql, CopyMode mode) {
+    return rollouts
+        .sendCommand(
+            new RouterRequest.StartRollout(sql, Duration.ZERO, 0, true, false, false)
+                .withCopyMode(mode))
+        .rollouts()
+        .getFirst()
+        .id();
+  }
+
+  void pauseRollout(String id) {
+    rollouts.sendCommand(new RouterRequest.PauseRollout(id));
+  }
+
+  /** Also ends a postponement. */
+  void resumeRollout(String id) {
+    rollouts.sendCommand(new RouterRequest.ResumeRollout(id, null, null, CopyMode.ONLINE, null, 0));
+  }
+
+  void cancelRollout(String id) {
+    rollouts.sendCommand(new RouterRequest.CancelRollout(id));
+  }
+
+  void waitForStatus(String id, RolloutStatus expected) throws Exception {
+    Rollout rollout = waitUntilStopped(id);
+    assertThat(rollout.status()).as("%s", rollout.error()).isEqualTo(expected);
   }
 
   RolloutReport getReport(String id) {

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import io.schemalog.protocol.control.CopyMode;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -67,7 +68,7 @@ final class OnlineCopyFaultTest {
 
     // Before the triggers exist.
     holdLocks("SELECT 1 FROM orders.item LIMIT 1");
-    String id = shard.startRollout(SQL);
+    String id = shard.startRollout(SQL, CopyMode.ONLINE);
     shard.waitForDetail(id, "holds a metadata lock");
     String progress =
         "orders_schemalog_old."
@@ -90,9 +91,9 @@ final class OnlineCopyFaultTest {
     tool.onExit().join();
     assertThrottledByReplica(id);
     tool = findTool();
-    shard.fleet.runCommand("rollout", "pause", id).requireSuccess();
+    shard.pauseRollout(id);
     tool.onExit().join();
-    shard.fleet.runCommand("rollout", "resume", id).requireSuccess();
+    shard.resumeRollout(id);
     ProcessHandle lastTool = findTool();
     shard.mysql.waitForReplicas();
     killAll(this::holdRow);
@@ -113,7 +114,7 @@ final class OnlineCopyFaultTest {
     killAll(() -> holdLocks("SELECT 1 FROM " + progress));
 
     // Before the cleanup. The first shadow table has survived all kills.
-    assertThat(shard.waitUntilStopped(id).status()).isEqualTo(RolloutStatus.DONE);
+    shard.waitForStatus(id, RolloutStatus.DONE);
     assertThat(queryValue("SELECT phase FROM " + progress)).isEqualTo("VERIFIED");
     killAll(() -> {});
 

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import io.schemalog.protocol.control.CopyMode;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -135,6 +136,7 @@ final class OnlineCopyTest {
     assertRefused(widening.formatted("parent"), "foreign key link of table child");
     assertRefused(widening.formatted("audited"), "the trigger audit");
     assertRefused(widening.formatted("keyless"), "needs a primary key");
+    assertRefused("ALTER TABLE price MODIFY amount ENUM('2', '1')", "may convert column amount");
     shard.mysql.getPrimary().execute("SET GLOBAL log_bin_trust_function_creators = OFF");
     assertRefused("ALTER TABLE number MODIFY n BIGINT", "log_bin_trust_function_creators=ON");
 
@@ -146,8 +148,8 @@ final class OnlineCopyTest {
     assertThat(revert.requireSuccess() + revert.errors()).contains("blocking: MySQL copies");
     shard.mysql.getPrimary().execute(CopyFixture.TRUST_SETTING);
 
-    shard.startRollout(widening.formatted("keyless"), "--allow-blocking", "--wait");
-    shard.startRollout(widening.formatted("audited") + ", LOCK=SHARED", "--wait");
+    shard.runRollout(widening.formatted("keyless"), "--allow-blocking", "--wait").requireSuccess();
+    shard.fleet.migrate(widening.formatted("audited") + ", LOCK=SHARED");
   }
 
   @Test
@@ -157,35 +159,37 @@ final class OnlineCopyTest {
     try (Connection _ = shard.openTransaction("READ COMMITTED", "SELECT * FROM slow")) {
       long alterCount = queryStatus("Com_alter_table");
       long lockCount = queryStatus("Com_lock_tables");
-      String id = shard.startRollout(sql, "--allow-breaking");
+      String id = shard.startRollout(sql, CopyMode.ONLINE);
       waitUntil(() ->
           queryStatus("Com_lock_tables") >= lockCount + 2
               || queryStatus("Com_alter_table") > alterCount + 1);
       assertThat(queryStatus("Com_alter_table")).isEqualTo(alterCount + 1);
-      shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
+      shard.cancelRollout(id);
     }
   }
 
   @Test
   void copyWaitsForTransactionsAndCanBePausedAndCancelled() throws Exception {
     String sql = "ALTER TABLE stock MODIFY count BIGINT";
-    String id = shard.startRollout(sql, "--postpone-cut-over", "--wait");
+    String id = shard.startRollout(sql, CopyMode.POSTPONED);
+shard.waitForStatus(id, RolloutStatus.PAUSED);
     try (Connection _ = shard.openTransaction("READ COMMITTED", "SELECT * FROM stock LIMIT 1")) {
-      shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
+      shard.cancelRollout(id);
       assertThat(shard.queryRows("SHOW TRIGGERS LIKE 'stock'")).hasSize(3);
     }
     shard.waitUntilClean();
 
     try (Connection older = shard.openTransaction("REPEATABLE READ", "SELECT * FROM small")) {
-      id = shard.startRollout(sql);
+      id = shard.startRollout(sql, CopyMode.ONLINE);
       shard.waitForDetail(id, "the cut-over of table stock waits for the transaction");
-      shard.fleet.runCommand("rollout", "pause", id).requireSuccess();
+      shard.pauseRollout(id);
       assertThat(TestCluster.queryRows(older, "SELECT COUNT(*) FROM stock"))
           .containsExactly("" + CopyFixture.ROW_COUNT);
     }
     // TRUNCATE runs no trigger, so the verified copy is outdated.
     shard.fleet.executeDirectly("TRUNCATE stock", "INSERT stock VALUES (1, 1)");
-    shard.fleet.runCommand("rollout", "resume", id, "--wait").requireSuccess();
+    shard.resumeRollout(id);
+shard.waitForStatus(id, RolloutStatus.DONE);
     assertThat(shard.queryRows("SELECT COUNT(*) FROM stock")).containsExactly("1");
     assertThat(shard.queryRows("SHOW CREATE TABLE stock").getFirst()).contains("`count` bigint");
   }
@@ -209,15 +213,15 @@ final class OnlineCopyTest {
 
   /** A file that plain MySQL executes passes its check and its rollout. */
   @Test
-  void fileRunsUnderItsOwnSettings() {
-    shard.startRollout(
+  void fileRunsUnderItsOwnSettings() throws Exception {
+    String id = shard.startRollout(
         """
         SET sql_mode = '', foreign_key_checks = 0;
         ALTER TABLE dated ADD parent_id INT;
         ALTER TABLE dated ADD FOREIGN KEY (parent_id) REFERENCES child (id), ALGORITHM=INPLACE, LOCK=NONE;
         """,
-        "--allow-breaking",
-        "--wait");
+        CopyMode.ONLINE);
+    shard.waitForStatus(id, RolloutStatus.DONE);
   }
 
   private static long queryStatus(String name) throws SQLException {
@@ -245,24 +249,23 @@ final class OnlineCopyTest {
   }
 
   private static void assertRefused(String sql, String expectedCause) {
-    CommandResult result = shard.runRollout(sql);
-    assertThat(result.errors()).contains(expectedCause, "--allow-blocking");
-    assertThat(result.exitStatus()).isOne();
+    assertThatThrownBy(() -> shard.startRollout(sql, CopyMode.ONLINE))
+        .hasMessageContainingAll(expectedCause, "--allow-blocking");
   }
 
   private static void assertCopyFails(String sql, String expectedCause) throws Exception {
-    assertFailure(shard.startRollout(sql, "--allow-breaking"), expectedCause);
+    assertFailure(shard.startRollout(sql, CopyMode.ONLINE), expectedCause);
   }
 
   private static void assertLateWriteFailsCopy(String sql, String write, String expectedCause)
       throws Exception {
-    String id = shard.startRollout(sql, "--allow-breaking", "--postpone-cut-over");
-    assertThat(shard.waitUntilStopped(id).status()).isEqualTo(RolloutStatus.PAUSED);
+    String id = shard.startRollout(sql, CopyMode.POSTPONED);
+    shard.waitForStatus(id, RolloutStatus.PAUSED);
     assertThat(shard.getReport(id).nextSteps().getFirst().arguments()).contains("--cut-over");
     try (Connection connection = shard.fleet.connect("orders")) {
       assertThat(execute(connection, write)).isOne();
     }
-    shard.fleet.runCommand("rollout", "resume", id, "--cut-over").requireSuccess();
+    shard.resumeRollout(id);
     assertFailure(id, expectedCause);
   }
 
@@ -270,6 +273,6 @@ final class OnlineCopyTest {
     assertThat(shard.waitUntilStopped(id).error())
         .hasMessageContainingAll("the table is unchanged", expectedCause);
     shard.waitUntilClean();
-    shard.fleet.runCommand("rollout", "cancel", id).requireSuccess();
+    shard.cancelRollout(id);
   }
 }
