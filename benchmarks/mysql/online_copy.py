@@ -59,7 +59,7 @@ def write_until_stopped(options, router_port, stop, results):
             else:
                 key = 1 + int(options.rows * generator.random() ** 4)
                 connection.query(f"UPDATE purchase SET quantity = quantity + 1 WHERE id = {key}")
-            latencies.append(time.monotonic() - intended_time)
+            latencies.append((time.monotonic() - intended_time, intended_time))
     finally:
         results.put(latencies)
 
@@ -78,9 +78,12 @@ def measure_writes(label, options, router_port, task):
         stop.set()
         latencies = sorted(itertools.chain.from_iterable(results.get() for _ in writers))
     seconds = time.monotonic() - start_time
-    p50, p99, longest = (latencies[int((len(latencies) - 1) * rank)] * 1000 for rank in (0.5, 0.99, 1))
+    p50, p99, longest = (latencies[int((len(latencies) - 1) * rank)][0] * 1000 for rank in (0.5, 0.99, 1))
     figures = f"{len(latencies)} writes, p50 {p50:.1f} p99 {p99:.1f} max {longest:.0f} ms"
     print(f"{label}: {seconds:.0f} s, {figures}; load average {os.getloadavg()[0]:.0f}", flush=True)
+    slow_seconds = {int(intended_time - start_time) for latency, intended_time in latencies if latency >= 1}
+    if slow_seconds:
+        print(f"  writes waited 1 s or more in the seconds {sorted(slow_seconds)}")
     for writer in writers:
         writer.join()
         if writer.exitcode:

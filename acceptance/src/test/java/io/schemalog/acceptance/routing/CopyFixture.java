@@ -1,10 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.protocol.control.CopyMode;
-import java.time.Duration;
-import io.schemalog.protocol.admin.RolloutStatus;
-import io.schemalog.protocol.admin.RouterRequest;
-import io.schemalog.protocol.admin.RolloutClient;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,8 +8,12 @@ import io.schemalog.acceptance.TestCluster;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.admin.Rollout;
+import io.schemalog.protocol.admin.RolloutClient;
+import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.rollout.RolloutReport;
 import io.schemalog.rollout.RolloutReporter;
@@ -22,6 +21,7 @@ import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

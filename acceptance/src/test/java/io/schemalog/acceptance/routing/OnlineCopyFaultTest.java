@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.protocol.control.CopyMode;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.launcher.LocalCluster;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.ReaderOptions;

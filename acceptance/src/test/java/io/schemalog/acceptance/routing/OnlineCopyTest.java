@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.protocol.control.CopyMode;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
 import static io.schemalog.acceptance.routing.SqlAssertions.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +11,7 @@ import io.schemalog.acceptance.RequiresTool;
 import io.schemalog.acceptance.TestCluster;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.protocol.admin.RolloutStatus;
+import io.schemalog.protocol.control.CopyMode;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -172,7 +172,7 @@ final class OnlineCopyTest {
   void copyWaitsForTransactionsAndCanBePausedAndCancelled() throws Exception {
     String sql = "ALTER TABLE stock MODIFY count BIGINT";
     String id = shard.startRollout(sql, CopyMode.POSTPONED);
-shard.waitForStatus(id, RolloutStatus.PAUSED);
+    shard.waitForStatus(id, RolloutStatus.PAUSED);
     try (Connection _ = shard.openTransaction("READ COMMITTED", "SELECT * FROM stock LIMIT 1")) {
       shard.cancelRollout(id);
       assertThat(shard.queryRows("SHOW TRIGGERS LIKE 'stock'")).hasSize(3);
@@ -189,7 +189,7 @@ shard.waitForStatus(id, RolloutStatus.PAUSED);
     // TRUNCATE runs no trigger, so the verified copy is outdated.
     shard.fleet.executeDirectly("TRUNCATE stock", "INSERT stock VALUES (1, 1)");
     shard.resumeRollout(id);
-shard.waitForStatus(id, RolloutStatus.DONE);
+    shard.waitForStatus(id, RolloutStatus.DONE);
     assertThat(shard.queryRows("SELECT COUNT(*) FROM stock")).containsExactly("1");
     assertThat(shard.queryRows("SHOW CREATE TABLE stock").getFirst()).contains("`count` bigint");
   }
@@ -214,13 +214,14 @@ shard.waitForStatus(id, RolloutStatus.DONE);
   /** A file that plain MySQL executes passes its check and its rollout. */
   @Test
   void fileRunsUnderItsOwnSettings() throws Exception {
-    String id = shard.startRollout(
-        """
-        SET sql_mode = '', foreign_key_checks = 0;
-        ALTER TABLE dated ADD parent_id INT;
-        ALTER TABLE dated ADD FOREIGN KEY (parent_id) REFERENCES child (id), ALGORITHM=INPLACE, LOCK=NONE;
-        """,
-        CopyMode.ONLINE);
+    String id =
+        shard.startRollout(
+            """
+            SET sql_mode = '', foreign_key_checks = 0;
+            ALTER TABLE dated ADD parent_id INT;
+            ALTER TABLE dated ADD FOREIGN KEY (parent_id) REFERENCES child (id), ALGORITHM=INPLACE, LOCK=NONE;
+            """,
+            CopyMode.ONLINE);
     shard.waitForStatus(id, RolloutStatus.DONE);
   }
 
