@@ -116,6 +116,16 @@ class DefaultModeTest {
   }
 
   @Test
+  void writeByANegativePrimaryKeyRunsOnTheShardOfItsRow() throws SQLException {
+    resetTickets();
+    fleet.executeOnShard(1, "INSERT INTO ticket VALUES (-10, 1, 'negative')");
+    try (Connection connection = fleet.connect("orders")) {
+      assertThat(execute(connection, "UPDATE ticket SET title = '' WHERE id = -10")).isOne();
+      assertThat(execute(connection, "DELETE FROM ticket WHERE id IN (-12, -(10))")).isOne();
+    }
+  }
+
+  @Test
   void writeThatWouldChangeASecondShardHasNoEffect() throws SQLException {
     resetTickets();
     fleet.executeOnShard(0, "INSERT INTO ticket VALUES (13, 0, NULL)");

@@ -189,10 +189,11 @@ final class ExpressionParser {
 
   private Expression parseUnary() {
     if (cursor.isAtAny("+", "-", "~", "!", "BINARY")) {
+      int start = state.getStart();
       String prefix = readOperator();
       Expression operand = state.parseNested(this::parseUnary);
       return prefix.equals("-") && operand instanceof Literal(Long number)
-          ? new Literal(-number)
+          ? state.recordSpan(start, new Literal(-number))
           : new Operation(prefix, operand);
     }
     Expression value = state.recordSpan(state.getStart(), operands.parseOperand());
