@@ -44,4 +44,4 @@ The longest time without a write, for each router and shard, in `bench faults` r
 An earlier run on stand-ins had 4.5 s when one cut directly followed another.
 
 The first MySQL runs had gaps over 10 s, and one reported no progress. The lost zone had held the only current replica of the shard whose other replica the harness delays by 4 s, so each write waited for that.
-The same faults with `sync_relay_log = 1` and `relay_log_recovery = OFF` gave at most 1.7 s for `KILL_ZONE`. The harness now suspends the delay during a zone's fault.
+The same faults with `sync_relay_log = 1` and `relay_log_recovery = OFF` gave at most 1.7 s for `KILL_ZONE`. The harness therefore keeps the delay only if the servers have those settings. Without them it suspends the delay during a zone's fault, and so does not test that slow case.

@@ -255,9 +255,9 @@ public final class FaultHarness {
               zone >= 0 ? "of zone " + zone : (onRouter ? "of router " : "on shard ") + number;
           progress.accept(kind + " " + subject + " for " + duration.toMillis() + " ms");
           if (kind.strikesZone()) {
-            // As the only replica left, it would make each of the shard's writes wait for its
-            // delay.
-            setMysqlReplicaDelay(run, DELAYED_SHARD, Duration.ZERO);
+            if (fleet != null) {
+              new MysqlFaultInjector(fleet, run, progress).removeBlockingDelay(DELAYED_SHARD);
+            }
             new ZoneFaultInjector(cluster, requireNonNull(network), fleet, run, progress)
                 .inject(kind, zone, duration, random);
             keepMysqlReplicaDelayed(run, DELAYED_SHARD);
@@ -280,12 +280,8 @@ public final class FaultHarness {
   }
 
   private void keepMysqlReplicaDelayed(CheckedRun run, int shard) {
-    setMysqlReplicaDelay(run, shard, APPLY_DELAY);
-  }
-
-  private void setMysqlReplicaDelay(CheckedRun run, int shard, Duration delay) {
     if (fleet != null && shard == DELAYED_SHARD) {
-      new MysqlFaultInjector(fleet, run, progress).delayReplica(shard, delay);
+      new MysqlFaultInjector(fleet, run, progress).delayReplica(shard, APPLY_DELAY);
     }
   }
 
