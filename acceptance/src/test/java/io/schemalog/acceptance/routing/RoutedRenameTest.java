@@ -43,6 +43,9 @@ class RoutedRenameTest {
       SELECT id FROM (SELECT * FROM invoice WHERE <key> = 1 UNION SELECT * FROM invoice WHERE <key> = 1 ORDER BY <name> DESC LIMIT 1) d
       SELECT amount FROM payment p WHERE seller_id = 1 AND EXISTS (SELECT * FROM invoice WHERE invoice.<key> = 1 AND <name> = 'ann' AND id = p.id)
       SELECT id, RANK() OVER (PARTITION BY <name> ORDER BY id) AS place FROM invoice WHERE <key> = 1 ORDER BY id FOR UPDATE
+      SELECT <name>, SUM(total) OVER w AS sum FROM invoice WHERE <key> = 1 WINDOW w AS (PARTITION BY <name>) ORDER BY id
+      SELECT IF(<name> = 'ann', 2, 1) AS <name> FROM invoice WHERE <key> = 1 ORDER BY +<name>
+      SELECT +<name> FROM invoice WHERE <key> = 1 ORDER BY id
       SELECT '<name>', _binary 'é<name>' /* <name> */ FROM invoice WHERE <key> = 1 AND <name> <> 'é' ORDER BY id
       INSERT INTO invoice (<key>, id, <name>) VALUES (3, 1, 'new'), (4, 1, 'new')
       INSERT INTO invoice SET <key> = 3, id = 1, <name> = 'x' ON DUPLICATE KEY UPDATE <name> = CONCAT(<name>, VALUES(<name>))
@@ -128,6 +131,8 @@ class RoutedRenameTest {
               executeText(connection, "SELECT p.buyer, customer FROM invoice JOIN local_person p"))
           .isEqualTo("[buyer, customer]");
     }
+
+    requireNoOuterColumnIsUsed();
 
     runRollout("resume", id, "--wait").requireSuccess();
     assertThat(listStoredNames("invoice", 3)).containsOnly("buyer");
@@ -219,6 +224,26 @@ class RoutedRenameTest {
         .contains("contact.telex: last used never", "has complete records only since");
     dropIfUnused("telex", "1ms").requireSuccess();
     assertThat(listStoredNames("contact", 4)).containsOnly("pager");
+  }
+
+  /** Shard 0 has renamed {@code customer}, and gets these statements as they are. */
+  private static void requireNoOuterColumnIsUsed() throws SQLException {
+    try (Connection connection = fleet.connect("orders:0")) {
+      SqlAssertions.execute(
+          connection, "CREATE TEMPORARY TABLE visitor AS SELECT 'nobody' AS customer");
+      assertThat(
+              List.of(
+                  "DELETE FROM visitor WHERE customer IN (SELECT customer FROM invoice)",
+                  "SELECT * FROM visitor NATURAL JOIN invoice",
+                  "SET @n = (SELECT COUNT(*) FROM payment WHERE seller_id IN (SELECT seller_id FROM invoice))"))
+          .allSatisfy(
+              sql -> assertThat(executeText(connection, sql)).as(sql).startsWith("error 1235"));
+      assertThat(
+              executeText(
+                  connection,
+                  "DELETE FROM visitor WHERE customer IN (SELECT i.buyer FROM invoice i)"))
+          .isEqualTo("count 0");
+    }
   }
 
   private static CommandResult dropIfUnused(String column, String period) {

@@ -13,6 +13,7 @@ import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.sql.ddl.ColumnRename;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.names.AliasRewriter;
+import io.schemalog.sql.names.StoredNameCheck;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.tracker.ClusterView;
 import java.util.ArrayList;
@@ -130,15 +131,37 @@ public record ColumnAliases(ForwardingParser parser, List<ColumnRename> renames)
                 table -> Stream.ofNullable(definitions.get(table)).toList()));
   }
 
+  /** Throws error 1235 unless {@code sql} can go to MySQL as it is, whichever names are stored. */
+  public static void checkStoredNames(ForwardedSql sql, ClusterView view) {
+    List<String> tables = sql.getTables();
+    checkStoredNames(sql, listRenames(tables, tables.stream().map(view::listDefinitions).toList()));
+  }
+
+  private static void checkStoredNames(ForwardedSql sql, List<ColumnRename> renames) {
+    renames.forEach(rename -> StoredNameCheck.requireSameMeaning(sql.getStatement(), rename));
+  }
+
+  private static List<ColumnRename> listRenames(
+      List<String> tables, List<List<TableDefinition>> definitions) {
+    return tables.stream()
+        .flatMap(table ->
+            definitions.get(tables.indexOf(table)).stream()
+                .flatMap(definition -> ColumnRename.listAliased(table, definition).stream()))
+        .distinct()
+        .toList();
+  }
+
   private static Statement createStatement(
       ForwardedSql sql, byte[] text, List<List<TableDefinition>> definitions, String database) {
     DmlStatement.Source source =
         (sql.instance == null ? sql : sql.instance.template()).getStatement().source();
+    List<String> tables = sql.getTables();
+    List<ColumnRename> renames = listRenames(tables, definitions);
     Token first = source.dialect().createLexer(new String(text, ISO_8859_1)).readToken();
     if (Stream.of("SET", "DO", "CREATE").anyMatch(first::matches)) {
+      checkStoredNames(sql, renames);
       return new Statement(sql, text);
     }
-    List<String> tables = sql.getTables();
     ColumnAliases aliases =
         new ColumnAliases(
             new ForwardingParser(
@@ -146,13 +169,7 @@ public record ColumnAliases(ForwardingParser parser, List<ColumnRename> renames)
                 source.dialect(),
                 CharacterSet.forName(source.dialect().characterSet()),
                 source.foldsTableNames()),
-            tables.stream()
-                .flatMap(table ->
-                    definitions.get(tables.indexOf(table)).stream()
-                        .flatMap(
-                            definition -> ColumnRename.listAliased(table, definition).stream()))
-                .distinct()
-                .toList());
+            renames);
     byte[] rewritten =
         aliases.rewriteNames(
             text,

@@ -46,7 +46,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
   final ForwardingState state;
   final Target target;
   final @Nullable Object[] arguments;
-  private final ForwardingSession session;
+  final ForwardingSession session;
   private final ClientConnection connection;
   private final byte @Nullable [] encodedArguments;
   private final ForwardedReply reply;

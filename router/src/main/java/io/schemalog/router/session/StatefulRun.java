@@ -8,6 +8,7 @@ import io.schemalog.mysql.query.ProgramUse;
 import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.router.forwarding.ColumnAliases;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.StateUse;
@@ -101,6 +102,8 @@ final class StatefulRun {
         && (isDirect || view != null || !temporaryTables.isEmpty())) {
       // The shard was chosen without any definition, so there is no plan to guard.
       execution.checkStoredRows(statement.sql());
+      ColumnAliases.checkStoredNames(
+          sql, execution.session.context.getRouter().getContext().tracker().view());
       if (!isDescription && (view != null || sql.getKind().isWrite() || callsRoutine())) {
         objectNames.addAll(sql.getTables());
         objectNames.removeAll(temporaryTables.keySet());

@@ -144,7 +144,7 @@ public final class AliasRewriter extends NameWalk {
               .anyMatch(
                   edit -> edit.span.start() >= span.start() && edit.span.end() <= span.end())) {
         String label =
-            item.value() instanceof ColumnReference column
+            removeUnaryPlus(item.value()) instanceof ColumnReference column
                 ? column.name()
                 : sql.substring(
                     span.start(), Math.min(span.end(), span.start() + MAX_LABEL_LENGTH));
@@ -154,6 +154,11 @@ public final class AliasRewriter extends NameWalk {
         }
       }
     }
+  }
+
+  @Override
+  boolean isHaving(Query.Select select, Expression laterExpression) {
+    return laterExpression.equals(requireNonNull(details.findClauses(select)).having());
   }
 
   @Override
@@ -238,7 +243,8 @@ public final class AliasRewriter extends NameWalk {
   }
 
   private static boolean isColumn(Expression expression, String name) {
-    return expression instanceof ColumnReference column && column.name().equalsIgnoreCase(name);
+    return removeUnaryPlus(expression) instanceof ColumnReference column
+        && column.name().equalsIgnoreCase(name);
   }
 
   /** Throws if an inner table has the alias by which the new text names {@code owner}. */
@@ -305,7 +311,7 @@ public final class AliasRewriter extends NameWalk {
         .collect(joining(", "));
   }
 
-  private static SqlException createDoubt(ColumnRename rename, String reason) {
+  static SqlException createDoubt(ColumnRename rename, String reason) {
     return createRefusal(
         "Until 'rollout complete', column '%s.%s' also has the name '%s', and %s"
             .formatted(rename.table(), rename.oldName(), rename.newName(), reason));

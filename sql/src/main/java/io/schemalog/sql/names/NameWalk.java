@@ -51,6 +51,20 @@ abstract class NameWalk {
   /** Stands for the column list of {@code insert} and the targets of its updates. */
   abstract void visitInsert(Statement.Insert insert);
 
+  /** Returns false for a key of a named window, which only {@code SyntaxDetails} tells apart. */
+  boolean isHaving(Query.Select select, Expression laterExpression) {
+    return true;
+  }
+
+  /** MySQL's parser drops this operator, so {@code +name} is a name and no expression. */
+  static Expression removeUnaryPlus(Expression expression) {
+    return expression instanceof Expression.Operation(String operator, List<Expression> operands)
+            && operator.equals("+")
+            && operands.size() == 1
+        ? removeUnaryPlus(operands.getFirst())
+        : expression;
+  }
+
   final void walkStatement(Statement statement) {
     switch (statement) {
       case Query query -> walkQuery(query, Scope.EMPTY, /* isNested= */ false);
@@ -149,10 +163,13 @@ abstract class NameWalk {
     walkExpressions(select.items().stream().map(Query.Item::value).toList(), scope, Clause.ROW);
     walkExpressions(Stream.ofNullable(select.where()).toList(), scope, Clause.ROW);
     walkExpressions(select.groupBy(), scope, Clause.GROUP);
-    walkExpressions(select.laterExpressions(), scope, Clause.HAVING);
-    for (Expression key : orderBy) {
+    for (Expression later : select.laterExpressions()) {
       walkExpressions(
-          List.of(key), scope, key instanceof ColumnReference ? Clause.SORT_KEY : Clause.GROUP);
+          List.of(later), scope, isHaving(select, later) ? Clause.HAVING : Clause.GROUP);
+    }
+    for (Expression key : orderBy) {
+      boolean isName = removeUnaryPlus(key) instanceof ColumnReference;
+      walkExpressions(List.of(key), scope, isName ? Clause.SORT_KEY : Clause.GROUP);
     }
     Block block = new Block(select.items(), from);
     visitBlock(block, isNested);

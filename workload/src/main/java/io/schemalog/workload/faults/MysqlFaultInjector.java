@@ -60,7 +60,9 @@ final class MysqlFaultInjector {
     MysqlAction.run(() -> {
       LocalMysql delayed = fleet.getShard(shard).getReplicas().getLast();
       try (MysqlSession session = new MysqlSession(delayed)) {
-        if (session.queryValue("SELECT @@sync_relay_log <> 1 OR @@relay_log_recovery").equals("1")) {
+        if (session
+            .queryValue("SELECT @@sync_relay_log <> 1 OR @@relay_log_recovery")
+            .equals("1")) {
           progress.accept("removing the replica delay of shard " + shard + " during this fault");
           ReplicaSet.setDelay(delayed, 0);
         }
