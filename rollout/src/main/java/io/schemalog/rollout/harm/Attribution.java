@@ -27,7 +27,7 @@ final class Attribution {
    * A changed shard that has had the symptom since its change.
    *
    * @param latestMillis when it last showed the symptom
-   * @param intervalCount the number of intervals that show it
+   * @param intervalCount the number of intervals that show it, or 0 while the shard recovers
    * @param isIsolated whether the shard's load and its other statements rule out other causes
    */
   record Finding(
@@ -58,9 +58,14 @@ final class Attribution {
             .toList();
     LongSummaryStatistics onsets =
         lasting.stream().mapToLong(Finding::changedMillis).summaryStatistics();
-    if (countIntervals(lasting.stream().filter(Finding::isIsolated).toList()) >= MIN_INTERVAL_COUNT
-        || (countIntervals(lasting) >= MIN_REPEATED_INTERVAL_COUNT
-            && onsets.getMax() - onsets.getMin() >= MIN_ONSET_DISTANCE_MILLIS)) {
+    boolean isIsolated =
+        countIntervals(lasting.stream().filter(Finding::isIsolated).toList()) >= MIN_INTERVAL_COUNT;
+    boolean isRepeated =
+        countIntervals(lasting) >= MIN_REPEATED_INTERVAL_COUNT
+            && onsets.getMax() - onsets.getMin() >= MIN_ONSET_DISTANCE_MILLIS;
+    // Among many shards that recover, a few seem not to by chance.
+    long recoveringCount = lasting.stream().filter(finding -> finding.intervalCount() == 0).count();
+    if ((isIsolated || isRepeated) && 2 * recoveringCount <= lasting.size()) {
       return Assessment.of(harm.get());
     }
     return findings.stream().anyMatch(finding -> finding.mayGainEvidence(nowMillis))

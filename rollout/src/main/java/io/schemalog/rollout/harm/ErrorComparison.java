@@ -41,6 +41,7 @@ final class ErrorComparison {
   private final Map<Integer, Double> recentErrorCounts = new HashMap<>();
   private final SortedSet<Integer> errorNumbers = new TreeSet<>();
   private double recentCount;
+  private Map<Integer, Double> latestShares = Map.of();
 
   /** {@code subject} names the statements in the evidence. */
   ErrorComparison(String subject) {
@@ -56,6 +57,7 @@ final class ErrorComparison {
       }
     });
     Map<Integer, Double> shares = addUnchanged(current);
+    latestShares = shares;
     outcomesByShard.forEach((shard, outcomes) -> {
       if (observation.isChanged(shard)) {
         getShard(shard).addAfter(outcomes, observation, shares, unchanged.getCount());
@@ -75,7 +77,11 @@ final class ErrorComparison {
           int added = current.getErrorCounts().getOrDefault(number, 0);
           double recentErrorCount = recentErrorCounts.getOrDefault(number, 0.0) * DECAY + added;
           recentErrorCounts.put(number, recentErrorCount);
-          double currentShare = added / (double) Math.max(1, current.getCount());
+          // One interval of a few unchanged shards can lack the error by chance.
+          double currentShare =
+              Math.max(
+                  added / (double) Math.max(1, current.getCount()),
+                  DECAY * latestShares.getOrDefault(number, 0.0));
           double recentShare =
               Math.max(currentShare, recentErrorCount / Math.max(1e-9, recentCount));
           shares.put(number, Math.max(recentShare, (double) errorCount / unchanged.getCount()));
@@ -109,7 +115,11 @@ final class ErrorComparison {
             entry.getKey() == Execution.NO_SHARD
                 ? errors.countOwnUncertainty()
                 : errors.uncertainCount;
-        double excess = count.errorCount - MIN_RATIO * (count.expectedCount + uncertainCount);
+        // The few unchanged shards near the end may show an error later than the changed ones.
+        double expectedCount =
+            Math.max(
+                count.expectedCount, errors.afterCount * latestShares.getOrDefault(number, 0.0));
+        double excess = count.errorCount - MIN_RATIO * (expectedCount + uncertainCount);
         // A shape that has worked on the new definition fails for another reason.
         if (excess > 0 && count.precedingCount <= errors.afterCount / 10) {
           failing.add(entry.getKey());
