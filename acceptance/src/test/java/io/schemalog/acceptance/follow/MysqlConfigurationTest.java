@@ -1,5 +1,7 @@
 package io.schemalog.acceptance.follow;
 
+import java.util.HashMap;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
@@ -89,11 +91,12 @@ final class MysqlConfigurationTest extends FollowedShardFixture {
 
     shard.waitUntilSaved();
     // The third server can have taken over before the follower listens.
-    ControlResponse.Status restarted;
-    do {
-      restarted = getServerStatuses().get(follower);
-    } while (restarted == null);
-    assertThat(restarted.primaryMember()).isNotEqualTo(leader);
+    Map<NodeName, ControlResponse.Status> statuses = new HashMap<>();
+    FollowedShard.waitUntil(() -> {
+      statuses.putAll(getServerStatuses());
+      return statuses.containsKey(follower);
+    });
+    assertThat(statuses.get(follower).primaryMember()).isNotEqualTo(leader);
   }
 
   private static void replaceFile(Path file, String text) throws IOException {

@@ -1,5 +1,6 @@
 package io.schemalog.acceptance.routing;
 
+import io.schemalog.binlog.source.MysqlSession;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
@@ -152,6 +153,7 @@ final class SharedServersTest {
 
   @Test
   void statementsOfAllShardsShareFewConnections() throws Exception {
+    long formerChangeCount = countDatabaseChanges();
     try (Connection connection = fleet.connect("orders", "useServerPrepStmts=true");
         PreparedStatement query =
             connection.prepareStatement("SELECT origin FROM orders.item WHERE seller_id = ?")) {
@@ -167,8 +169,7 @@ final class SharedServersTest {
       assertThat(queryRows(connection, "SELECT COUNT(DISTINCT origin) FROM orders.item"))
           .containsExactly("" + SHARD_COUNT);
     }
-    assertThat(fleet.queryDirectly(0, "SHOW GLOBAL STATUS LIKE 'Com_change_db'").getFirst())
-        .doesNotEndWith(" 0");
+    assertThat(countDatabaseChanges()).isGreaterThan(formerChangeCount);
     // One for each of the three processes of servers, and one for the router.
     waitUntil(() ->
         fleet
@@ -231,6 +232,13 @@ final class SharedServersTest {
                 "SELECT COUNT(*) FROM information_schema.referential_constraints WHERE table_name = 'entry' AND constraint_schema = unique_constraint_schema"))
         .containsExactly("" + SHARD_COUNT);
     fleet.runCommand("schema", "diff", "--exit-code").requireSuccess();
+  }
+
+  /** It connects without a database, and so does not count itself. */
+  private static long countDatabaseChanges() throws SQLException {
+    try (MysqlSession session = new MysqlSession(servers.getPrimary())) {
+      return session.queryStatus("Com_change_db");
+    }
   }
 
   private static String describeOutcome(Connection connection, String sql) {

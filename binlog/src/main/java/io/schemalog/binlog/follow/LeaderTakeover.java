@@ -1,5 +1,8 @@
 package io.schemalog.binlog.follow;
 
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -105,11 +108,21 @@ public final class LeaderTakeover {
   }
 
   private Access compareAccess(SourceStatus leader, boolean checksOwnAccess) {
-    List<Reached> additional = queryStates(selectServers(leader, /* isDown= */ true));
+    List<Address> reachedByLeader = new ArrayList<>();
+    Set<Address> others = new LinkedHashSet<>(shard.getListedServers());
+    for (SourceStatus.Server server : leader.servers()) {
+      Address address = Address.parse(server.address());
+      if (!server.role().equals("down")) {
+        reachedByLeader.add(address);
+        others.remove(address);
+      } else if (!server.isListed()) {
+        others.add(address);
+      }
+    }
+    List<Reached> additional = queryStates(others);
     if (additional.isEmpty() && !checksOwnAccess) {
       return Access.EQUAL;
     }
-    List<SourceStatus.Server> reachedByLeader = selectServers(leader, /* isDown= */ false);
     List<Reached> common = queryStates(reachedByLeader);
     if (common.size() < reachedByLeader.size()) {
       return Access.WORSE;
@@ -117,12 +130,6 @@ public final class LeaderTakeover {
     return !canSave(common) && canSave(Stream.concat(common.stream(), additional.stream()).toList())
         ? Access.BETTER
         : Access.EQUAL;
-  }
-
-  private static List<SourceStatus.Server> selectServers(SourceStatus status, boolean isDown) {
-    return status.servers().stream()
-        .filter(server -> server.role().equals("down") == isDown)
-        .toList();
   }
 
   private boolean canSave(List<Reached> servers) {
@@ -144,12 +151,12 @@ public final class LeaderTakeover {
   }
 
   /** Returns those of {@code servers} that answer. */
-  private List<Reached> queryStates(List<SourceStatus.Server> servers) {
+  private List<Reached> queryStates(Collection<Address> servers) {
     List<Reached> reached = new ArrayList<>();
-    for (SourceStatus.Server server : servers) {
+    for (Address server : servers) {
       try (MysqlSession session =
-          new MysqlSession(shard.getConnector(Address.parse(server.address()), CALL_TIMEOUT))) {
-        reached.add(new Reached(ServerState.query(session), server.isListed()));
+          new MysqlSession(shard.getConnector(server, CALL_TIMEOUT))) {
+        reached.add(new Reached(ServerState.query(session), shard.getListedServers().contains(server)));
       } catch (SQLException _) {
         // The server's absence from the result reports this.
       }
