@@ -1,6 +1,5 @@
 package io.schemalog.acceptance.routing;
 
-import io.schemalog.binlog.source.MysqlSession;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.routing.SqlAssertions.assertError;
 import static io.schemalog.acceptance.routing.SqlAssertions.execute;
@@ -11,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.workload.mysql.ReplicaSet;
 import java.nio.file.Path;
 import java.sql.Connection;

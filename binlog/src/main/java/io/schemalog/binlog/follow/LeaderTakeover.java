@@ -1,8 +1,5 @@
 package io.schemalog.binlog.follow;
 
-import java.util.Collection;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
@@ -19,7 +16,10 @@ import io.schemalog.replication.Role;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -154,9 +154,9 @@ public final class LeaderTakeover {
   private List<Reached> queryStates(Collection<Address> servers) {
     List<Reached> reached = new ArrayList<>();
     for (Address server : servers) {
-      try (MysqlSession session =
-          new MysqlSession(shard.getConnector(server, CALL_TIMEOUT))) {
-        reached.add(new Reached(ServerState.query(session), shard.getListedServers().contains(server)));
+      try (MysqlSession session = new MysqlSession(shard.getConnector(server, CALL_TIMEOUT))) {
+        reached.add(
+            new Reached(ServerState.query(session), shard.getListedServers().contains(server)));
       } catch (SQLException _) {
         // The server's absence from the result reports this.
       }
