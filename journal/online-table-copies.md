@@ -61,3 +61,7 @@ A transaction whose snapshot precedes the complete copy would read the new table
 | That, with chunks of 0.05 s | 1 million | 32 | 9 ms | 140 ms | 286 ms | 73 s |
 
 The last row changed the benchmark too: it got a warm-up and more connections, since 8 could not keep the rate after a slow write. So it does not show what the smaller chunks gain alone.
+
+With those settings, two runs on 10 million rows missed the goal of 1 s; `docs/performance.md` has their figures. A test suite ran on the same cores during both.
+The second was sampled every 2 s: while writes were slow, under 0.4 of the 3 cores was idle, the benchmark's processes got as little as 1.4, and the replicas were a few inserts behind.
+That suggests a shortage of CPU and not a lock, but no run on idle cores has confirmed it. The throttle does not react to such a shortage, except through slower saving.
