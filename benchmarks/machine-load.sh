@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # One machine's part in a measured run of a running, prepared cluster of any size: open-loop load,
 # stream consumers and a rollout. Start it on every machine with the same variables, and merge the
-# result files with 'bench report'. docs/benchmarking.md has the variables of each scenario.
+# result files with 'bench report' and 'time_shares.py report'.
+# docs/benchmarking.md has the variables of each scenario.
 #
 # Usage: benchmarks/machine-load.sh START_EPOCH_SECONDS OUTPUT_DIRECTORY [ROUTER_INDEX]
 # A machine without a router passes no index, and only measures its nodes.
@@ -21,6 +22,8 @@ schemalog=${SCHEMALOG:-$(dirname "$0")/../bin/schemalog}
 generator=${GENERATOR:-$schemalog}
 cluster=(--cluster "${CLUSTER:-.schemalog}")
 schedule=("${cluster[@]}" --start-at "$start" --warm-up "${warm_up_seconds}s" --duration "${seconds}s")
+machine_role=servers
+[[ -z $router_index ]] || machine_role=router
 pids=()
 
 # Runs 'bench $2' of build $1 in the background, with the remaining arguments.
@@ -48,6 +51,9 @@ set_replica_delay() {
 
 mkdir -p "$output_directory"
 start_measurement "$schemalog" monitor
+"$(dirname "$0")/time_shares.py" sample $((start + warm_up_seconds)) "$seconds" \
+  "$machine_role" "$output_directory/$HOSTNAME.shares" &
+pids+=($!)
 if [[ -n $router_index ]]; then
   start_measurement "$generator" run --generator "$router_index/$router_count" \
     --routers "router$router_index" "${run_options[@]}"
