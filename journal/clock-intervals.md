@@ -2,7 +2,7 @@
 
 **Problem.** Timestamps never decrease, so after clocks that were ahead are corrected, hours of entries share one timestamp, and after a step back a time occurs twice.
 Release 0.4.1 kept notes in memory (`CommitTimes`, 137 lines) and had five rules for which occurrence a user meant (`TimeLookup`, 51).
-[Each](backward-step-skipped-rows.md) [rule](restart-with-earlier-clock.md) repaired the one before, and three scripts still showed wrong rows with exit status 0: after a restart,
+[Each](bugs/backward-step-skipped-rows.md) [rule](bugs/restart-with-earlier-clock.md) repaired the one before, and three scripts still showed wrong rows with exit status 0: after a restart,
 after a start with later clocks, and after a step back to before the shard's creation. The last two need opposite answers for logs that look alike.
 
 ## Options

@@ -44,7 +44,7 @@ All machines must get one id without contact, since no node runs.
 
 Machines that derive different ids refuse each other, which loses nothing. The id is compared in the handshake, so replication knows nothing of restores: `RestoreMarker`, `MachineTime`,
 `UnrestoredPeers`, three messages and four hooks in the election are gone. Readers refuse only ids that their file lists as replaced, because
-[consumers keep old files](reader-refused-restored-cluster.md) and each of their positions is checked anyway.
+[consumers keep old files](bugs/reader-refused-restored-cluster.md) and each of their positions is checked anyway.
 
 **Cost.** A term takes 5 to 6 bytes instead of 1 in each message; not measured. Machines that only run routers or commands need the new `cluster.yaml` after a restore. Unrestored servers wait instead of exiting.
 **Tests.** `DiskRollbackTest`, `RestoredShardTest`, `SeveralMachinesTest`.

@@ -1,7 +1,7 @@
 # A promoted server needs evidence
 
 **Problem.** A replica was trusted unless a poll had seen something suspicious: a filter, a wrong setting, a stopped or restarted applier, a time without a
-leader. Each report added a rule (`mysql-replica-comparison.md` and about twenty later entries). Two cases had no symptom at all. A replica commits a GTID in
+leader. Each report added a rule (`bugs/mysql-replica-comparison.md` and about twenty later entries). Two cases had no symptom at all. A replica commits a GTID in
 advance as an empty transaction, and is promoted: readers keep a row that the primary lacks. A restored server reuses a GTID, purges it, and is promoted.
 
 **Decision.** Record what is proven, not what is suspected. One thread for each replica reads its binary log and the primary's side by side, and keeps the set

@@ -9,7 +9,7 @@ writes were blocked for 92 s of 101. pt-online-schema-change worked outside a ro
 
 | Option | Result |
 |---|---|
-| The prediction of the `innodb` module | It lacks the row format and the count of instant changes, and has been wrong before (`unpredicted-table-copies.md`). |
+| The prediction of the `innodb` module | It lacks the row format and the count of instant changes, and has been wrong before (`bugs/unpredicted-table-copies.md`). |
 | Only a trial on an empty copy | Would make every instant `ADD COLUMN` need the scratch database's grants, and wait for backups. |
 | **The real statement with `LOCK=NONE`; the trial only for the check** | Chosen. MySQL refuses at once, after it has checked the client's privileges. An instant change stays instant. |
 

@@ -1,6 +1,6 @@
 # `DemoTest` on two cores
 
-**Found by** the run in `two-cores.md`, in which the host took up to half of the cores' time.
+**Found by** the run in `../two-cores.md`, in which the host took up to half of the cores' time.
 
 **Symptom.** Transactions on unchanged tables took over 2 s during the rollout.
 

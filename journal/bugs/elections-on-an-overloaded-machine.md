@@ -40,4 +40,4 @@ With one limit, a cheap write that arrived in the burst waited for all of its fi
 
 **Cost.** A lookup that arrives in a burst on its own table still waits for the first steps before it. A row that needs over 16,384 such comparisons moves its statement to the worker, where that took 131,072.
 The same bound applies when a write is compared with locked `LIKE` conditions, so a large write waits for such a lock sooner, whether or not it matches.
-With the command in [query-path-cost-0.4.1.md](query-path-cost-0.4.1.md) and a 30 s warm-up, servers used 3.4, 3.2 and 3.1 cores before, and 3.3, 3.1 and 3.2 after. Read p99 was 15.0, 2.5 and 2.9 ms before, and 6.4, 2.9 and 2.8 after.
+With the command in [query-path-cost-0.4.1.md](../query-path-cost-0.4.1.md) and a 30 s warm-up, servers used 3.4, 3.2 and 3.1 cores before, and 3.3, 3.1 and 3.2 after. Read p99 was 15.0, 2.5 and 2.9 ms before, and 6.4, 2.9 and 2.8 after.

@@ -1,6 +1,6 @@
 # Why `MysqlRolloutFaultTest` times out on two busy cores
 
-`two-cores.md` could not exclude a stuck rollout. The unchanged test ran under `taskset` on two cores of a busy 32-core virtual machine, once in each row.
+`../two-cores.md` could not exclude a stuck rollout. The unchanged test ran under `taskset` on two cores of a busy 32-core virtual machine, once in each row.
 
 | Build | Busy loops on those cores | Result |
 |---|---|---|

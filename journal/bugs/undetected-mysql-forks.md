@@ -1,6 +1,6 @@
 # Forks and second primaries were followed
 
-Found by independent testers (models); `following-mysql.md` had admitted three of the cases. A reused GTID went unnoticed if it preceded the first
+Found by independent testers (models); `../following-mysql.md` had admitted three of the cases. A reused GTID went unnoticed if it preceded the first
 definitions, belonged to a former primary, or was purged. A second primary went unnoticed if it wrote while no leader ran, or kept its receiver
 running.
 

@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * MySQL takes numbers that derive from FLOAT(M,D) and DOUBLE(M,D) columns for equal if they differ
- * only beyond their scale. See journal/fixed-scale-floats.md.
+ * only beyond their scale. See journal/bugs/fixed-scale-floats.md.
  *
  * @param isInCondition whether the comparison is part of WHERE, where MySQL converts a literal to
  *     the type of the column that it is compared with

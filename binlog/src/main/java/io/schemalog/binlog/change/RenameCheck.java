@@ -26,7 +26,7 @@ import java.util.TreeMap;
 
 /**
  * Refuses the column renames by which MySQL 8.4.2 corrupts a table, and then crashes. See
- * journal/instant-rename-crashes-mysql.md and journal/exchanged-column-names.md.
+ * journal/bugs/instant-rename-crashes-mysql.md and journal/bugs/exchanged-column-names.md.
  */
 public final class RenameCheck {
   private static final String CHILD_QUERY =

@@ -25,7 +25,7 @@ import picocli.CommandLine.Option;
 public final class DemoCommand implements Callable<Integer> {
   private static final int ROUTER_COUNT = 2;
 
-  /** The nodes end before profiling would pay off; see journal/demo-on-two-cores.md. */
+  /** The nodes end before profiling would pay off; see journal/bugs/demo-on-two-cores.md. */
   private static final List<String> NODE_JVM_OPTIONS = List.of("-XX:TieredStopAtLevel=1");
 
   @Option(

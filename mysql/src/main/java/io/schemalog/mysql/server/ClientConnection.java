@@ -282,7 +282,7 @@ public final class ClientConnection {
   /**
    * Sends error 1053. MariaDB Connector/J takes any error for a sign of a transaction, and its
    * {@code transactionReplay} then repeats the last successful statement; see
-   * journal/replay-after-shutdown-error.md.
+   * journal/bugs/replay-after-shutdown-error.md.
    *
    * @param command the command that is answered, or -1 if it is not known
    */

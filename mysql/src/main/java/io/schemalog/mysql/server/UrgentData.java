@@ -14,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps Connector/J from discarding an error that precedes its next command. It skips the bytes
  * that its socket reports as available, and those end at TCP's urgent mark. A read passes the mark
- * and omits the urgent byte. See journal/idle-shutdown-error.md.
+ * and omits the urgent byte. See journal/bugs/idle-shutdown-error.md.
  */
 final class UrgentData {
   private static final int MSG_OOB = 1;

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A transaction's write reads logged commits, which a failover can still lose. So that a hot row's
  * owners need not wait for each other's commits, the write is answered at once if the applied rows
- * give the same outcome. See journal/dirty-read-of-lost-commit.md.
+ * give the same outcome. See journal/bugs/dirty-read-of-lost-commit.md.
  */
 record DirtyReadCheck(
     WritePath path, PlanExecutor executor, QueryRequest.Execute request, StoredTable table) {

@@ -100,7 +100,7 @@ record MysqlRepair(
 
   /**
    * A table of another database may reference any index. See
-   * journal/instant-rename-crashes-mysql.md.
+   * journal/bugs/instant-rename-crashes-mysql.md.
    */
   private static boolean mayBreakForeignKeyIfInstant(TableDefinition from, TableDefinition to) {
     boolean addsOrDropsColumn = from.columns().size() != to.columns().size();

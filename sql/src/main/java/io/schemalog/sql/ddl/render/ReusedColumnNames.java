@@ -10,7 +10,7 @@ import java.util.Set;
 
 /**
  * MySQL can corrupt a table if a column takes the name of another renamed one in place, neither
- * instantly nor by a rebuild. See journal/exchanged-column-names.md.
+ * instantly nor by a rebuild. See journal/bugs/exchanged-column-names.md.
  */
 public final class ReusedColumnNames {
   private ReusedColumnNames() {}
