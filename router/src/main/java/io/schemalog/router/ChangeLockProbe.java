@@ -1,5 +1,6 @@
 package io.schemalog.router;
 
+import io.schemalog.router.routing.ForwardedStatement;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.mysql.query.ConnectionSettings;
@@ -47,7 +48,7 @@ record ChangeLockProbe(QueryRouter router) {
         .loop()
         .execute(() -> {
           var _ =
-              router.forward(
+              ForwardedStatement.forward(router, 
                   placement,
                   query,
                   new QueryOptions(new Target(shard, false), null, false, 0),

@@ -11,6 +11,19 @@ import java.util.Queue;
  * servers take has no influence. See journal/overload.md.
  */
 final class Admission {
+  interface Statement {
+    long getStartNanos();
+
+    /** Routes the statement. */
+    void start();
+
+    /** Ends a statement that has waited too long for admission. */
+    void shed();
+
+    /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */
+    void runGuarded(Runnable step);
+  }
+
   /** More would share more packets, and lengthen the time for which started calls hold locks. */
   static final int MAX_CALLS_PER_ITERATION = 1024;
 
@@ -21,7 +34,7 @@ final class Admission {
   static final Duration MAX_WAIT = Duration.ofMillis(750);
 
   private final EventLoop loop;
-  private final Queue<AdmittedStatement> waiting = new ArrayDeque<>();
+  private final Queue<Statement> waiting = new ArrayDeque<>();
   private final Runnable endIterationTask = this::endIteration;
   private final Runnable startWaitingTask = this::startWaitingStatements;
   private int callCount;
@@ -32,7 +45,7 @@ final class Admission {
   }
 
   /** Starts {@code statement}, now or after those that arrived before it, or refuses it. */
-  void admit(AdmittedStatement statement) {
+  void admit(Statement statement) {
     if (waiting.isEmpty() && callCount < MAX_CALLS_PER_ITERATION) {
       statement.start();
     } else {
@@ -68,7 +81,7 @@ final class Admission {
     long oldestNanos = loop.nanoTime() - MAX_WAIT.toNanos();
     try {
       while (hasBacklog() && callCount < MAX_CALLS_PER_ITERATION) {
-        AdmittedStatement statement = waiting.remove();
+        Statement statement = waiting.remove();
         if (statement.getStartNanos() - oldestNanos < 0) {
           statement.shed();
         } else {

@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of all backends share: their admission, their deadline and their metrics. */
-abstract class AdmittedStatement {
+abstract class AdmittedStatement implements Admission.Statement {
   /** Error 9004 is sent no sooner after the statement arrived, so that retries cannot spin. */
   static final Duration MIN_REFUSAL_DELAY = Duration.ofMillis(50);
 
@@ -23,18 +23,17 @@ abstract class AdmittedStatement {
     this.waitStartNanos = startNanos;
   }
 
-  /** Routes the statement, once {@link Admission} allows. */
-  abstract void start();
 
   /** Ends the statement with {@code error}, unless it has ended. */
   abstract void fail(SqlException error);
 
-  /** Ends a statement that has waited too long for admission. */
-  void shed() {
+  @Override
+  public void shed() {
     fail(RoutingErrors.createShed());
   }
 
-  final long getStartNanos() {
+  @Override
+  public final long getStartNanos() {
     return startNanos;
   }
 
@@ -47,8 +46,8 @@ abstract class AdmittedStatement {
     waitStartNanos = context.loop().nanoTime();
   }
 
-  /** Runs a {@code step} whose caller could not turn an exception into the statement's reply. */
-  final void runGuarded(Runnable step) {
+  @Override
+  public final void runGuarded(Runnable step) {
     try {
       step.run();
     } catch (RuntimeException e) {

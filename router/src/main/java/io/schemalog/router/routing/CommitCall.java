@@ -6,14 +6,18 @@ import io.schemalog.protocol.query.RequestId;
 import java.util.function.Consumer;
 
 /** Commits one branch. If its outcome is lost, the next primary is asked under the same id. */
-final class CommitCall extends ShardCall {
+public final class CommitCall extends ShardCall {
   private final Transaction.Branch branch;
 
   private boolean answered;
 
-  CommitCall(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener) {
+  private CommitCall(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener) {
     super(branch.shard, deadlineNanos, listener);
     this.branch = branch;
+  }
+
+  public static void commit(QueryRouter router, Transaction transaction, Consumer<Outcome> listener) {
+    router.commitBranches(transaction, CommitCall::new, listener);
   }
 
   @Override

@@ -317,7 +317,7 @@ final class ForwardedCall extends ShardCall {
           triedMembers |= getLatestLink().getMemberBit();
         }
         awaitSavedChange(differs.table());
-      } else if (++replanCount > PlannedCall.MAX_REPLAN_COUNT) {
+      } else if (++replanCount > ShardCall.MAX_REPLAN_COUNT) {
         fail(RoutingErrors.createTooManyChanges(differs.table(), shard.getNumber()));
       } else {
         retry(RoutingMetrics.Retry.ROUTER_BEHIND);

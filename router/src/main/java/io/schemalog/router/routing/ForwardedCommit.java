@@ -8,13 +8,13 @@ import io.schemalog.router.forwarding.RuleLease;
 import java.util.function.Consumer;
 
 /** Commits one branch on MySQL. It is sent once, since no server could tell its outcome later. */
-final class ForwardedCommit extends ShardCall {
+public final class ForwardedCommit extends ShardCall {
   private final Transaction.Branch branch;
   private final RuleLease ruleLease;
   private boolean isLost;
   private boolean isCommitted;
 
-  ForwardedCommit(
+  private ForwardedCommit(
       Transaction.Branch branch,
       RuleLease ruleLease,
       long deadlineNanos,
@@ -29,6 +29,26 @@ final class ForwardedCommit extends ShardCall {
                     : outcome));
     this.branch = branch;
     this.ruleLease = ruleLease;
+  }
+
+  public static void commit(QueryRouter router, Transaction transaction, Consumer<Outcome> listener) {
+    QueryRouter.CommitCallFactory calls = (branch, deadlineNanos, part) -> new ForwardedCommit(branch, transaction.lease, deadlineNanos, part);
+    if (!BranchProbe.isNeeded(transaction)) {
+      router.commitBranches(transaction, calls, listener);
+      return;
+    }
+    router.scheduleTick();
+    BranchProbe.probeBranches(
+        router,
+        transaction,
+        failure -> {
+          if (failure == null) {
+            router.commitBranches(transaction, calls, listener);
+          } else {
+            transaction.rollBack();
+            listener.accept(new Outcome.Failed(failure));
+          }
+        });
   }
 
   @Override

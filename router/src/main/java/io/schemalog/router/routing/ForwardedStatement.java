@@ -26,7 +26,7 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One statement for MySQL, from routing to the end of its reply. */
-final class ForwardedStatement extends AdmittedStatement implements ForwardedQuery.Receiver {
+public final class ForwardedStatement extends AdmittedStatement implements ForwardedQuery.Receiver {
 
   private PlacementRouter placement;
   private ForwardedQuery query;
@@ -50,7 +50,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
   private boolean interrupted;
   private boolean finished;
 
-  ForwardedStatement(
+  private ForwardedStatement(
       QueryRouter router,
       PlacementRouter placement,
       ForwardedQuery query,
@@ -82,8 +82,24 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     }
   }
 
+  /**
+   * Runs {@code query} on the MySQL shard that {@code placement} gives.
+   *
+   * @return an action that ends the statement with error 1317, unless it is too late for that
+   */
+  public static Runnable forward(QueryRouter router, 
+      PlacementRouter placement,
+      ForwardedQuery query,
+      QueryOptions options,
+      ForwardedQuery.Receiver receiver) {
+    ForwardedStatement statement =
+        new ForwardedStatement(router, placement, query, options, receiver);
+    router.admit(statement, options.transaction());
+    return statement::interrupt;
+  }
+
   @Override
-  void start() {
+  public void start() {
     try {
       if (interrupted) {
         throw Refusals.createInterrupted();
@@ -120,7 +136,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
     context
         .loop()
         .schedule(
-            QueryRouter.TICK,
+            ShardClient.TICK,
             () -> {
               PlacementRouter latest = placement.getLatest();
               // With one shard, its session has prepared it for no placement.
@@ -477,7 +493,7 @@ final class ForwardedStatement extends AdmittedStatement implements ForwardedQue
       finish(content);
     } else if (options.transaction() != null && !ResultPackets.isError(content)) {
       ownTransaction = null;
-      router.commit(
+      ForwardedCommit.commit(router, 
           own,
           outcome -> {
             if (outcome instanceof Outcome.Failed(SqlException error)) {

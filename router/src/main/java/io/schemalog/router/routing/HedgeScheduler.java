@@ -10,6 +10,20 @@ import java.util.Deque;
  * loop: later lookups and the router's tick find the late ones. See journal/read-state-machine.md.
  */
 final class HedgeScheduler {
+  /** A read by key, which a second request may answer sooner. */
+  interface Lookup {
+  ShardClient getShard();
+
+  long getSentNanos();
+
+  /** Returns whether the main attempt is a lookup in flight that has not been late yet. */
+  boolean isHedgeable();
+
+  /** Sends the hedge if {@code allowed}, and returns whether any server could take it. */
+  boolean onLate(boolean allowed);
+
+  }
+
   /** The hedges that may be spent at once. */
   static final int MAX_TOKEN_COUNT = 100;
 
@@ -27,7 +41,7 @@ final class HedgeScheduler {
   private final EventLoop loop;
   private final Admission admission;
   private final PollInterval pollInterval;
-  private final Deque<ReadCall> lookups = new ArrayDeque<>();
+  private final Deque<Lookup> lookups = new ArrayDeque<>();
   private final Runnable hedgeTask = this::hedgeLateLookups;
   private final AdaptiveTimeout delay =
       new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), LATE_FRACTION);
@@ -44,8 +58,8 @@ final class HedgeScheduler {
     this.answeredSentNanos = loop.nanoTime();
   }
 
-  /** Calls {@link ReadCall#onLate} if the attempt that was just sent outlasts the hedge delay. */
-  void addLookup(ReadCall lookup) {
+  /** Calls {@link Lookup#onLate} if the attempt that was just sent outlasts the hedge delay. */
+  void addLookup(Lookup lookup) {
     tokenCount = Math.min(MAX_TOKEN_COUNT, tokenCount + TOKENS_PER_LOOKUP);
     if (!scheduled && isOldestLookupLate(lookup.getSentNanos())) {
       // Its response may be among the events of this iteration.
@@ -80,7 +94,7 @@ final class HedgeScheduler {
 
   /** Discards the oldest lookups while they have ended, and examines the next. */
   private boolean isOldestLookupLate(long nowNanos) {
-    for (ReadCall oldest = lookups.peek(); oldest != null; oldest = lookups.peek()) {
+    for (Lookup oldest = lookups.peek(); oldest != null; oldest = lookups.peek()) {
       if (oldest.isHedgeable()) {
         return nowNanos - oldest.getSentNanos() >= delay.getNanos() && !isDelayShared(oldest);
       }
@@ -94,11 +108,11 @@ final class HedgeScheduler {
    * too. The router's own machine or link is then the cause, to which a hedge would only add
    * packets; see journal/growth.md.
    */
-  private boolean isDelayShared(ReadCall oldest) {
+  private boolean isDelayShared(Lookup oldest) {
     long laterNanos = oldest.getSentNanos() + delay.getNanos() / 2;
     return lookups.size() >= MIN_COMPARED_LOOKUP_COUNT
         && answeredSentNanos - laterNanos < 0
         && lookups.getLast().getSentNanos() - laterNanos >= 0
-        && !lookups.getLast().shard.equals(oldest.shard);
+        && !lookups.getLast().getShard().equals(oldest.getShard());
   }
 }

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * same view and definition that its plan was built from.
  */
 abstract class PlannedCall extends ShardCall {
-  /** A table that changes more often than this during one statement gets a retryable error. */
-  static final int MAX_REPLAN_COUNT = 32;
 
   private final QueryPart part;
   private final byte[] parameters;

@@ -28,8 +28,11 @@ import org.jspecify.annotations.Nullable;
  * changes threads. Owned by the loop; listeners run on it, possibly before the call returns.
  */
 public final class QueryRouter {
-  /** How often deadlines, held calls and silent servers are checked while any call is open. */
-  static final Duration TICK = Duration.ofMillis(25);
+  /** Creates the call that commits one branch on its backend. */
+  interface CommitCallFactory {
+    ShardCall createCall(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener);
+  }
+
 
   private final RoutingContext context;
   private final HedgeScheduler hedges;
@@ -140,53 +143,7 @@ public final class QueryRouter {
     return context;
   }
 
-  /**
-   * Runs {@code query}. A retryable failure has rolled back the transaction, if there is one.
-   *
-   * @return an action that ends the statement with error 1317, unless it is too late for that
-   */
-  public Runnable execute(Query query, QueryOptions options, Consumer<Outcome> listener) {
-    RoutedStatement statement = new RoutedStatement(this, query, options, listener);
-    if (!query.isLarge()) {
-      admit(statement, options.transaction());
-      return statement::interrupt;
-    }
-    Target target = options.target();
-    QueryPreparation preparation =
-        new QueryPreparation(
-            context,
-            query,
-            options.countFoundRows(),
-            target.isOneShard() ? null : findDefinition(query.getTableName()),
-            listDefinitions(query.getTableName(), target));
-    CompletableFuture.runAsync(preparation, context.mergeExecutor())
-        .whenCompleteAsync(
-            (_, failure) -> {
-              if (failure == null) {
-                statement.runGuarded(() -> admit(statement, options.transaction()));
-              } else {
-                listener.accept(new Outcome.Failed(RoutingErrors.toSqlException(failure)));
-              }
-            },
-            context.loop());
-    return statement::interrupt;
-  }
 
-  /**
-   * Runs {@code query} on the MySQL shard that {@code placement} gives.
-   *
-   * @return an action that ends the statement with error 1317, unless it is too late for that
-   */
-  public Runnable forward(
-      PlacementRouter placement,
-      ForwardedQuery query,
-      QueryOptions options,
-      ForwardedQuery.Receiver receiver) {
-    ForwardedStatement statement =
-        new ForwardedStatement(this, placement, query, options, receiver);
-    admit(statement, options.transaction());
-    return statement::interrupt;
-  }
 
   /** Begins a transaction on MySQL, whose isolation level is part of its statements' settings. */
   public Transaction beginForwardedTransaction() {
@@ -201,26 +158,8 @@ public final class QueryRouter {
         /* isForwarded= */ false);
   }
 
-  public void commit(Transaction transaction, Consumer<Outcome> listener) {
-    if (!BranchProbe.isNeeded(transaction)) {
-      commitBranches(transaction, listener);
-      return;
-    }
-    scheduleTick();
-    BranchProbe.probeBranches(
-        this,
-        transaction,
-        failure -> {
-          if (failure == null) {
-            commitBranches(transaction, listener);
-          } else {
-            transaction.rollBack();
-            listener.accept(new Outcome.Failed(failure));
-          }
-        });
-  }
 
-  private void commitBranches(Transaction transaction, Consumer<Outcome> listener) {
+  void commitBranches(Transaction transaction, CommitCallFactory calls, Consumer<Outcome> listener) {
     List<Transaction.Branch> branches = transaction.end();
     List<Transaction.Branch> written =
         branches.stream().filter(branch -> branch.needsCommit).toList();
@@ -251,12 +190,7 @@ public final class QueryRouter {
       WriteGatherer gatherer =
           new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, releasingListener);
       for (int index = 0; index < written.size(); index++) {
-        Consumer<CallOutcome> part = gatherer.createPartListener(index);
-        ShardCall call =
-            transaction.isForwarded()
-                ? new ForwardedCommit(written.get(index), transaction.lease, deadlineNanos, part)
-                : new CommitCall(written.get(index), deadlineNanos, part);
-        call.start();
+        calls.createCall(written.get(index), deadlineNanos, gatherer.createPartListener(index)).start();
       }
     }
   }
@@ -401,7 +335,7 @@ public final class QueryRouter {
   }
 
   /** A transaction that has reached a shard never waits, since finishing it releases its locks. */
-  private void admit(AdmittedStatement statement, @Nullable Transaction transaction) {
+  void admit(AdmittedStatement statement, @Nullable Transaction transaction) {
     if (transaction == null || transaction.getShards().isEmpty()) {
       admission.admit(statement);
     } else {
@@ -409,10 +343,10 @@ public final class QueryRouter {
     }
   }
 
-  private void scheduleTick() {
+  void scheduleTick() {
     if (!ticking) {
       ticking = true;
-      context.loop().schedule(TICK, this::onTick);
+      context.loop().schedule(ShardClient.TICK, this::onTick);
     }
   }
 

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * bypasses each server of the main attempt, and of which only rows count. A datagram that stays
  * unanswered is repeated on the connection.
  */
-final class ReadCall extends PlannedCall {
+final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   /** {@link ReadMode#REPLICA} or {@link ReadMode#READ_INDEX}. */
   private final ReadMode mode;
 
@@ -167,17 +167,23 @@ final class ReadCall extends PlannedCall {
     }
   }
 
-  /** Returns whether the main attempt is a lookup in flight that has not been late yet. */
-  boolean isHedgeable() {
+  @Override
+  public boolean isHedgeable() {
     return hedgeable;
   }
 
-  long getSentNanos() {
+  @Override
+  public ShardClient getShard() {
+    return shard;
+  }
+
+  @Override
+  public long getSentNanos() {
     return sentNanos;
   }
 
-  /** Sends the hedge if {@code allowed}, and returns whether any server could take it. */
-  boolean onLate(boolean allowed) {
+  @Override
+  public boolean onLate(boolean allowed) {
     hedgeable = false;
     if (!allowed) {
       return false;

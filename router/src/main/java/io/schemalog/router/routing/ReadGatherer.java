@@ -82,7 +82,7 @@ final class ReadGatherer {
   private void mergeResults() {
     CompletableFuture<MergedResult> merge;
     try {
-      requireNoSwap(query.getTableName(), tables);
+      TableUses.requireNoSwap(query.getTableName(), tables);
       ResultMerger merger = new ResultMerger(query, List.of(results));
       merge =
           checkOmittedColumns()
@@ -106,16 +106,6 @@ final class ReadGatherer {
         context.loop());
   }
 
-  /**
-   * Throws if one shard has exchanged the table that another has read. A cut-over is no exchange.
-   */
-  static void requireNoSwap(String name, Set<TableIdentity> tables) {
-    for (TableIdentity table : tables) {
-      if (!table.partners().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
-        throw RoutingErrors.createTableSwapped(name);
-      }
-    }
-  }
 
   /** Returns whether a part was planned before the view had a wider type of one of its operands. */
   private boolean hasOutdatedWidening() {

@@ -2,6 +2,20 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.protocol.query.ReadMode;
+import io.schemalog.protocol.rpc.Futures;
+import io.schemalog.router.executor.LocalExecutors;
+import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.forwarding.RoutingRules;
+import io.schemalog.router.forwarding.RuleLease;
+import io.schemalog.sql.query.QueryPlan;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -19,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * One query from routing to its outcome. Whatever the router concludes from views alone, it
  * concludes again after refreshing them before it tells the client.
  */
-final class RoutedStatement extends AdmittedStatement implements Consumer<CallOutcome> {
+public final class RoutedStatement extends AdmittedStatement implements Consumer<CallOutcome> {
 
   private final Query originalQuery;
   private final List<ShardCall> calls = new ArrayList<>(1);
@@ -35,7 +49,7 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
   private boolean paced;
   private boolean finished;
 
-  RoutedStatement(
+  private RoutedStatement(
       QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
     super(router);
     this.query = query;
@@ -50,8 +64,41 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
     List.copyOf(calls).forEach(ShardCall::interrupt);
   }
 
+  /**
+   * Runs {@code query}. A retryable failure has rolled back the transaction, if there is one.
+   *
+   * @return an action that ends the statement with error 1317, unless it is too late for that
+   */
+  public static Runnable execute(QueryRouter router, Query query, QueryOptions options, Consumer<Outcome> listener) {
+    RoutedStatement statement = new RoutedStatement(router, query, options, listener);
+    if (!query.isLarge()) {
+      router.admit(statement, options.transaction());
+      return statement::interrupt;
+    }
+    RoutingContext context = router.getContext();
+    Target target = options.target();
+    QueryPreparation preparation =
+        new QueryPreparation(
+            context,
+            query,
+            options.countFoundRows(),
+            target.isOneShard() ? null : router.findDefinition(query.getTableName()),
+            router.listDefinitions(query.getTableName(), target));
+    CompletableFuture.runAsync(preparation, context.mergeExecutor())
+        .whenCompleteAsync(
+            (_, failure) -> {
+              if (failure == null) {
+                statement.runGuarded(() -> router.admit(statement, options.transaction()));
+              } else {
+                listener.accept(new Outcome.Failed(RoutingErrors.toSqlException(failure)));
+              }
+            },
+            context.loop());
+    return statement::interrupt;
+  }
+
   @Override
-  void start() {
+  public void start() {
     if (interrupted) {
       finish(new Outcome.Failed(Refusals.createInterrupted()));
       return;
@@ -107,7 +154,7 @@ final class RoutedStatement extends AdmittedStatement implements Consumer<CallOu
   }
 
   @Override
-  void shed() {
+  public void shed() {
     accept(new Outcome.Failed(RoutingErrors.createShed()));
   }
 

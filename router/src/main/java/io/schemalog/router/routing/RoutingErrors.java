@@ -98,7 +98,7 @@ public final class RoutingErrors {
     return new SqlException(
         SqlError.SCHEMA_MISMATCH,
         "Table '%s' changed %d times on shard %d during the statement"
-            .formatted(table, PlannedCall.MAX_REPLAN_COUNT, shard));
+            .formatted(table, ShardCall.MAX_REPLAN_COUNT, shard));
   }
 
   static SqlException createCrossShard(String subject) {

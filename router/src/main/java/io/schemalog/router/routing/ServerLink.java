@@ -27,7 +27,7 @@ final class ServerLink implements ConnectionHandler<QueryMessage> {
   private static final Duration MIN_RECONNECT_DELAY = Duration.ofMillis(20);
   private static final Duration MAX_RECONNECT_DELAY = Duration.ofMillis(500);
 
-  private static final long TICK_NANOS = QueryRouter.TICK.toNanos();
+  private static final long TICK_NANOS = ShardClient.TICK.toNanos();
 
   /**
    * An unanswered ping is repeated at this interval. A partition can leave the connection

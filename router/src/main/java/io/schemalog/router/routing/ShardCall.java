@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 abstract class ShardCall extends CallList.Node implements ServerLink.Receiver {
+  /** A table that changes more often than this during one statement gets a retryable error. */
+  static final int MAX_REPLAN_COUNT = 32;
+
   private enum State {
     HELD,
     IN_FLIGHT,

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * calls. Every bound is per shard, so a failed shard takes nothing from the others.
  */
 final class ShardClient {
+  /** How often deadlines, held calls and silent servers are checked while any call is open. */
+  static final Duration TICK = Duration.ofMillis(25);
+
   /** Calls beyond this many, held or in flight, are shed. */
   static final int MAX_CALL_COUNT = 4096;
 

@@ -72,7 +72,7 @@ final class ShardFanOut {
       definitions.add(requireNonNull(planner.findPlannedDefinition(table)));
       identities.add(requireNonNull(planner.findPlannedProvenance(table)).identity());
     }
-    ReadGatherer.requireNoSwap(table, identities);
+    TableUses.requireNoSwap(table, identities);
     return List.copyOf(definitions);
   }
 

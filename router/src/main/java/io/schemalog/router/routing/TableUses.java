@@ -2,6 +2,19 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.sql.query.MergedResult;
+import io.schemalog.sql.query.QueryPlan;
+import io.schemalog.sql.query.ResultMerger;
+import io.schemalog.sql.query.Route;
+import io.schemalog.sql.query.ShardResult;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -92,5 +105,16 @@ final class TableUses {
             references.includesAll() || references.names().stream().anyMatch(column::hasName))
         .filter(column -> other.columns().stream().anyMatch(column::sharesNameWith))
         .findFirst();
+  }
+
+  /**
+   * Throws if one shard has exchanged the table that another has read. A cut-over is no exchange.
+   */
+  static void requireNoSwap(String name, Set<TableIdentity> tables) {
+    for (TableIdentity table : tables) {
+      if (!table.partners().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
+        throw RoutingErrors.createTableSwapped(name);
+      }
+    }
   }
 }

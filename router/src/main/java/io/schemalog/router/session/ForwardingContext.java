@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import io.schemalog.router.routing.ForwardedStatement;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.TableDefinition;
@@ -88,7 +89,7 @@ final class ForwardingContext {
 
   /** See {@link QueryRouter#forward}. */
   Runnable forward(ForwardedQuery query, QueryOptions options, ForwardedQuery.Receiver receiver) {
-    return router.forward(placement, query, options, receiver);
+    return ForwardedStatement.forward(router, placement, query, options, receiver);
   }
 
   /** Returns whether the history of any shard has {@code table}. */

@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.router.routing.ForwardedCommit;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ProgramState;
 import io.schemalog.mysql.query.SessionExchange;
@@ -220,7 +221,7 @@ final class ForwardingState {
       return;
     }
     transaction = null;
-    router.commit(
+    ForwardedCommit.commit(router, 
         open,
         outcome -> {
           if (outcome instanceof Outcome.Failed failed) {

@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.schemalog.router.routing.RoutedStatement;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -282,9 +283,8 @@ final class Session implements SessionHandler {
             trace);
 
     queries.setInterruption(
-        context
-            .getRouter()
-            .execute(
+        RoutedStatement.execute(context
+            .getRouter(), 
                 query,
                 options,
                 outcome -> {

@@ -1,5 +1,6 @@
 package io.schemalog.router.session;
 
+import io.schemalog.router.routing.CommitCall;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.wire.StatusFlag;
 import io.schemalog.router.routing.Outcome;
@@ -151,7 +152,7 @@ final class SessionState {
       return;
     }
     transaction = null;
-    router.commit(
+    CommitCall.commit(router, 
         open,
         outcome -> {
           if (outcome instanceof Outcome.Failed failed) {

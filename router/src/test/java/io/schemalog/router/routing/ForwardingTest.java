@@ -118,7 +118,7 @@ class ForwardingTest {
       server.respond(
           new QueryResponse.Unavailable(server.takeExecute().correlationId(), "no primary"));
     }
-    fixture.loop.runFor(QueryRouter.TICK.multipliedBy(2));
+    fixture.loop.runFor(ShardClient.TICK.multipliedBy(2));
     complete(executor, false);
     assertThat(reply.isComplete).isTrue();
   }
@@ -190,7 +190,7 @@ class ForwardingTest {
     assertThat(countExecutes()).isZero();
     fixture.apply(1, "ALTER TABLE item ADD extra INT");
     TableDefinition saved = executor.history.catalog().find("item");
-    fixture.loop.runFor(QueryRouter.TICK.multipliedBy(3));
+    fixture.loop.runFor(ShardClient.TICK.multipliedBy(3));
     assertThat(complete(executor, false).fingerprint()).isEqualTo(GuardFingerprint.compute(saved));
     assertThat(reply.isComplete).isTrue();
   }
@@ -204,7 +204,7 @@ class ForwardingTest {
       if (countExecutes() > 0) {
         refuse(pending);
       }
-      fixture.loop.runFor(QueryRouter.TICK);
+      fixture.loop.runFor(ShardClient.TICK);
     }
     var _ = complete(nextExecutor, false);
     assertThat(reply.isComplete).isTrue();
@@ -218,7 +218,7 @@ class ForwardingTest {
     executor.respond(new QueryResponse.VersionRequired(first.correlationId(), "item"));
     QueryRequest.Execute inquiry = refuse(executor.history.catalog().find("item"));
     assertThat(inquiry.tables().getFirst().version()).isEqualTo(PlannedTable.ABSENT);
-    fixture.loop.runFor(QueryRouter.TICK.multipliedBy(3));
+    fixture.loop.runFor(ShardClient.TICK.multipliedBy(3));
     assertThat(complete(executor, false).tables().getFirst().version()).isNull();
     assertThat(reply.isComplete).isTrue();
   }
@@ -315,7 +315,7 @@ class ForwardingTest {
         .isEqualTo(SqlError.CROSS_SHARD_WRITE);
 
     CompletableFuture<Outcome> commit = new CompletableFuture<>();
-    fixture.router.commit(transaction, commit::complete);
+    ForwardedCommit.commit(fixture.router, transaction, commit::complete);
     fixture.getServer(0, 0).takeRequest(QueryRequest.Rollback.class);
     executor.takeRequest(QueryRequest.Commit.class);
     executor.closeQueryConnection();
@@ -381,7 +381,7 @@ class ForwardingTest {
     StatementPayload.Kind kind =
         sql.getKind().isWrite() ? StatementPayload.Kind.PLACED_WRITE : readKind;
     Reply reply = new Reply();
-    fixture.router.forward(
+    ForwardedStatement.forward(fixture.router, 
         placement,
         new ForwardedQuery(
             sql, new Object[0], new byte[0], new StatementPayload(kind, bytes, null)),

@@ -76,7 +76,7 @@ final class LookupRoutingTest {
   @Test
   void lateRelayIsHedgedThroughTheOtherReplica() {
     var outcome = fixture.execute(PRIMARY, LOOKUP);
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     primary.respondWithNoRows(secondReplica.takeRequest(Relay.class).read());
     assertColumns(outcome, "a");
 
@@ -142,7 +142,7 @@ final class LookupRoutingTest {
       fixture.loop.runFor(ReplicaSelector.SLOW_DURATION);
       fixture.loop.probeCount = 0;
       fixture.execute(REPLICA, LOOKUP);
-      fixture.loop.runFor(QueryRouter.TICK);
+      fixture.loop.runFor(ShardClient.TICK);
       secondReplica.respondWithNoRows(secondReplica.takeExecute());
       if (index > 0) {
         assertThat(fixture.loop.probeCount).isEqualTo(index - 1);

@@ -124,7 +124,7 @@ class MultiShardWriteTest {
     first.respondWithWritten(affectedRows);
     second.respondWithWritten(1);
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    fixture.router.commit(transaction, outcome::complete);
+    CommitCall.commit(fixture.router, transaction, outcome::complete);
     first.respond(new QueryResponse.Written(takeCommitId(first), 0, 0));
     second.respond(new QueryResponse.RolledBack(takeCommitId(second), conflict));
 

@@ -6,7 +6,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class PollIntervalTest {
-  private static final long TICK_NANOS = QueryRouter.TICK.toNanos();
+  private static final long TICK_NANOS = ShardClient.TICK.toNanos();
 
   private PollInterval interval = new PollInterval(PollInterval.DEFAULT_MAXIMUM, 0);
   private long nowNanos;

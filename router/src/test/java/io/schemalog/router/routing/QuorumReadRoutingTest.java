@@ -83,7 +83,7 @@ final class QuorumReadRoutingTest {
 
   private CompletableFuture<Outcome> startSlowLookup() {
     var outcome = fixture.execute(PRIMARY, LOOKUP);
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     return outcome;
   }
 

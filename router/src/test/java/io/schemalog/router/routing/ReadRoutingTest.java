@@ -53,7 +53,7 @@ class ReadRoutingTest {
   void aLatePointLookupIsHedgedAndItsReplicaIsAvoidedTemporarily() {
     var outcome = fixture.execute(REPLICA, POINT_SELECT);
     Execute late = firstReplica.takeExecute();
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     secondReplica.respondWithNoRows(secondReplica.takeExecute());
     assertColumns(outcome, "a");
     firstReplica.respondWithNoRows(late);
@@ -69,7 +69,7 @@ class ReadRoutingTest {
   @Test
   void aRefusedHedgeDoesNotAffectTheAttempt() {
     var outcome = fixture.execute(REPLICA, POINT_SELECT);
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     secondReplica.respond(
         new QueryResponse.Overloaded(secondReplica.takeExecute().correlationId()));
     firstReplica.respondWithNoRows(firstReplica.takeExecute());
@@ -79,7 +79,7 @@ class ReadRoutingTest {
   @Test
   void aHedgeIsIgnoredOnceItsAttemptWasReplanned() {
     var outcome = fixture.execute(REPLICA, "SELECT * FROM item WHERE id = 1");
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     Execute hedge = secondReplica.takeExecute();
     long schemaIndex = fixture.applySilently(0, "ALTER TABLE item ADD b INT");
     firstReplica.respond(
@@ -96,7 +96,7 @@ class ReadRoutingTest {
     for (int count = 0; count < 200; count++) {
       fixture.submit(REPLICA, null, POINT_SELECT);
     }
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
 
     assertThat(firstReplica.requests).hasSize(200);
     assertThat(secondReplica.requests).isEmpty();
@@ -109,12 +109,12 @@ class ReadRoutingTest {
     for (int count = 0; count < HedgeScheduler.MIN_COMPARED_LOOKUP_COUNT; count++) {
       fixture.execute(new Target(1, true), POINT_SELECT);
     }
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     assertThat(secondReplica.requests).isEmpty();
 
     ScriptedQueryServer otherReplica = fixture.getServer(1, 1);
     otherReplica.respondWithNoRows(otherReplica.takeExecute());
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     assertThat(secondReplica.requests).hasSize(1);
   }
 
@@ -123,7 +123,7 @@ class ReadRoutingTest {
     for (int count = 0; count < 3 * HedgeScheduler.MAX_TOKEN_COUNT; count++) {
       fixture.execute(REPLICA, POINT_SELECT);
     }
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     assertThat(secondReplica.requests).hasSize(HedgeScheduler.MAX_TOKEN_COUNT);
   }
 

@@ -42,7 +42,7 @@ class ReplanningTest {
   @Test
   void replanningIsBounded() {
     var outcome = fixture.execute(PRIMARY, "SELECT * FROM item");
-    for (int count = 0; count <= PlannedCall.MAX_REPLAN_COUNT; count++) {
+    for (int count = 0; count <= ShardCall.MAX_REPLAN_COUNT; count++) {
       long index = fixture.applySilently(0, "ALTER TABLE item ADD c" + count + " INT");
       primary.respond(new QueryResponse.RouterBehind(primary.takeExecute().correlationId(), index));
     }

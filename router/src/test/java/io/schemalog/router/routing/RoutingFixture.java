@@ -123,7 +123,7 @@ final class RoutingFixture {
   /** Passes a statement to the router within the loop's current iteration. */
   CompletableFuture<Outcome> submit(Target target, Transaction transaction, String sql) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    router.execute(
+    RoutedStatement.execute(router, 
         parseQuery(sql),
         new QueryOptions(target, transaction, false, shortCommandBytes),
         result -> assertThat(outcome.complete(result)).isTrue());

@@ -65,7 +65,7 @@ class WriteRoutingTest {
     primary.takeExecute();
     primary.closeQueryConnection();
     successor.promote(2);
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
 
     successor.respond(new QueryResponse.Written(successor.takeExecute().correlationId(), 1, 0));
     assertThat(outcome.getNow(null)).isInstanceOf(Outcome.Written.class);
@@ -175,7 +175,7 @@ class WriteRoutingTest {
     fixture.execute(PRIMARY, UPDATE);
     primary.respond(
         new QueryResponse.NotPrimary(primary.takeExecute().correlationId(), 1, -1, false));
-    fixture.loop.runFor(QueryRouter.TICK);
+    fixture.loop.runFor(ShardClient.TICK);
     SqlException duplicate = new SqlException(SqlError.DUPLICATE_ENTRY, "duplicate");
     primary.respond(new QueryResponse.Failed(primary.takeExecute().correlationId(), duplicate));
     fixture.loop.runFor(QUERY_TIMEOUT.multipliedBy(2));
@@ -224,7 +224,7 @@ class WriteRoutingTest {
     fixture.execute(PRIMARY, transaction, UPDATE);
     primary.respond(new QueryResponse.Written(primary.takeExecute().correlationId(), 1, 0));
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    fixture.router.commit(transaction, outcome::complete);
+    CommitCall.commit(fixture.router, transaction, outcome::complete);
     QueryRequest.Commit first = primary.takeRequest(QueryRequest.Commit.class);
     assertExpiresBeforeTimeout(first.requestId());
 
