@@ -6,6 +6,8 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.script.MysqlTexts;
 import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.ShownDefinitions;
 import io.schemalog.sql.drift.TableDrift;

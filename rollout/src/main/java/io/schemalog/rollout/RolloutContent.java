@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.rollout.script.RolloutSpec;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A rollout's state and next steps, as the commands and the status page show them.
  *
- * @param updatedMillis as in {@link TimedRollout}
+ * @param updatedMillis as in {@code TimedRollout}
  * @param state the label of its status, or {@code reverting} or {@code reverted}
  * @param detail what it waits for, what has become of it or why it stopped; possibly empty
  * @param nextSteps what an operator can do, the likeliest first

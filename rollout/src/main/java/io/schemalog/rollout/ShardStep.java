@@ -4,6 +4,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.catalog.history.TableTransition;
+import io.schemalog.rollout.script.ShardAgreement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,6 +1,8 @@
 package io.schemalog.rollout;
 
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.rollout.context.VirtualThreadScheduler;
+import io.schemalog.rollout.store.RolloutStore;
 import java.util.HashMap;
 import java.util.Map;
 

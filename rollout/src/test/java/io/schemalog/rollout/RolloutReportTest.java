@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.rollout.SimulatedCluster.Router;
+import io.schemalog.rollout.context.PrimaryCaller;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 

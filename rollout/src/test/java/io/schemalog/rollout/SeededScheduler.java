@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import io.schemalog.rollout.context.Scheduler;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,11 +14,11 @@ import java.util.concurrent.Semaphore;
  * Runs threads one at a time in simulated time. Whenever one blocks, the seed selects the next, so
  * a run can be repeated.
  */
-final class SeededScheduler {
+public final class SeededScheduler {
   private static final long TIME_LIMIT_NANOS = Duration.ofHours(1).toNanos();
 
   /** The threads of one process, which can be suspended together. */
-  final class SimulatedProcess implements Scheduler {
+  public final class SimulatedProcess implements Scheduler {
     private long resumeNanos;
 
     void suspend(Duration duration) {

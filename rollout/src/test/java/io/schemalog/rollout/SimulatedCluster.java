@@ -13,6 +13,9 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.statistics.ShardTraffic;
+import io.schemalog.rollout.context.RolloutContext;
+import io.schemalog.rollout.driver.RolloutController;
+import io.schemalog.rollout.store.RolloutStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -26,7 +29,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rollout code of several routers, with simulated shards, network and time. */
-final class SimulatedCluster {
+public final class SimulatedCluster {
   static final int SHARD_COUNT = 3;
   private static final long ROUTER_HEAP_BYTES = 64 << 20;
 
@@ -43,10 +46,10 @@ final class SimulatedCluster {
   }
 
   final Random random;
-  final List<SimulatedShard> shards;
+  public final List<SimulatedShard> shards;
 
   /** The process of the test's own threads. */
-  final SeededScheduler.SimulatedProcess client;
+  public final SeededScheduler.SimulatedProcess client;
 
   /** The share of the calls that are repeated, or that time out and may arrive later. */
   double faultProbability;
@@ -61,7 +64,7 @@ final class SimulatedCluster {
   private final RolloutStore reliableStore;
   private int routerCount;
 
-  SimulatedCluster(long seed, SimulatedShard.Defect defect) {
+  public SimulatedCluster(long seed, SimulatedShard.Defect defect) {
     random = new Random(new Random(seed).nextLong());
     scheduler = new SeededScheduler(random);
     client = scheduler.new SimulatedProcess();
@@ -85,7 +88,7 @@ final class SimulatedCluster {
     }
   }
 
-  void run(Runnable scenario) {
+  public void run(Runnable scenario) {
     scheduler.run(client, scenario);
   }
 

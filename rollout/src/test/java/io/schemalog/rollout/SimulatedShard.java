@@ -29,9 +29,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A shard's control service, without rows, replication or threads. */
-final class SimulatedShard {
+public final class SimulatedShard {
   /** A defect that the simulation's checks must detect. */
-  enum Defect {
+  public enum Defect {
     NONE,
     IGNORES_FENCES,
     PRUNES_WITHOUT_ARCHIVE,
@@ -97,7 +97,7 @@ final class SimulatedShard {
     history = history.pruneThrough(lastIndex);
   }
 
-  ControlResponse handleRequest(ControlRequest request) {
+  public ControlResponse handleRequest(ControlRequest request) {
     LogPosition position = new LogPosition(shard, 1, lastIndex);
     return switch (request) {
       case ControlRequest.DescribeTables(List<String> names) ->

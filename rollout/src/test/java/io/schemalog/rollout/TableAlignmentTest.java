@@ -7,6 +7,7 @@ import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.SystemRecord;
+import io.schemalog.rollout.store.RecordKind;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

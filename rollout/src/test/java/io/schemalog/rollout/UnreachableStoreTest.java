@@ -7,6 +7,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.rollout.store.RolloutStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;

@@ -1,16 +1,16 @@
 package io.schemalog.router;
 
-import io.schemalog.router.routing.ForwardedStatement;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.placement.Placement;
 import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.router.forwarding.PlacementRouter;
-import io.schemalog.router.routing.ForwardedQuery;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.Target;
+import io.schemalog.router.routing.mysql.ForwardedQuery;
+import io.schemalog.router.routing.mysql.ForwardedStatement;
 import java.util.List;
 import java.util.Set;
 
@@ -48,7 +48,8 @@ record ChangeLockProbe(QueryRouter router) {
         .loop()
         .execute(() -> {
           var _ =
-              ForwardedStatement.forward(router, 
+              ForwardedStatement.forward(
+                  router,
                   placement,
                   query,
                   new QueryOptions(new Target(shard, false), null, false, 0),

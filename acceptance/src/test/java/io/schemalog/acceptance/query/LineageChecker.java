@@ -6,7 +6,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.TableEquivalence;
-import io.schemalog.sql.query.PositionalInserts;
+import io.schemalog.sql.query.merge.PositionalInserts;
 import io.schemalog.tracker.TableLineage;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -6,7 +6,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.innodb.AlterAlgorithm;
 import io.schemalog.innodb.AlterCost;
-import io.schemalog.rollout.ScriptAnalysis;
+import io.schemalog.rollout.script.ScriptAnalysis;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;

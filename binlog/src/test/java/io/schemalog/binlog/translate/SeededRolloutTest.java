@@ -6,7 +6,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
-import io.schemalog.rollout.ScriptAnalysis;
+import io.schemalog.rollout.script.ScriptAnalysis;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.script.MigrationScript;

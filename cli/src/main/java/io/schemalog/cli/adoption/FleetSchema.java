@@ -14,7 +14,7 @@ import io.schemalog.mysqlquery.pool.Pin;
 import io.schemalog.mysqlquery.pool.SideEffects;
 import io.schemalog.router.forwarding.RoutineBody;
 import io.schemalog.router.forwarding.ServerDefaults;
-import io.schemalog.router.session.RoutingPreview;
+import io.schemalog.router.session.mysql.RoutingPreview;
 import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;

@@ -7,7 +7,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.router.forwarding.StatementSplitter;
-import io.schemalog.router.session.RoutingPreview;
+import io.schemalog.router.session.mysql.RoutingPreview;
 import io.schemalog.sql.parser.StatementDigest;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -3,7 +3,7 @@ package io.schemalog.cli.adoption;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.schemalog.catalog.SqlException;
-import io.schemalog.router.session.RoutingPreview;
+import io.schemalog.router.session.mysql.RoutingPreview;
 import io.schemalog.sql.parser.StatementDigest;
 import java.util.Comparator;
 import java.util.HashMap;

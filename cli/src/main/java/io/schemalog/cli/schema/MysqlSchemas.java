@@ -10,7 +10,7 @@ import io.schemalog.catalog.placement.Placement;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest.TryStatements;
 import io.schemalog.protocol.rpc.Futures;
-import io.schemalog.rollout.MysqlTexts;
+import io.schemalog.rollout.script.MysqlTexts;
 import io.schemalog.sql.ddl.text.StorageLocations;
 import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.IntendedSchema;

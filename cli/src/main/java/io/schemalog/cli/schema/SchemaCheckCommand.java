@@ -2,7 +2,7 @@ package io.schemalog.cli.schema;
 
 import io.schemalog.cli.ExitStatus;
 import io.schemalog.cli.SchemaReplayCommand;
-import io.schemalog.rollout.ScriptAnalysis;
+import io.schemalog.rollout.script.ScriptAnalysis;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.ddl.InMemorySchema;
 import io.schemalog.sql.replay.SchemaReplay;

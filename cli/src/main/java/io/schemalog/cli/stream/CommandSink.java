@@ -1,6 +1,6 @@
 package io.schemalog.cli.stream;
 
-import io.schemalog.router.routing.Outcome;
+import io.schemalog.router.routing.shard.Outcome;
 import io.schemalog.stream.AcknowledgementTracker;
 import io.schemalog.stream.ChangeEvent;
 import io.schemalog.stream.ChangeStreamReader;

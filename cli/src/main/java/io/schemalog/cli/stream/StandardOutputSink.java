@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.codec.file.DurableDirectories;
 import io.schemalog.protocol.rpc.Deadline;
-import io.schemalog.router.routing.Outcome;
+import io.schemalog.router.routing.shard.Outcome;
 import io.schemalog.stream.ChangeStreamReader;
 import io.schemalog.stream.Checkpoint;
 import io.schemalog.stream.EventBatch;

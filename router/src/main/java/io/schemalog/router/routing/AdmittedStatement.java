@@ -3,29 +3,31 @@ package io.schemalog.router.routing;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.router.routing.shard.Admission;
+import io.schemalog.router.routing.shard.RoutingContext;
+import io.schemalog.router.routing.shard.RoutingErrors;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /** What the statements of all backends share: their admission, their deadline and their metrics. */
-abstract class AdmittedStatement implements Admission.Statement {
+public abstract class AdmittedStatement implements Admission.Statement {
   /** Error 9004 is sent no sooner after the statement arrived, so that retries cannot spin. */
   static final Duration MIN_REFUSAL_DELAY = Duration.ofMillis(50);
 
-  final QueryRouter router;
-  final RoutingContext context;
+  protected final QueryRouter router;
+  protected final RoutingContext context;
   private final long startNanos;
   private long waitStartNanos;
 
-  AdmittedStatement(QueryRouter router) {
+  protected AdmittedStatement(QueryRouter router) {
     this.router = router;
     this.context = router.getContext();
     this.startNanos = context.loop().nanoTime();
     this.waitStartNanos = startNanos;
   }
 
-
   /** Ends the statement with {@code error}, unless it has ended. */
-  abstract void fail(SqlException error);
+  protected abstract void fail(SqlException error);
 
   @Override
   public void shed() {
@@ -37,12 +39,12 @@ abstract class AdmittedStatement implements Admission.Statement {
     return startNanos;
   }
 
-  final long getDeadlineNanos() {
+  protected final long getDeadlineNanos() {
     return waitStartNanos + context.settings().queryTimeout().toNanos();
   }
 
   /** Called after a step that may have waited for a lock, which {@code query_timeout} excludes. */
-  final void restartDeadline() {
+  protected final void restartDeadline() {
     waitStartNanos = context.loop().nanoTime();
   }
 
@@ -55,7 +57,7 @@ abstract class AdmittedStatement implements Admission.Statement {
     }
   }
 
-  final void recordSuccess(PlanKind kind) {
+  protected final void recordSuccess(PlanKind kind) {
     context.metrics().countQuery(kind, context.loop().nanoTime() - startNanos);
   }
 
@@ -63,7 +65,7 @@ abstract class AdmittedStatement implements Admission.Statement {
    * Counts the statement, rolls back if {@code error} is retryable, and runs {@code sender} when it
    * is due.
    */
-  final void reportFailure(
+  protected final void reportFailure(
       PlanKind kind, SqlError error, @Nullable Transaction transaction, Runnable sender) {
     long elapsedNanos = context.loop().nanoTime() - startNanos;
     context.metrics().countQuery(kind, elapsedNanos);

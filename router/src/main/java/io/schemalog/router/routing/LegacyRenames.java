@@ -4,6 +4,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.router.routing.shard.RoutingContext;
 import io.schemalog.sql.query.QueryPlan;
 import io.schemalog.tracker.TableLineage;
 import java.util.HashMap;
@@ -32,7 +33,7 @@ public final class LegacyRenames {
    *
    * @param shardsByPlan a shard that ran each distinct plan
    */
-  CompletableFuture<Void> checkOmittedColumns(
+  public CompletableFuture<Void> checkOmittedColumns(
       RoutingContext context, String table, Map<QueryPlan, Integer> shardsByPlan) {
     CompletableFuture<Void> checks = CompletableFuture.completedFuture(null);
     for (Map.Entry<QueryPlan, Integer> first : shardsByPlan.entrySet()) {

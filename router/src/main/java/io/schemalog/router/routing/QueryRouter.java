@@ -6,12 +6,24 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.router.executor.LocalExecutors;
-import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.RoutingRules;
 import io.schemalog.router.forwarding.RuleLease;
+import io.schemalog.router.routing.shard.AdaptiveTimeout;
+import io.schemalog.router.routing.shard.Admission;
+import io.schemalog.router.routing.shard.CallOutcome;
+import io.schemalog.router.routing.shard.FoundVersions;
+import io.schemalog.router.routing.shard.HedgeScheduler;
+import io.schemalog.router.routing.shard.HistoryCall;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.shard.PollInterval;
+import io.schemalog.router.routing.shard.ReceiverTable;
+import io.schemalog.router.routing.shard.RoutingContext;
+import io.schemalog.router.routing.shard.RoutingErrors;
+import io.schemalog.router.routing.shard.ServerLink;
+import io.schemalog.router.routing.shard.ShardCall;
+import io.schemalog.router.routing.shard.ShardClient;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -29,10 +41,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryRouter {
   /** Creates the call that commits one branch on its backend. */
-  interface CommitCallFactory {
-    ShardCall createCall(Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener);
+  public interface CommitCallFactory {
+    ShardCall createCall(
+        Transaction.Branch branch, long deadlineNanos, Consumer<CallOutcome> listener);
   }
-
 
   private final RoutingContext context;
   private final HedgeScheduler hedges;
@@ -143,8 +155,6 @@ public final class QueryRouter {
     return context;
   }
 
-
-
   /** Begins a transaction on MySQL, whose isolation level is part of its statements' settings. */
   public Transaction beginForwardedTransaction() {
     return new Transaction(() -> ++lastTransactionId, ReadMode.READ_INDEX, /* isForwarded= */ true);
@@ -158,8 +168,8 @@ public final class QueryRouter {
         /* isForwarded= */ false);
   }
 
-
-  void commitBranches(Transaction transaction, CommitCallFactory calls, Consumer<Outcome> listener) {
+  public void commitBranches(
+      Transaction transaction, CommitCallFactory calls, Consumer<Outcome> listener) {
     List<Transaction.Branch> branches = transaction.end();
     List<Transaction.Branch> written =
         branches.stream().filter(branch -> branch.needsCommit).toList();
@@ -190,7 +200,9 @@ public final class QueryRouter {
       WriteGatherer gatherer =
           new WriteGatherer(written.size(), WriteGatherer.Scope.COMMIT, releasingListener);
       for (int index = 0; index < written.size(); index++) {
-        calls.createCall(written.get(index), deadlineNanos, gatherer.createPartListener(index)).start();
+        calls
+            .createCall(written.get(index), deadlineNanos, gatherer.createPartListener(index))
+            .start();
       }
     }
   }
@@ -291,7 +303,7 @@ public final class QueryRouter {
   }
 
   /** Returns the shards in turn, skipping those without a working primary. */
-  int chooseAnyShard() {
+  public int chooseAnyShard() {
     int fallback = -1;
     for (int tried = 0; tried < anyShardCount; tried++) {
       lastAnyShard = (lastAnyShard + 1) % anyShardCount;
@@ -308,24 +320,24 @@ public final class QueryRouter {
     return lastAnyShard;
   }
 
-  ReplyPacer getReplyPacer() {
+  public ReplyPacer getReplyPacer() {
     return replyPacer;
   }
 
-  ViewRefreshQueue getRefreshQueue() {
+  public ViewRefreshQueue getRefreshQueue() {
     return refreshQueue;
   }
 
-  TableStates getTableStates() {
+  public TableStates getTableStates() {
     return tableStates;
   }
 
-  LegacyRenames getLegacyRenames() {
+  public LegacyRenames getLegacyRenames() {
     return legacyRenames;
   }
 
   /** Returns a shard on which a call is about to start, and schedules the tick. */
-  ShardClient getShardForCall(int shard) {
+  public ShardClient getShardForCall(int shard) {
     if (shard >= shards.size()) {
       throw RoutingErrors.createRetired(shard);
     }
@@ -335,7 +347,7 @@ public final class QueryRouter {
   }
 
   /** A transaction that has reached a shard never waits, since finishing it releases its locks. */
-  void admit(AdmittedStatement statement, @Nullable Transaction transaction) {
+  public void admit(AdmittedStatement statement, @Nullable Transaction transaction) {
     if (transaction == null || transaction.getShards().isEmpty()) {
       admission.admit(statement);
     } else {
@@ -343,7 +355,7 @@ public final class QueryRouter {
     }
   }
 
-  void scheduleTick() {
+  public void scheduleTick() {
     if (!ticking) {
       ticking = true;
       context.loop().schedule(ShardClient.TICK, this::onTick);

@@ -12,9 +12,9 @@ import java.util.Queue;
  * A reply is delayed by at most half of its statement's latency. See
  * journal/overload-measurements.md. Owned by the event loop.
  */
-final class ReplyPacer {
+public final class ReplyPacer {
   /** A statement that took less is never delayed. */
-  static final Duration MIN_LATENCY = Duration.ofMillis(50);
+  public static final Duration MIN_LATENCY = Duration.ofMillis(50);
 
   /** Several times what a reply and its client's next statement cost the loop. */
   static final Duration MAX_INTERVAL = Duration.ofNanos(750_000);
@@ -39,7 +39,7 @@ final class ReplyPacer {
   }
 
   /** Runs {@code sender} now or later, for a statement that is {@link #MIN_LATENCY} old or more. */
-  void submitReply(long latencyNanos, Runnable sender) {
+  public void submitReply(long latencyNanos, Runnable sender) {
     long nowNanos = loop.nanoTime();
     if (nowNanos - lastLateNanos >= BURST_WINDOW.toNanos()) {
       burstStartNanos = nowNanos;

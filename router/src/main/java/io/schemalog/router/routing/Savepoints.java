@@ -17,7 +17,7 @@ public final class Savepoints {
   private static final int MAX_COUNT = 1024;
 
   /** The name of the savepoint before a write on several shards. No identifier has a NUL. */
-  static final String STATEMENT = "\0";
+  public static final String STATEMENT = "\0";
 
   /** A savepoint, with its number on each shard that has written or locked after it. */
   private record Entry(String name, Map<Integer, Integer> idsByShard) {}
@@ -52,14 +52,14 @@ public final class Savepoints {
   }
 
   /** Returns the statement that must precede a write on {@code shard}, if any. */
-  @Nullable String findCreation(int shard) {
+  public @Nullable String findCreation(int shard) {
     return entries.isEmpty() || entries.getLast().idsByShard().containsKey(shard)
         ? null
         : "SAVEPOINT s" + getNextId(shard);
   }
 
   /** Records that {@link #findCreation} has run. It stands for all that {@code shard} lacked. */
-  void onCreated(int shard) {
+  public void onCreated(int shard) {
     int id = getNextId(shard);
     entries.forEach(entry -> entry.idsByShard().putIfAbsent(shard, id));
   }

@@ -10,6 +10,8 @@ import io.schemalog.mysql.query.SessionReport;
 import io.schemalog.mysql.server.ResultPackets;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.router.forwarding.SpanRules;
+import io.schemalog.router.routing.shard.ServerLink;
+import io.schemalog.router.routing.shard.ShardClient;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -98,7 +100,7 @@ public final class SessionLink {
   }
 
   /** Throws error 9006 if the statement's use of the session keeps it from several shards. */
-  void checkSeveralShards(String reason) {
+  public void checkSeveralShards(String reason) {
     if (use.confinement() != null) {
       throw SpanRules.createConfined(reason, use.confinement());
     }
@@ -107,7 +109,7 @@ public final class SessionLink {
   /**
    * Makes {@code time} that of the statement's later calls, whatever their servers' clocks show.
    */
-  void fixTimestamp(Instant time) {
+  public void fixTimestamp(Instant time) {
     use =
         new Use(
             use.need(),
@@ -123,14 +125,14 @@ public final class SessionLink {
   }
 
   /** Gives the latest call's generated id precedence over those of the earlier ones. */
-  void preferLatestReport() {
+  public void preferLatestReport() {
     if (!reports.isEmpty()) {
       reports.addFirst(reports.removeLast());
     }
   }
 
   /** Keeps the first report with warnings, since the others are about copies of the same rows. */
-  void discardRepeatedWarnings() {
+  public void discardRepeatedWarnings() {
     reports.removeAll(
         reports.stream().filter(report -> report.warnings() != null).skip(1).toList());
   }
@@ -140,7 +142,7 @@ public final class SessionLink {
         set, ((set.length == 0 ? "SET " : ", ") + assignment).getBytes(US_ASCII));
   }
 
-  boolean needsReservation() {
+  public boolean needsReservation() {
     return use.need() != Need.NONE;
   }
 
@@ -176,19 +178,19 @@ public final class SessionLink {
   }
 
   /** Returns whether MySQL may commit the current statement by itself. */
-  boolean isDirect() {
+  public boolean isDirect() {
     return use.mode() != SessionExchange.Mode.WRAPPED;
   }
 
   /** Returns the reservation that a call on {@code target} must use. */
-  Transaction.@Nullable Branch findReservation(ShardClient target, boolean isInTransaction) {
+  public Transaction.@Nullable Branch findReservation(ShardClient target, boolean isInTransaction) {
     return reservations.isEmpty() || (use.need() == Need.NONE && !isInTransaction)
         ? null
         : reservations.get(target.getNumber());
   }
 
   /** Returns the {@code session} of a request on {@code link}, or throws error 9006. */
-  byte[] encodeRequest(ShardClient target, ServerLink link, boolean isInTransaction) {
+  public byte[] encodeRequest(ShardClient target, ServerLink link, boolean isInTransaction) {
     Transaction.Branch reservation = findReservation(target, isInTransaction);
     if (reservation == null && use.equals(Use.NONE)) {
       return QueryRequest.NO_SESSION;
@@ -225,7 +227,7 @@ public final class SessionLink {
         .encode();
   }
 
-  void onReport(ShardClient source, byte[] encoded) {
+  public void onReport(ShardClient source, byte[] encoded) {
     SessionReport report = SessionReport.decode(encoded);
     reports.add(report);
     if (report.isReserved() && requested != null) {

@@ -3,6 +3,10 @@ package io.schemalog.router.routing;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.shard.ServerLink;
+import io.schemalog.router.routing.shard.ShardCall;
+import io.schemalog.router.routing.shard.ShardClient;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -58,7 +62,7 @@ final class TableStateCall extends ShardCall {
   }
 
   @Override
-  void attempt() {
+  protected void attempt() {
     ServerLink primary = findWritablePrimary();
     if (primary != null) {
       primary.send(new QueryRequest.GetTableState(beginAttempt(primary), table));
@@ -66,7 +70,7 @@ final class TableStateCall extends ShardCall {
   }
 
   @Override
-  void handleResponse(ServerLink source, QueryResponse response) {
+  protected void handleResponse(ServerLink source, QueryResponse response) {
     if (response instanceof QueryResponse.TableState) {
       cancel();
       result.complete(response);

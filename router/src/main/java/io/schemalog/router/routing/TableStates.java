@@ -8,6 +8,7 @@ import io.schemalog.catalog.Values;
 import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ShardKeyLimits;
+import io.schemalog.router.routing.shard.RoutingContext;
 import io.schemalog.tracker.ShardView;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a router's views do not say about a table, and it asks primaries for. Owned by one loop. */
-final class TableStates {
+public final class TableStates {
   private static final int MAX_CACHED_COUNT = 16_384;
 
   private record Key(int shard, String table, long replacedIndex) {}
@@ -36,7 +37,7 @@ final class TableStates {
   }
 
   /** A rename of another table can complete a swap, but makes a statement ask only once. */
-  boolean hasLoadedIdentity(int shard, String table, long deadlineNanos) {
+  public boolean hasLoadedIdentity(int shard, String table, long deadlineNanos) {
     LoadedIdentity loaded = identities.get(createKey(shard, table));
     return loaded != null
         && (loaded.deadlineNanos - deadlineNanos >= 0
@@ -58,7 +59,7 @@ final class TableStates {
   }
 
   /** Completes on the loop, with the error of a shard that did not answer. */
-  CompletableFuture<Optional<SqlException>> loadIdentities(
+  public CompletableFuture<Optional<SqlException>> loadIdentities(
       List<Integer> shards, String table, long deadlineNanos) {
     // An answer is at least as new as these views. If it is newer, the guard refuses their plans.
     Map<Key, Long> indexesByKey = new HashMap<>();
@@ -84,7 +85,7 @@ final class TableStates {
   /**
    * Completes on the loop, with an error unless no shard can generate its value of {@code keys}.
    */
-  CompletableFuture<Optional<SqlException>> checkReservedKeys(
+  public CompletableFuture<Optional<SqlException>> checkReservedKeys(
       ShardKeyLimits keys, String table, long deadlineNanos) {
     return TableStateCall.fetchStates(router, keys.valuesByShard().keySet(), table, deadlineNanos)
         .thenApply(responses -> {

@@ -2,19 +2,6 @@ package io.schemalog.router.routing;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.sql.query.MergedResult;
-import io.schemalog.sql.query.QueryPlan;
-import io.schemalog.sql.query.ResultMerger;
-import io.schemalog.sql.query.Route;
-import io.schemalog.sql.query.ShardResult;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -22,19 +9,21 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.identity.ColumnConflict;
 import io.schemalog.catalog.identity.ColumnCorrespondence;
 import io.schemalog.catalog.identity.TableIdentity;
+import io.schemalog.router.routing.shard.RoutingErrors;
 import io.schemalog.sql.query.ColumnReferences;
 import io.schemalog.sql.query.Query;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The definitions that a transaction, or one write, uses on several shards. A name must mean the
  * same table or column on all of them. Each server checks this within its own shard.
  */
-final class TableUses {
+public final class TableUses {
   private static final int SEVERAL_SHARDS = -1;
 
   private record TableUse(String table, TableDefinition definition) {}
@@ -48,7 +37,7 @@ final class TableUses {
    * Records that {@code query} runs on {@code definition}, or returns error 9001 if a name in it
    * means another table or column than was recorded for another shard.
    */
-  @Nullable SqlException recordUse(
+  public @Nullable SqlException recordUse(
       int shard, Query query, TableDefinition definition, TableStates states) {
     String table = query.getTableName();
     TableIdentity identity = states.findIdentity(shard, table);
@@ -110,7 +99,7 @@ final class TableUses {
   /**
    * Throws if one shard has exchanged the table that another has read. A cut-over is no exchange.
    */
-  static void requireNoSwap(String name, Set<TableIdentity> tables) {
+  public static void requireNoSwap(String name, Set<TableIdentity> tables) {
     for (TableIdentity table : tables) {
       if (!table.partners().isEmpty() && tables.stream().anyMatch(table::conflictsWith)) {
         throw RoutingErrors.createTableSwapped(name);

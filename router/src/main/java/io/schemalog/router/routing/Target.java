@@ -2,6 +2,7 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.router.routing.shard.RoutingSettings;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

@@ -5,6 +5,8 @@ import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.router.forwarding.PlacementRouter;
 import io.schemalog.router.forwarding.RuleLease;
+import io.schemalog.router.routing.shard.ServerLink;
+import io.schemalog.router.routing.shard.ShardClient;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,32 +23,32 @@ public final class Transaction {
    * The part of a transaction on one shard. It lives on one connection, and on a stand-in in one
    * term.
    */
-  static final class Branch {
-    final ShardClient shard;
-    final ServerLink link;
-    final long id;
+  public static final class Branch {
+    public final ShardClient shard;
+    public final ServerLink link;
+    public final long id;
     private final int connectionNumber;
     private final long term;
     private final boolean endsWithTerm;
     private boolean isReleased;
 
     /** Whether the client has seen an outcome from it, after which it cannot start over. */
-    boolean established;
+    public boolean established;
 
     /** Whether it has written or locked rows. */
-    boolean needsCommit;
+    public boolean needsCommit;
 
     /** The encoded connection settings of its latest statement on MySQL. */
-    byte[] settings = ResultPackets.NO_BYTES;
+    public byte[] settings = ResultPackets.NO_BYTES;
 
     /** Whether it has run a write on MySQL. */
-    boolean hasWritten;
+    public boolean hasWritten;
 
     /** Whether it has locked entries of a lookup table, which must outlast the other commits. */
-    boolean locksEntries;
+    public boolean locksEntries;
 
     /** The sum over its statements. */
-    long affectedRows;
+    public long affectedRows;
 
     private Branch(ShardClient shard, ServerLink link, long id, boolean endsWithTerm) {
       this.endsWithTerm = endsWithTerm;
@@ -63,12 +65,12 @@ public final class Transaction {
       isReleased = true;
     }
 
-    boolean isLost() {
+    public boolean isLost() {
       return link.getConnectionNumber() != connectionNumber
           || (endsWithTerm && shard.getTerm() != term);
     }
 
-    void rollBack() {
+    public void rollBack() {
       release();
       if (link.getConnectionNumber() == connectionNumber) {
         link.send(new QueryRequest.Rollback(id));
@@ -85,13 +87,13 @@ public final class Transaction {
   private boolean ended;
 
   /** Null until it has had a statement on MySQL. */
-  @Nullable PlacementRouter placement;
+  public @Nullable PlacementRouter placement;
 
   /** That of the rules of its first statement on MySQL, which no later lease ends before. */
-  RuleLease lease = RuleLease.UNLIMITED;
+  public RuleLease lease = RuleLease.UNLIMITED;
 
   /** Whether it has taken the snapshots of the lookup tables. */
-  boolean hasLookupSnapshots;
+  public boolean hasLookupSnapshots;
 
   Transaction(LongSupplier idGenerator, ReadMode readMode, boolean isForwarded) {
     this.isForwarded = isForwarded;
@@ -99,12 +101,12 @@ public final class Transaction {
     this.readMode = readMode;
   }
 
-  ReadMode getReadMode() {
+  public ReadMode getReadMode() {
     return readMode;
   }
 
   /** Returns whether it runs on MySQL. */
-  boolean isForwarded() {
+  public boolean isForwarded() {
     return isForwarded;
   }
 
@@ -123,7 +125,7 @@ public final class Transaction {
   }
 
   /** Returns a shard whose branch has locked entries of a lookup table and is lost, or -1. */
-  int findLostEntryShard() {
+  public int findLostEntryShard() {
     for (Branch branch : branches.values()) {
       if (branch.locksEntries && branch.isLost()) {
         return branch.shard.getNumber();
@@ -150,28 +152,28 @@ public final class Transaction {
   }
 
   /** Rolls back the branches, and leaves the transaction open. */
-  void discardBranches() {
+  public void discardBranches() {
     branches.values().forEach(Branch::rollBack);
     branches.clear();
   }
 
   /** Returns the shards that have a branch. */
-  Set<Integer> getShards() {
+  public Set<Integer> getShards() {
     return branches.keySet();
   }
 
-  @Nullable Branch findBranch(int shard) {
+  public @Nullable Branch findBranch(int shard) {
     return branches.get(shard);
   }
 
-  Branch beginBranch(ShardClient shard, ServerLink link) {
+  public Branch beginBranch(ShardClient shard, ServerLink link) {
     Branch branch = new Branch(shard, link, idGenerator.getAsLong(), !isForwarded);
     branches.put(shard.getNumber(), branch);
     return branch;
   }
 
   /** Rolls back the branch on {@code shard} unless it is established. */
-  void discardUnestablishedBranch(int shard) {
+  public void discardUnestablishedBranch(int shard) {
     Branch branch = branches.get(shard);
     if (branch != null && !branch.established) {
       branches.remove(shard);
@@ -179,7 +181,7 @@ public final class Transaction {
     }
   }
 
-  TableUses getTableUses() {
+  public TableUses getTableUses() {
     return tableUses;
   }
 

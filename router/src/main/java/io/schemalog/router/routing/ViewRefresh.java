@@ -2,6 +2,8 @@ package io.schemalog.router.routing;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.router.routing.shard.RoutingContext;
+import io.schemalog.router.routing.shard.RoutingErrors;
 import io.schemalog.tracker.ConfirmedTable;
 import java.time.Duration;
 import java.util.List;

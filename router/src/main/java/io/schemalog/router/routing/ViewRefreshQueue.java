@@ -3,6 +3,8 @@ package io.schemalog.router.routing;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.transport.EventLoop;
+import io.schemalog.router.routing.shard.RoutingContext;
+import io.schemalog.router.routing.shard.RoutingErrors;
 import io.schemalog.tracker.ConfirmedTable;
 import io.schemalog.tracker.TableLineage;
 import java.time.Duration;
@@ -20,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Statements that need the same {@link ViewRefresh} share the next one to start, which therefore
  * begins after each of them. Owned by the loop.
  */
-final class ViewRefreshQueue {
+public final class ViewRefreshQueue {
   /** While statements wait, a refresh is followed by a delay of this much for each shard. */
   private static final Duration DELAY_PER_SHARD = Duration.ofNanos(400_000);
 
@@ -36,7 +38,7 @@ final class ViewRefreshQueue {
   private static final String NO_TABLE = "";
 
   /** Receives the distinct answers, and an error if there are none. */
-  interface Listener {
+  public interface Listener {
     void onRefreshed(List<ConfirmedTable> answers, @Nullable SqlException error);
   }
 
@@ -83,7 +85,7 @@ final class ViewRefreshQueue {
   }
 
   /** Also reads the lineage of {@code table}. The caller must not modify {@code shards} later. */
-  void confirmTable(BitSet shards, String table, Listener listener) {
+  public void confirmTable(BitSet shards, String table, Listener listener) {
     Batch batch = waitingBatches.computeIfAbsent(new Request(shards, table), Batch::new);
     batch.listeners.add(listener);
     if (tryStartBatch(batch)) {
@@ -96,7 +98,7 @@ final class ViewRefreshQueue {
     return unconfirmedShards.cardinality();
   }
 
-  boolean isUnconfirmed(int shard) {
+  public boolean isUnconfirmed(int shard) {
     return unconfirmedShards.get(shard);
   }
 

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.router.routing.shard.CallOutcome;
+import io.schemalog.router.routing.shard.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,9 +13,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Combines the outcomes of a write or a commit on several shards, which is not atomic. */
-final class WriteGatherer {
+public final class WriteGatherer {
   /** What the parts are. */
-  enum Scope {
+  public enum Scope {
     AUTOCOMMIT("was applied on the others"),
     TRANSACTION("took effect on the others, in the transaction that is still open"),
     COMMIT("was committed on the others");
@@ -31,14 +33,14 @@ final class WriteGatherer {
   private final Consumer<CallOutcome> listener;
   private int remainingCount;
 
-  WriteGatherer(int partCount, Scope scope, Consumer<CallOutcome> listener) {
+  public WriteGatherer(int partCount, Scope scope, Consumer<CallOutcome> listener) {
     this.outcomes = new CallOutcome[partCount];
     this.scope = scope;
     this.listener = listener;
     this.remainingCount = partCount;
   }
 
-  Consumer<CallOutcome> createPartListener(int partIndex) {
+  public Consumer<CallOutcome> createPartListener(int partIndex) {
     return outcome -> {
       outcomes[partIndex] = outcome;
       if (--remainingCount == 0) {

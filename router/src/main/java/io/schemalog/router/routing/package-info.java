@@ -1,7 +1,6 @@
 /**
- * Runs queries on shards: plans against the view, chooses a server, and replans, retries or refuses
- * as the guard and failovers require. One event loop owns all the state of one {@link
- * io.schemalog.router.routing.QueryRouter}.
+ * What the statements of both backends share: the shards of one event loop, transactions and view
+ * refreshes. That loop owns all the state of one {@link io.schemalog.router.routing.QueryRouter}.
  */
 @NullMarked
 package io.schemalog.router.routing;

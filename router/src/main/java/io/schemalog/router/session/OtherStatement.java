@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import io.schemalog.mysql.server.ResultLayout;
 import io.schemalog.mysql.server.SessionHandler.Statement;
+import io.schemalog.router.session.local.LocalResult;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.schemalog.router.session;
 
 import io.schemalog.catalog.SqlException;
 import io.schemalog.router.metadata.MetadataQuery;
+import io.schemalog.router.session.local.SessionVariables;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;

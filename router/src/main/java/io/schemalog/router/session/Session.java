@@ -2,7 +2,6 @@ package io.schemalog.router.session;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.schemalog.router.routing.RoutedStatement;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -16,12 +15,20 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.plan.Refusals;
 import io.schemalog.rollout.SchemaChangeService;
 import io.schemalog.router.metadata.MetadataQuery;
-import io.schemalog.router.routing.Outcome;
 import io.schemalog.router.routing.QueryOptions;
 import io.schemalog.router.routing.QueryRouter;
-import io.schemalog.router.routing.RoutingErrors;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.shard.RoutingErrors;
+import io.schemalog.router.routing.standin.RoutedStatement;
+import io.schemalog.router.session.local.BackgroundParser;
+import io.schemalog.router.session.local.QueryTracker;
+import io.schemalog.router.session.local.RollbackGuard;
+import io.schemalog.router.session.local.SessionState;
+import io.schemalog.router.session.local.SessionStatement;
+import io.schemalog.router.session.local.SessionStatementParser;
+import io.schemalog.router.session.local.SessionVariables;
 import io.schemalog.router.statistics.StatementRecorder;
 import io.schemalog.router.statistics.StatementTrace;
 import io.schemalog.router.usage.ClientLabel;
@@ -32,11 +39,11 @@ import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.query.KeyGeneration;
-import io.schemalog.sql.query.MergedResult;
 import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryParser;
-import io.schemalog.sql.query.StatementClass;
+import io.schemalog.sql.query.merge.MergedResult;
+import io.schemalog.sql.query.syntax.StatementClass;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.sql.Statement;
@@ -283,22 +290,21 @@ final class Session implements SessionHandler {
             trace);
 
     queries.setInterruption(
-        RoutedStatement.execute(context
-            .getRouter(), 
-                query,
-                options,
-                outcome -> {
-                  queries.onQueryFinished(outcome);
-                  rollbackGuard.onQueryFinished();
-                  if (transaction != null
-                      && outcome instanceof Outcome.Failed(SqlException failure)) {
-                    rollbackGuard.onQueryFailed(
-                        query.getKind().isWrite(),
-                        failure.error(),
-                        state.getVariables().isAutocommit());
-                  }
-                  connection.runGuarded(() -> sendOutcome(query, outcome));
-                }));
+        RoutedStatement.execute(
+            context.getRouter(),
+            query,
+            options,
+            outcome -> {
+              queries.onQueryFinished(outcome);
+              rollbackGuard.onQueryFinished();
+              if (transaction != null && outcome instanceof Outcome.Failed(SqlException failure)) {
+                rollbackGuard.onQueryFailed(
+                    query.getKind().isWrite(),
+                    failure.error(),
+                    state.getVariables().isAutocommit());
+              }
+              connection.runGuarded(() -> sendOutcome(query, outcome));
+            }));
     context
         .getUsage()
         .recordUse(

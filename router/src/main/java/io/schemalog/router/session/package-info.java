@@ -1,7 +1,4 @@
-/**
- * A client's session: its target, variables and transaction, and the statements that the router
- * answers itself.
- */
+/** Creates each client's session, and has the session of the stand-in's account. */
 @NullMarked
 package io.schemalog.router.session;
 

@@ -8,7 +8,15 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.statistics.StatementReport;
 import io.schemalog.protocol.transport.NettyEventLoop;
-import io.schemalog.router.web.Sampler.Sample;
+import io.schemalog.router.web.monitor.DriftMonitor;
+import io.schemalog.router.web.monitor.ReaderMonitor;
+import io.schemalog.router.web.monitor.RolloutMonitor;
+import io.schemalog.router.web.monitor.RouterMonitor;
+import io.schemalog.router.web.monitor.Sampler;
+import io.schemalog.router.web.monitor.Sampler.Sample;
+import io.schemalog.router.web.monitor.SchemaMonitor;
+import io.schemalog.router.web.monitor.ShardMonitor;
+import io.schemalog.router.web.monitor.StatementMonitor;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
@@ -118,7 +126,7 @@ final class ClusterSampler {
 
   /**
    * Each server sends a record for each reader, and decoding them is most of the page's garbage;
-   * see journal/status-page.md. The longest interval is below {@link StateTimes#MAX_GAP}.
+   * see journal/status-page.md. The longest interval is below {@code StateTimes.MAX_GAP}.
    */
   private static Duration getReaderInterval(int shardCount) {
     return Duration.ofSeconds(Math.clamp(shardCount * 5L / 64, 5, 20));

@@ -1,12 +1,15 @@
 package io.schemalog.router.web;
 
-import static io.schemalog.router.web.Problem.formatCount;
-import static io.schemalog.router.web.Problem.formatShards;
+import static io.schemalog.router.web.monitor.Problem.formatCount;
+import static io.schemalog.router.web.monitor.Problem.formatShards;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Catalog;
 import io.schemalog.protocol.cluster.ShardRanges;
-import io.schemalog.router.web.Problem.Step;
+import io.schemalog.router.web.monitor.DriftMonitor;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.Problem.Step;
+import io.schemalog.router.web.monitor.Since;
 import io.schemalog.sql.drift.TableDrift;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

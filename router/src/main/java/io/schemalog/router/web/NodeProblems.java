@@ -1,19 +1,22 @@
 package io.schemalog.router.web;
 
-import static io.schemalog.router.web.Problem.formatCount;
-import static io.schemalog.router.web.Problem.formatShards;
+import static io.schemalog.router.web.monitor.Problem.formatCount;
+import static io.schemalog.router.web.monitor.Problem.formatShards;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.ShardRanges;
-import io.schemalog.router.web.Problem.Severity;
-import io.schemalog.router.web.Problem.Step;
-import io.schemalog.router.web.RouterMonitor.Router;
-import io.schemalog.router.web.RouterMonitor.RouterState;
-import io.schemalog.router.web.ShardMonitor.Server;
-import io.schemalog.router.web.ShardMonitor.ServerState;
-import io.schemalog.router.web.ShardMonitor.Shard;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.Problem.Severity;
+import io.schemalog.router.web.monitor.Problem.Step;
+import io.schemalog.router.web.monitor.RouterMonitor.Router;
+import io.schemalog.router.web.monitor.RouterMonitor.RouterState;
+import io.schemalog.router.web.monitor.ShardMonitor;
+import io.schemalog.router.web.monitor.ShardMonitor.Server;
+import io.schemalog.router.web.monitor.ShardMonitor.ServerState;
+import io.schemalog.router.web.monitor.ShardMonitor.Shard;
+import io.schemalog.router.web.monitor.Since;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;

@@ -1,20 +1,21 @@
 package io.schemalog.router.web;
 
-import static io.schemalog.router.web.Problem.formatShards;
+import static io.schemalog.router.web.monitor.Problem.formatShards;
 
-import io.schemalog.router.web.Problem.Severity;
-import io.schemalog.router.web.Problem.Step;
-import io.schemalog.router.web.ReaderMonitor.Reader;
-import io.schemalog.router.web.ReaderMonitor.ReaderState;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.Problem.Severity;
+import io.schemalog.router.web.monitor.Problem.Step;
+import io.schemalog.router.web.monitor.ReaderMonitor.Reader;
+import io.schemalog.router.web.monitor.ReaderMonitor.ReaderState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
 /** Finds stream readers that do not keep up, or that can no longer resume. */
-final class ReaderProblems {
+public final class ReaderProblems {
   private ReaderProblems() {}
 
-  static List<Problem> findReaderProblems(List<Reader> readers) {
+  public static List<Problem> findReaderProblems(List<Reader> readers) {
     return readers.stream()
         .filter(reader ->
             reader.state() != ReaderState.READING

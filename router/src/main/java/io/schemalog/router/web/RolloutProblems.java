@@ -1,13 +1,14 @@
 package io.schemalog.router.web;
 
-import static io.schemalog.router.web.Problem.formatCount;
-import static io.schemalog.router.web.Problem.formatShards;
+import static io.schemalog.router.web.monitor.Problem.formatCount;
+import static io.schemalog.router.web.monitor.Problem.formatShards;
 
 import io.schemalog.protocol.admin.RolloutStatus;
 import io.schemalog.protocol.admin.ShardProgress;
-import io.schemalog.router.web.Problem.Severity;
-import io.schemalog.router.web.RolloutMonitor.Rollouts;
-import io.schemalog.router.web.RolloutMonitor.Summary;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.Problem.Severity;
+import io.schemalog.router.web.monitor.RolloutMonitor.Rollouts;
+import io.schemalog.router.web.monitor.RolloutMonitor.Summary;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,10 @@ package io.schemalog.router.web;
 
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.control.SourceStatus;
-import io.schemalog.router.web.Problem.Severity;
-import io.schemalog.router.web.Problem.Step;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.Problem.Severity;
+import io.schemalog.router.web.monitor.Problem.Step;
+import io.schemalog.router.web.monitor.ShardMonitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,13 @@
 package io.schemalog.router.web;
 
-import static io.schemalog.router.web.Problem.formatShards;
+import static io.schemalog.router.web.monitor.Problem.formatShards;
 
 import io.schemalog.protocol.cluster.ShardRanges;
 import io.schemalog.protocol.statistics.ErrorCause;
 import io.schemalog.protocol.statistics.Failures;
-import io.schemalog.router.web.Problem.Severity;
-import io.schemalog.router.web.Problem.Step;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.Problem.Severity;
+import io.schemalog.router.web.monitor.Problem.Step;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

@@ -23,6 +23,11 @@ import io.schemalog.protocol.query.TableProvenance;
 import io.schemalog.router.forwarding.ForwardedSql;
 import io.schemalog.router.forwarding.ForwardingParser;
 import io.schemalog.router.forwarding.PlacementRouter;
+import io.schemalog.router.routing.mysql.ForwardedCommit;
+import io.schemalog.router.routing.mysql.ForwardedQuery;
+import io.schemalog.router.routing.mysql.ForwardedStatement;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.shard.ShardClient;
 import io.schemalog.sql.parser.SqlDialect;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -381,7 +386,8 @@ class ForwardingTest {
     StatementPayload.Kind kind =
         sql.getKind().isWrite() ? StatementPayload.Kind.PLACED_WRITE : readKind;
     Reply reply = new Reply();
-    ForwardedStatement.forward(fixture.router, 
+    ForwardedStatement.forward(
+        fixture.router,
         placement,
         new ForwardedQuery(
             sql, new Object[0], new byte[0], new StatementPayload(kind, bytes, null)),

@@ -10,6 +10,8 @@ import io.schemalog.catalog.identity.TableIdentity;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.standin.CommitCall;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.routing.shard.Admission;
+import io.schemalog.router.routing.shard.Outcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

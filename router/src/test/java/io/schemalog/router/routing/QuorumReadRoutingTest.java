@@ -5,6 +5,9 @@ import static io.schemalog.router.routing.RoutingFixture.assertColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.routing.shard.HedgeScheduler;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.shard.ShardClient;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;

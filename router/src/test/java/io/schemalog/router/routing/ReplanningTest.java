@@ -12,6 +12,7 @@ import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryRequest.Execute;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.routing.shard.ShardCall;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;

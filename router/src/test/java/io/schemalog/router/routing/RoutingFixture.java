@@ -13,6 +13,11 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.Service;
+import io.schemalog.router.routing.shard.Outcome;
+import io.schemalog.router.routing.shard.RoutingContext;
+import io.schemalog.router.routing.shard.RoutingMetrics;
+import io.schemalog.router.routing.shard.RoutingSettings;
+import io.schemalog.router.routing.standin.RoutedStatement;
 import io.schemalog.sql.ddl.DdlResolver;
 import io.schemalog.sql.ddl.DdlRules;
 import io.schemalog.sql.query.PlanCache;
@@ -123,7 +128,8 @@ final class RoutingFixture {
   /** Passes a statement to the router within the loop's current iteration. */
   CompletableFuture<Outcome> submit(Target target, Transaction transaction, String sql) {
     CompletableFuture<Outcome> outcome = new CompletableFuture<>();
-    RoutedStatement.execute(router, 
+    RoutedStatement.execute(
+        router,
         parseQuery(sql),
         new QueryOptions(target, transaction, false, shortCommandBytes),
         result -> assertThat(outcome.complete(result)).isTrue());

@@ -9,6 +9,7 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.control.ServerRole;
 import io.schemalog.protocol.query.QueryResponse;
+import io.schemalog.router.routing.shard.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -3,6 +3,9 @@ package io.schemalog.router.web;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.control.SourceStatus;
+import io.schemalog.router.web.monitor.Problem;
+import io.schemalog.router.web.monitor.ShardMonitor;
+import io.schemalog.router.web.monitor.Since;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.statistics.Execution;
 import io.schemalog.protocol.statistics.Failures;
+import io.schemalog.router.web.monitor.Problem;
 import java.util.BitSet;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -1,6 +1,7 @@
 package io.schemalog.sql.query;
 
 import com.github.benmanes.caffeine.cache.Interner;
+import io.schemalog.sql.query.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;

@@ -9,14 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds a type that holds every value of two others without loss. */
-final class CommonTypes {
+public final class CommonTypes {
   private static final List<TypeKind> INTEGER_KINDS =
       List.of(TypeKind.SMALLINT, TypeKind.MEDIUMINT, TypeKind.INT, TypeKind.BIGINT);
 
   private CommonTypes() {}
 
   /** Returns the wider type if one is, else a third that covers both, else null. */
-  static @Nullable ColumnType findCommonType(ColumnType first, ColumnType second) {
+  public static @Nullable ColumnType findCommonType(ColumnType first, ColumnType second) {
     if (TypeConversion.preservesEncoding(second, first)) {
       return first.length() == second.length() ? first : removeBooleanWidth(first);
     }
@@ -67,11 +67,11 @@ final class CommonTypes {
             : type);
   }
 
-  static boolean hasFixedScale(ColumnType type) {
+  public static boolean hasFixedScale(ColumnType type) {
     return (type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE) && type.length() > 0;
   }
 
-  static boolean isExactNumber(ColumnType type) {
+  public static boolean isExactNumber(ColumnType type) {
     return type.family() == TypeKind.Family.INTEGER || type.family() == TypeKind.Family.DECIMAL;
   }
 

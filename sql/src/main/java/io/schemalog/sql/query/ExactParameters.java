@@ -5,6 +5,7 @@ import io.schemalog.catalog.TypeKind;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.NumericScale;
 import io.schemalog.plan.Operator;
+import io.schemalog.sql.query.syntax.ScannedStatement;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.EnumSet;

@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /** Resolves the names in expressions against a definition, and records the columns they read. */
-final class ExpressionBinder {
+public final class ExpressionBinder {
   /** Its conditions select rows by the shard's own types, without {@link OperandWidening}. */
   static final String WHERE_CLAUSE = "where clause";
 
@@ -32,7 +32,7 @@ final class ExpressionBinder {
   private List<Plan.Aggregate> aggregates = List.of();
   private List<ColumnType> aggregateTypes = List.of();
 
-  ExpressionBinder(TableDefinition definition, OperandWidening widening) {
+  public ExpressionBinder(TableDefinition definition, OperandWidening widening) {
     this.widening = widening;
     this.definition = definition;
   }
@@ -52,13 +52,13 @@ final class ExpressionBinder {
     return readColumnsById.values();
   }
 
-  void setAggregates(List<Plan.Aggregate> selected, List<ColumnType> types) {
+  public void setAggregates(List<Plan.Aggregate> selected, List<ColumnType> types) {
     aggregates = selected;
     aggregateTypes = types;
   }
 
   /** {@code clause} names the part of the statement in errors. */
-  Expression bind(Expression expression, String clause) {
+  public Expression bind(Expression expression, String clause) {
     return switch (expression) {
       case Expression.Constant _, Expression.Parameter _ -> expression;
       case Expression.Name name -> bindColumn(name.source(), name.name(), clause);

@@ -2,6 +2,8 @@ package io.schemalog.sql.query;
 
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
+import io.schemalog.sql.query.syntax.ScannedStatement;
+import io.schemalog.sql.query.syntax.StatementRewriter;
 import java.util.BitSet;
 import java.util.Set;
 

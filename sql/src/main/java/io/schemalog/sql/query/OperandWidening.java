@@ -7,6 +7,7 @@ import io.schemalog.catalog.value.TypeConversion;
 import io.schemalog.plan.Expression;
 import io.schemalog.plan.Operator;
 import io.schemalog.plan.Plan;
+import io.schemalog.sql.query.syntax.Statement;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -22,12 +23,12 @@ import org.jspecify.annotations.Nullable;
  * @param typesByOrdinal the wider types, by the ordinal of their column on this shard
  */
 public record OperandWidening(Map<Integer, ColumnType> typesByOrdinal) {
-  static final OperandWidening NONE = new OperandWidening(Map.of());
+  public static final OperandWidening NONE = new OperandWidening(Map.of());
 
   /**
    * A column in such an expression. A quotient's digits and a number's text depend on its scale.
    */
-  record Operand(String name, boolean dependsOnScale) {}
+  public record Operand(String name, boolean dependsOnScale) {}
 
   /** Returns the widening for a shard with {@code definition}, among all {@code definitions}. */
   public static OperandWidening find(
@@ -54,7 +55,7 @@ public record OperandWidening(Map<Integer, ColumnType> typesByOrdinal) {
   }
 
   /** Returns the columns in the expressions whose values a merge compares or adds across shards. */
-  static Set<Operand> listOperands(Statement.Select select) {
+  public static Set<Operand> listOperands(Statement.Select select) {
     Set<Operand> operands = new LinkedHashSet<>();
     List<Statement.Ordering> order = select.selection().order();
     if (select.distinct() || order.stream().anyMatch(Statement.Ordering::positional)) {

@@ -3,6 +3,8 @@ package io.schemalog.sql.query;
 import io.schemalog.catalog.Column;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.Expression;
+import io.schemalog.sql.query.syntax.ScannedStatement;
+import io.schemalog.sql.query.syntax.Statement;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;

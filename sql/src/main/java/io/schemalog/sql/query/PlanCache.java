@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.plan.HeapLimits;
+import io.schemalog.sql.query.syntax.ShapeKey;
 import java.util.Map;
 
 /**
@@ -57,7 +58,7 @@ public final class PlanCache {
     return getPlan(new PlanKey(query.getShape(), definition, false, OperandWidening.NONE));
   }
 
-  /** Like {@link #getPlan}, for one shard's part of a SELECT that {@link ResultMerger} merges. */
+  /** Like {@link #getPlan}, for one shard's part of a SELECT that {@code ResultMerger} merges. */
   public QueryPlan getPartialPlan(Query query, TableDefinition definition) {
     return getPartialPlan(query, definition, OperandWidening.NONE);
   }

@@ -11,6 +11,7 @@ import io.schemalog.catalog.Values;
 import io.schemalog.plan.Arithmetic;
 import io.schemalog.plan.Expression;
 import io.schemalog.sql.parser.StatementDigest;
+import io.schemalog.sql.query.syntax.ScannedStatement;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.InstantSource;

@@ -15,6 +15,8 @@ import io.schemalog.plan.OperandCheck;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.parser.StatementDigest;
+import io.schemalog.sql.query.syntax.ScannedStatement;
+import io.schemalog.sql.query.syntax.Statement;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -276,11 +278,11 @@ public final class Query {
             && ShardSelector.findAmbiguousRows(this, first, second).isEmpty());
   }
 
-  Shape getShape() {
+  public Shape getShape() {
     return shape;
   }
 
-  Parameters getParameters() {
+  public Parameters getParameters() {
     return parameters;
   }
 

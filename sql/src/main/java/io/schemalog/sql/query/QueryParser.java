@@ -2,6 +2,10 @@ package io.schemalog.sql.query;
 
 import io.schemalog.catalog.Collation;
 import io.schemalog.plan.Parameters;
+import io.schemalog.sql.query.syntax.ByteLexer;
+import io.schemalog.sql.query.syntax.ScannedStatement;
+import io.schemalog.sql.query.syntax.ShapeScanner;
+import io.schemalog.sql.query.syntax.StatementClass;
 import java.time.InstantSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -128,12 +128,12 @@ public final class QueryPlan {
    * Returns the types of the server's rows. Those of a partial plan are the aggregates, or else the
    * columns followed by the sort keys.
    */
-  List<ColumnType> rowTypes() {
+  public List<ColumnType> rowTypes() {
     return rowTypes;
   }
 
   /** Returns the aggregates' declared types. A partial plan's rows have them unrounded. */
-  List<ColumnType> getAggregateTypes() {
+  public List<ColumnType> getAggregateTypes() {
     return aggregateTypes;
   }
 
@@ -142,7 +142,7 @@ public final class QueryPlan {
   }
 
   /** Returns the type that the column {@code name} has in the expressions of the result. */
-  ColumnType getOperandType(String name) {
+  public ColumnType getOperandType(String name) {
     int ordinal = definition.resolveOrdinal(name);
     return widening.typesByOrdinal().getOrDefault(ordinal, definition.columnTypes().get(ordinal));
   }

@@ -14,6 +14,7 @@ import io.schemalog.plan.OperandCheck;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Plan;
 import io.schemalog.plan.Refusals;
+import io.schemalog.sql.query.syntax.Statement;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -14,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Infers the types of result columns, whose expressions are bound and have no parameters. */
-final class ResultTypes {
+public final class ResultTypes {
   private static final ColumnType TEXT = ColumnType.of(TypeKind.MEDIUMTEXT);
 
   private ResultTypes() {}
@@ -47,7 +47,7 @@ final class ResultTypes {
    * Returns the type in which a computed value of {@code type} is encoded. As in MySQL, only the
    * text protocol rounds an approximate number to its scale.
    */
-  static ColumnType removeFixedScale(ColumnType type) {
+  public static ColumnType removeFixedScale(ColumnType type) {
     return type.kind() == TypeKind.FLOAT || type.kind() == TypeKind.DOUBLE
         ? ColumnType.of(type.kind())
         : type;

@@ -7,6 +7,9 @@ import io.schemalog.plan.OperandCheck;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.StatementDigest;
 import io.schemalog.sql.parser.Token;
+import io.schemalog.sql.query.syntax.ImpliedEqualities;
+import io.schemalog.sql.query.syntax.NameScope;
+import io.schemalog.sql.query.syntax.Statement;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * A statement that queries differing only in their literals and their table have in common. Its
  * identity keys their plans.
  */
-final class Shape {
+public final class Shape {
   /** A longer statement is parsed and planned every time, so that it cannot fill the caches. */
   private static final int MAX_CACHED_TEXT_BYTES = 16 * 1024;
 
@@ -134,7 +137,7 @@ final class Shape {
     return limited;
   }
 
-  Statement getStatement() {
+  public Statement getStatement() {
     return statement;
   }
 

@@ -12,6 +12,7 @@ import io.schemalog.plan.ColumnValues;
 import io.schemalog.plan.Evaluator;
 import io.schemalog.plan.Parameters;
 import io.schemalog.plan.PlanKind;
+import io.schemalog.sql.query.syntax.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

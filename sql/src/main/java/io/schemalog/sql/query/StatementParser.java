@@ -8,6 +8,9 @@ import io.schemalog.plan.Parameters;
 import io.schemalog.plan.Refusals;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
+import io.schemalog.sql.query.syntax.ExpressionParser;
+import io.schemalog.sql.query.syntax.NameScope;
+import io.schemalog.sql.query.syntax.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -44,7 +47,7 @@ final class StatementParser {
     this.expressions = new ExpressionParser(tokens, scope);
   }
 
-  /** Parses the text of a {@link ShapeKey}. */
+  /** Parses the text of a {@code ShapeKey}. */
   static Shape parseShape(String text) {
     StatementParser parser = new StatementParser(text);
     Statement statement = parser.parseStatement();

@@ -1,0 +1,20 @@
+package io.schemalog.rollout.context;
+
+import io.schemalog.protocol.control.ControlRequest;
+import io.schemalog.protocol.control.ControlResponse;
+
+/** Blocking calls to the primaries of the shards. Thread-safe. */
+public interface PrimaryCaller {
+  /**
+   * Sends {@code request}, possibly more than once.
+   *
+   * @throws io.schemalog.catalog.SqlException if the primary refuses it
+   * @throws java.io.UncheckedIOException if none answers; it may have taken effect, or still do so
+   */
+  ControlResponse callPrimary(int shard, ControlRequest request);
+
+  default <R extends ControlResponse> R callPrimary(
+      int shard, ControlRequest request, Class<R> responseType) {
+    return responseType.cast(callPrimary(shard, request));
+  }
+}
