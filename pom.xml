@@ -427,5 +427,12 @@
         </plugins>
       </build>
     </profile>
+    <!-- .ci/run runs this profile beside unit-tests-only of the acceptance module. -->
+    <profile>
+      <id>acceptance-tests-only</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
   </profiles>
 </project>

@@ -11,6 +11,10 @@
   <properties>
     <!-- One JVM for every four cores, and at least one; each runs one test class at a time. -->
     <forkCount>0.25C</forkCount>
+    <!-- The same order on every file system, which starts the long classes early. -->
+    <surefire.runOrder>reversealphabetical</surefire.runOrder>
+    <!-- Overrides the profile acceptance-tests-only. -->
+    <skipTests>false</skipTests>
   </properties>
   <dependencies>
     <dependency>
@@ -186,4 +190,12 @@
       </plugin>
     </plugins>
   </build>
+  <profiles>
+    <profile>
+      <id>unit-tests-only</id>
+      <properties>
+        <skipTests>true</skipTests>
+      </properties>
+    </profile>
+  </profiles>
 </project>

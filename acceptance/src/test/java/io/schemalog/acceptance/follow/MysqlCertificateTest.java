@@ -30,7 +30,8 @@ final class MysqlCertificateTest extends FollowedShardFixture {
     assertRefused(runClusterUp("127.0.0.1", "ca_file: mysql.secret"), "has no PEM certificate");
     assertRefused(
         runClusterUp(
-            "127.0.0.1", "ssl_mode: VERIFY_CA\nca_file: mysql-template/data/client-cert.pem"),
+            "127.0.0.1",
+            "ssl_mode: VERIFY_CA\nca_file: mysql-" + primary.getPort() + "/data/client-cert.pem"),
         "fails the check against the ca_file");
 
     for (String options : List.of("ca_file: ca.pem\nssl_mode: verify_ca", "ssl_mode: REQUIRED")) {

@@ -18,6 +18,7 @@ import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.Credential;
 import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.NettyEventLoop;
 import io.schemalog.workload.mysql.ReplicaSet;
@@ -34,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
@@ -44,8 +46,9 @@ import org.junit.jupiter.api.io.TempDir;
 final class MysqlRolloutFaultTest {
   private static final int SHARD_COUNT = 4;
   private static final int MAX_READ_ATTEMPTS = 10;
+  private static final Duration NEXT_SHARD_TIMEOUT = Duration.ofSeconds(50);
 
-  /** Takes about 20 ms for each row with a weight. MySQL would accept it any number of times. */
+  /** Takes about 65 ms for each row with a weight. MySQL would accept it any number of times. */
   private static final String ADD_INDEX =
       "ALTER TABLE item ADD KEY ((" + FollowedShard.SLOW_HASH + "))";
 
@@ -76,6 +79,7 @@ final class MysqlRolloutFaultTest {
   }
 
   @Test
+  @Timeout(900)
   void everyShardHasTheChangeOnceAndTheRevertRestoresIt() throws Exception {
     ClusterDirectory cluster = startCluster();
     LocalCluster nodes = new LocalCluster(cluster);
@@ -122,7 +126,7 @@ final class MysqlRolloutFaultTest {
       assertThat(isExecuting(1)).isTrue();
 
       // The primary dies in the middle of the statement.
-      waitUntil(() -> isExecuting(2));
+      waitUntilExecutingAfter(1);
       killedServers.add(shards.get(2).failOver());
 
       // Only the lost primary has committed the statement.
@@ -230,8 +234,30 @@ final class MysqlRolloutFaultTest {
     }
   }
 
+  /**
+   * Waits until the shard after {@code previousShard} executes the statement. The timeout starts
+   * when the primary and then the replicas of {@code previousShard} have built the index, which
+   * takes a time that depends only on MySQL's release and the CPU.
+   */
+  private void waitUntilExecutingAfter(int previousShard) throws SQLException {
+    Deadline deadline = Deadline.after(NEXT_SHARD_TIMEOUT);
+    while (!isExecuting(previousShard + 1)) {
+      for (LocalMysql server : shards.get(previousShard).getServers()) {
+        if (isExecuting(server)) {
+          deadline = Deadline.after(NEXT_SHARD_TIMEOUT);
+        }
+      }
+      assertThat(deadline.hasPassed()).as("timed out after shard %d", previousShard).isFalse();
+      Futures.sleep(Duration.ofMillis(50));
+    }
+  }
+
   private boolean isExecuting(int shard) throws SQLException {
-    try (MysqlSession session = new MysqlSession(shards.get(shard).getPrimary())) {
+    return isExecuting(shards.get(shard).getPrimary());
+  }
+
+  private static boolean isExecuting(LocalMysql server) throws SQLException {
+    try (MysqlSession session = new MysqlSession(server)) {
       return session.queryRows("SHOW FULL PROCESSLIST").stream()
           .anyMatch(row -> row.contains(ADD_INDEX) && row.contains("altering table"));
     }

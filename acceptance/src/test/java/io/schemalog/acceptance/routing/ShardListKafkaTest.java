@@ -15,14 +15,9 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * A running Kafka connector while a third shard is added and retired. It takes about 100 s, so it
- * runs only with {@code -Dkafka.shard.list=true}.
- */
-@EnabledIfSystemProperty(named = "kafka.shard.list", matches = "true")
+/** A running Kafka connector while a third shard is added and retired. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 class ShardListKafkaTest {
   private static final String RULES = "{tables: ['*'], column: id, function: range, bounds: [%s]}";

@@ -4,6 +4,7 @@ import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.MysqlVersion;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +14,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -52,6 +55,9 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
           "--enforce-gtid-consistency=ON",
           "--binlog-row-metadata=FULL");
 
+  /** By program and initialization options. */
+  private static final Map<String, Path> templates = new HashMap<>();
+
   private final Path directory;
   private final int port;
   private final List<String> options;
@@ -71,7 +77,8 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
 
   /**
    * Starts an empty server in {@code directory}. Its data is a copy of the sibling {@code
-   * mysql-template}, which the first call initializes. Thread-safe.
+   * mysql-template} if that exists, and otherwise of a directory that this process initializes
+   * once. Thread-safe.
    *
    * @param extraOptions options of {@code mysqld}, which override those of this class
    */
@@ -84,11 +91,11 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
   public static LocalMysql start(String program, Path directory, int port, String... extraOptions)
       throws IOException, InterruptedException {
     Path absolute = directory.toAbsolutePath();
-    String suffix =
-        program.equals(DEFAULT_PROGRAM) ? "" : "-" + Integer.toHexString(program.hashCode());
+    Path prepared = absolute.resolveSibling("mysql-template");
     Path template =
-        initializeTemplate(
-                program, absolute.resolveSibling("mysql-template" + suffix), extraOptions)
+        (program.equals(DEFAULT_PROGRAM) && Files.isDirectory(prepared)
+                ? prepared
+                : getTemplate(program, extraOptions))
             .resolve("data");
     Path data = Files.createDirectories(absolute).resolve("data");
     try (Stream<Path> paths = Files.walk(template)) {
@@ -140,10 +147,7 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
 
   /** Ends the process as a crash does, and waits for that. */
   public void kill() {
-    // For a process that has ended, onExit waits for any other that has reused its id.
-    if (process.isAlive()) {
-      process.destroyForcibly().onExit().join();
-    }
+    killProcess(process);
   }
 
   /**
@@ -178,22 +182,47 @@ public final class LocalMysql implements MysqlConnector, AutoCloseable {
     kill();
   }
 
-  private static synchronized Path initializeTemplate(
-      String program, Path template, String... extraOptions)
+  /** Returns the directory of an empty server, which lasts until this process exits. */
+  private static synchronized Path getTemplate(String program, String... extraOptions)
       throws IOException, InterruptedException {
-    if (!Files.isDirectory(template.resolve("data"))) {
-      Files.createDirectories(template);
-      List<String> options = new ArrayList<>(List.of(extraOptions));
-      // MySQL fixes this setting when it initializes the data directory.
-      options.removeIf(option -> !option.startsWith("--lower-case-table-names"));
-      options.add("--initialize-insecure");
-      if (startProcess(program, template, options).waitFor() != 0) {
+    List<String> options = new ArrayList<>(List.of(extraOptions));
+    // MySQL fixes this setting when it initializes the data directory.
+    options.removeIf(option -> !option.startsWith("--lower-case-table-names"));
+    options.add("--initialize-insecure");
+    String key = program + options;
+    Path template = templates.get(key);
+    if (template == null) {
+      template = Files.createTempDirectory("schemalog-mysql");
+      Process process = startProcess(program, template, options);
+      Runtime.getRuntime().addShutdownHook(createCleaner(process, template));
+      if (process.waitFor() != 0) {
         throw new IOException("mysqld --initialize-insecure failed:\n" + readLog(template));
       }
       // Each copy generates a server UUID of its own.
       Files.delete(template.resolve("data/auto.cnf"));
+      templates.put(key, template);
     }
     return template;
+  }
+
+  private static Thread createCleaner(Process initializer, Path template) {
+    return new Thread(() -> {
+      killProcess(initializer);
+      try (Stream<Path> paths = Files.walk(template)) {
+        for (Path path : paths.toList().reversed()) {
+          Files.delete(path);
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    });
+  }
+
+  private static void killProcess(Process process) {
+    // For a process that has ended, onExit waits for any other that has reused its id.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
   }
 
   private void waitUntilServing() throws IOException, InterruptedException {

@@ -3,7 +3,6 @@ package io.schemalog.workload.mysql;
 import io.schemalog.binlog.local.LocalMysql;
 import io.schemalog.catalog.MysqlVersion;
 import io.schemalog.client.ParallelTasks;
-import io.schemalog.launcher.FileTrees;
 import io.schemalog.launcher.FreePorts;
 import io.schemalog.launcher.LaunchException;
 import io.schemalog.launcher.PrivateFiles;
@@ -214,7 +213,6 @@ public final class MysqlFleet implements AutoCloseable {
       process.onExit().join();
     }
     Files.delete(seed.resolve("data/auto.cnf"));
-    FileTrees.delete(directory.resolve("mysql-template"));
     Files.move(seed, directory.resolve("mysql-template"));
   }
 }

@@ -49,7 +49,7 @@ public final class ReplicaSet implements AutoCloseable {
   private int startCount;
   private String program = LocalMysql.DEFAULT_PROGRAM;
 
-  /** Starts nothing. Sets that share {@code directory} share one initialization. */
+  /** Starts nothing. */
   public ReplicaSet(Path directory, String... serverOptions) {
     this(directory, /* isSemiSynchronous= */ false, List.of(serverOptions));
   }
