@@ -40,4 +40,22 @@ Medians in ms of an `UPDATE` of one row on a named shard, in two runs of 300 wit
 - `information_schema` drops the escapes of a trigger's strings, so `'it''s'` hid the text up to the next quote from the check of placed writes.
   A body with a quote is read again with `SHOW CREATE TRIGGER`.
 
-A program that is created between the read and the statement is not seen by that statement.
+## Programs that change
+
+The race between the read and the statement was known. Reproducing it found a window of 10 s instead of milliseconds: on a named shard, nothing checked the router's
+cached analysis of a routine. A function that had been replaced by one that inserts ran as a read, and its row was rolled back. So was the row of any view's function.
+
+| Option | Result |
+|---|---|
+| Lock the programs before the read | Not built. MySQL holds no lock on a called procedure, and only a write takes the locks of its triggers' tables. |
+| Count DDL with `SHOW GLOBAL STATUS` | Not built. It counts all databases, so each online copy's triggers would fail unrelated calls. |
+| Compare digests of the bodies after the statement | Not built. Each deployment of a procedure would give its running calls 9005. |
+| **Compare what the programs may do, before and after the statement** | Chosen. It costs a second read. In a transaction the statement still has its metadata locks, so that read shows what ran. |
+
+A request carries the router's analysis. The executor refuses one that the current bodies exceed, and the router repeats it with a new one. That is also how it learns that a view writes.
+
+A procedure that commits releases its locks. So one case remains: a program that is both created and removed during one call, and assigns a variable that the session never had.
+Both reads then give equal rows, MySQL does not report `:=`, and no statement lists a connection's variables without the performance schema.
+Keeping the connection of every call would close it, and use up the reservations.
+
+A text that a procedure computes for `PREPARE` counts as naming every table of the server.

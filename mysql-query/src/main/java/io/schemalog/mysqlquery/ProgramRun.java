@@ -10,22 +10,27 @@ import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.mysqlquery.pool.PooledConnection;
 import io.schemalog.mysqlquery.pool.StoredPrograms;
 import io.schemalog.protocol.query.PlannedTable;
+import io.schemalog.sql.routing.RoutineBody;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the triggers, views and routines of one statement none of another session's state, and
  * removes theirs afterwards. See journal/stored-program-state.md.
  *
- * @param namesVariables whether they name any user variable
+ * @param objectNames where the search for {@code programs} has begun
  * @param variables those that the router does not copy
  * @param sharedVariables the same, unless the session keeps the connection
  */
 record ProgramRun(
     PooledConnection connection,
+    StatementPayload statement,
+    List<String> objectNames,
+    StoredPrograms programs,
     boolean isPresent,
-    boolean namesVariables,
     List<String> variables,
     List<String> sharedVariables) {
   /** Returns whether the statement that {@code guard} has pinned may run a stored program. */
@@ -52,10 +57,15 @@ record ProgramRun(
         programs -> {
           ProgramRun run;
           try {
-            run = prepare(connection, statement.programs(), programs, runsTriggers);
+            run = plan(connection, statement, names, programs, runsTriggers);
           } catch (SqlException refusal) {
             onFailure.accept(refusal);
             return;
+          }
+          if (run.isPresent) {
+            // Only a program that was created during an earlier statement can have left a value.
+            run.sendReset("'*'");
+            connection.addVariables(run.sharedVariables);
           }
           onBegun.accept(run);
         };
@@ -64,6 +74,60 @@ record ProgramRun(
     } else {
       connection.findPrograms(names, statement.kind().isWrite(), onFound, onFailure);
     }
+  }
+
+  boolean namesVariables() {
+    return !programs.variables().isEmpty();
+  }
+
+  /**
+   * Reads the programs again after the statement, since DDL can commit between the first read and
+   * the statement's metadata locks. {@code onVerified} gets null if the preparation has sufficed
+   * for them, and otherwise the statement's failure.
+   */
+  void verify(Consumer<@Nullable Exception> onVerified) {
+    if (objectNames.isEmpty()) {
+      onVerified.accept(null);
+      return;
+    }
+    connection.findPrograms(
+        objectNames,
+        statement.kind().isWrite(),
+        current ->
+            onVerified.accept(
+                isPreparedFor(current)
+                    ? null
+                    : closeConnection("one of its stored programs changed while it ran")),
+        failure -> {
+          connection.retire();
+          onVerified.accept(
+              failure instanceof SqlException refusal
+                  // A rollback does not undo a write to a table of another engine.
+                  ? new SqlException(
+                      SqlError.OUTCOME_UNKNOWN,
+                      "The outcome of the statement is unknown, since its tables or stored programs changed while it ran: "
+                          + refusal.getMessage())
+                  : closeConnection("its stored programs are unreadable: " + failure.getMessage()));
+        });
+  }
+
+  private boolean isPreparedFor(StoredPrograms current) {
+    if (current.equals(programs)) {
+      return true;
+    }
+    try {
+      ProgramRun needed = plan(connection, statement, objectNames, current, false);
+      return (isPresent || !needed.isPresent) && variables.containsAll(needed.sharedVariables);
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** This rolls back its transaction, and ends any state that the programs have left. */
+  private IOException closeConnection(String reason) {
+    IOException cause = new IOException(reason);
+    connection.getChannel().close(cause);
+    return cause;
   }
 
   /** Sends what removes the programs' state, once that has been read. */
@@ -83,8 +147,21 @@ record ProgramRun(
     return false;
   }
 
-  private static ProgramRun prepare(
-      PooledConnection connection, ProgramUse use, StoredPrograms programs, boolean hasTriggers) {
+  /** Throws error 1235 if the statement must not run. */
+  private static ProgramRun plan(
+      PooledConnection connection,
+      StatementPayload statement,
+      List<String> objectNames,
+      StoredPrograms programs,
+      boolean hasTriggers) {
+    ProgramUse use = statement.programs();
+    RoutineBody expected = RoutineBody.decode(use.routineFlags());
+    if ((!use.objectNames().isEmpty() && !expected.covers(programs.calledRoutines()))
+        || (programs.writesThroughView()
+            && !statement.kind().isWrite()
+            && !expected.usesTables())) {
+      throw new SqlException(SqlError.NOT_SUPPORTED, ProgramUse.MISMATCH_MESSAGE);
+    }
     if (programs.connectionUse() != null && !use.keepsConnection()) {
       throw new SqlException(
           SqlError.NOT_SUPPORTED,
@@ -105,19 +182,14 @@ record ProgramRun(
         variables.add(name);
       }
     }
-    ProgramRun run =
-        new ProgramRun(
-            connection,
-            hasTriggers || programs.isPresent(),
-            !programs.variables().isEmpty(),
-            variables,
-            use.keepsConnection() ? List.of() : variables);
-    if (run.isPresent) {
-      // Only a program that was created during an earlier statement can have left a value.
-      run.sendReset("'*'");
-      connection.addVariables(run.sharedVariables);
-    }
-    return run;
+    return new ProgramRun(
+        connection,
+        statement,
+        objectNames,
+        programs,
+        hasTriggers || programs.isPresent(),
+        variables,
+        use.keepsConnection() ? List.of() : variables);
   }
 
   /** The tracking is mostly off, since it adds {@code statement_id} to every reply. */

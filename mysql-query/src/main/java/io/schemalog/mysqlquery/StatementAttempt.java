@@ -370,14 +370,28 @@ final class StatementAttempt implements TableGuard.Listener {
                 programs,
                 failure -> {
                   if (failure == null) {
-                    finishWith(reply);
+                    verifyPrograms(reply);
                   } else {
                     onFailure(failure);
                   }
                 })
             .tryStart(statement.kind().isWrite())) {
-      finishWith(reply);
+      verifyPrograms(reply);
     }
+  }
+
+  private void verifyPrograms(Reply reply) {
+    if (programs == null || isDisconnection(reply)) {
+      finishWith(reply);
+      return;
+    }
+    programs.verify(failure -> {
+      if (failure == null) {
+        finishWith(reply);
+      } else {
+        onFailure(failure);
+      }
+    });
   }
 
   /** Returns whether the definitions are certain before the statement runs. */

@@ -331,7 +331,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       case Unversioned(String table) ->
           respond(new QueryResponse.VersionRequired(getId(), table), !beganHere);
       case Failed(SqlException error) -> {
-        boolean isLost = !beganHere && isTransactionAbandoned;
+        boolean isLost =
+            !beganHere && isTransactionAbandoned && error.error() != SqlError.OUTCOME_UNKNOWN;
         respond(
             isLost
                 ? new QueryResponse.RolledBack(getId(), createRollback(error))

@@ -8,11 +8,13 @@ import com.mysql.cj.NativeSession;
 import com.mysql.cj.jdbc.JdbcConnection;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
-import io.schemalog.router.forwarding.RoutineBody;
+import io.schemalog.sql.routing.RoutineBody;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -279,6 +281,104 @@ class SessionStateTest {
         assertThat(executeText(writer, "SELECT * FROM relaying")).isEqualTo("[n][3]");
         assertThat(queryRows(writer, "SELECT @" + name)).containsExactly("3");
       }
+    }
+  }
+
+  @Test
+  void replacedRoutineRunsAsItsNewBodyRequires() throws Exception {
+    String function = "CREATE DEFINER = shop FUNCTION grown() RETURNS INT DETERMINISTIC ";
+    String procedure = "CREATE DEFINER = shop PROCEDURE grown_call() ";
+    executeInBothDatabases(
+        "CREATE TABLE local_grown (n INT)", function + "RETURN 1", procedure + "DO 1");
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript("SELECT grown()\nCALL grown_call()");
+      executeInBothDatabases(
+          "DROP FUNCTION grown",
+          function + "BEGIN INSERT INTO local_grown VALUES (1); RETURN 2; END",
+          "DROP PROCEDURE grown_call",
+          procedure + "BEGIN COMMIT; INSERT INTO local_grown VALUES (2); END");
+      pair.compareScript("SELECT grown()\nSET autocommit = 0\nCALL grown_call()\nROLLBACK");
+      assertThat(pair.compare("SELECT n FROM local_grown")).isEqualTo("[n][1]");
+    }
+  }
+
+  @Test
+  void writeOfAViewsFunctionIsCommitted() throws Exception {
+    executeInBothDatabases(
+        "CREATE TABLE local_visit (n INT)",
+        "CREATE FUNCTION visit() RETURNS INT DETERMINISTIC BEGIN INSERT INTO local_visit VALUES (1); RETURN 1; END",
+        "CREATE VIEW visiting AS SELECT visit() AS n");
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript(
+          """
+          SELECT * FROM visiting
+          BEGIN
+          SELECT COUNT(*) FROM local_visit
+          SELECT * FROM visiting
+          COMMIT
+          START TRANSACTION READ ONLY
+          !SELECT * FROM visiting
+          COMMIT
+          """);
+      assertThat(pair.compare("SELECT n FROM local_visit")).isEqualTo("[n][1][1]");
+    }
+  }
+
+  @Test
+  void triggerThatIsCreatedAfterTheCheckSetsItsSessionsVariable() throws Exception {
+    try (Connection connection = fleet.connect("orders:0")) {
+      String trigger = "CREATE TRIGGER late BEFORE INSERT ON %s FOR EACH ROW DO @late := 4";
+      assertThat(insertDuringDdl(connection, "local_late", trigger)).isEqualTo("count 1");
+      assertThat(executeText(connection, "SELECT @late, COUNT(*) FROM local_late"))
+          .endsWith("[4, 1]");
+    }
+  }
+
+  @Test
+  void engineThatChangesAfterTheCheckMakesTheOutcomeUnknown() throws Exception {
+    try (Connection connection = fleet.connect("orders:0")) {
+      assertThat(insertDuringDdl(connection, "local_converted", "ALTER TABLE %s ENGINE = MyISAM"))
+          .startsWith("error 9005")
+          .contains("'local_converted' is not one");
+      assertThat(fleet.queryDirectly(0, "SELECT n FROM local_converted")).containsExactly("1");
+    }
+  }
+
+  /**
+   * Runs {@code ddl} on the new {@code table} while a checked insert into its view awaits a lock.
+   */
+  private static String insertDuringDdl(Connection routed, String table, String ddl)
+      throws Exception {
+    fleet.executeDirectly(
+        "CREATE TABLE %s (n INT)".formatted(table),
+        "CREATE VIEW %s_view AS TABLE %1$s".formatted(table));
+    try (Connection direct = fleet.connectDirectly(0)) {
+      SqlAssertions.execute(direct, "LOCK TABLES %s WRITE".formatted(table));
+      FutureTask<String> insert =
+          new FutureTask<>(
+              () -> executeText(routed, "INSERT INTO %s_view VALUES (1)".formatted(table)));
+      Thread.startVirtualThread(insert);
+      String waiting =
+          "SELECT id FROM information_schema.processlist WHERE info LIKE 'INSERT%' AND state LIKE '%metadata lock'";
+      SqlAssertions.waitUntil(() -> insert.isDone() || !fleet.queryDirectly(0, waiting).isEmpty());
+      SqlAssertions.execute(direct, ddl.formatted(table), "UNLOCK TABLES");
+      return insert.get();
+    }
+  }
+
+  private static void executeInBothDatabases(String... statements) throws SQLException {
+    fleet.executeDirectly(statements);
+    fleet.executeDirectly(
+        Stream.concat(Stream.of("USE twin"), Stream.of(statements)).toArray(String[]::new));
+  }
+
+  @Test
+  void computedSqlIsRefusedBesideATableOfAnotherEngine() throws Exception {
+    fleet.executeDirectly(
+        "CREATE PROCEDURE run_text(text TEXT) BEGIN SET @text = text; PREPARE s /* ; */ FROM @text; EXECUTE s; END");
+    try (Connection connection = fleet.connect("orders:0")) {
+      SqlAssertions.assertError(
+          connection, "CALL run_text('INSERT INTO local_legacy VALUES (1)')", 1235, "need InnoDB");
     }
   }
 

@@ -76,6 +76,16 @@ class SharedConnectionTest {
   }
 
   @Test
+  void procedureRunsComputedSql() throws SQLException {
+    fleet.executeDirectly(
+        "CREATE PROCEDURE run_text(text TEXT) BEGIN SET @text = text; PREPARE s FROM @text; EXECUTE s; END");
+    try (Connection connection = fleet.connect("orders:0")) {
+      assertThat(executeText(connection, "CALL run_text('SELECT MIN(code) AS code FROM currency')"))
+          .startsWith("[code][EUR]");
+    }
+  }
+
+  @Test
   void modesAndCharacterSetsStayWithTheirSession() throws SQLException {
     try (SessionPair first = new SessionPair(fleet, "orders");
         SessionPair second = new SessionPair(fleet, "orders")) {

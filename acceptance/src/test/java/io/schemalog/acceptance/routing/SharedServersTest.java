@@ -56,6 +56,7 @@ final class SharedServersTest {
         "CREATE VIEW first_items AS SELECT * FROM orders.item",
         "CREATE FUNCTION read_origin() RETURNS TEXT READS SQL DATA RETURN (SELECT origin FROM item)",
         "CREATE PROCEDURE list_items() BEGIN SELECT origin FROM item; SELECT seller_id FROM item; END",
+        "CREATE PROCEDURE run_text(text TEXT) BEGIN SET @text = text; PREPARE s FROM @text; EXECUTE s; END",
         "GRANT SESSION_VARIABLES_ADMIN ON *.* TO schemalog",
         "GRANT ALL ON schemalog_scratch.* TO schemalog");
     servers = fleet.shards.getFirst();
@@ -140,6 +141,9 @@ final class SharedServersTest {
               "CALL orders_2.list_items()",
               "LOCK TABLES item READ, orders_2.item AS other READ",
               "SHOW TABLES FROM orders_2",
+              "SHOW TABLES IN orders_7",
+              "SHOW CREATE TABLE schemalog_scratch.item",
+              "CALL run_text('TABLE orders_2.item')",
               "SELECT * FROM first_items")) {
         assertError(connection, sql, 1235, "database");
       }

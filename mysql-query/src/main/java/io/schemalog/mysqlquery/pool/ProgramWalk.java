@@ -8,6 +8,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.sql.parser.ReservedWords;
+import io.schemalog.sql.routing.RoutineBody;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -44,7 +45,17 @@ final class ProgramWalk {
         WHERE table_schema = n.db AND table_name = n.name
       UNION ALL SELECT n.*, 'table', NULL FROM n STRAIGHT_JOIN information_schema.tables
         WHERE table_schema = n.db AND table_name = n.name AND engine <> 'InnoDB'
-      LIMIT 1000000\
+      <any table> LIMIT 1000000\
+      """;
+
+  /** Stands for what computed SQL can name. No object of MySQL's has an empty name. */
+  private static final Name ANY_TABLE = new Name("", "");
+
+  private static final String ANY_TABLE_QUERY =
+      """
+      UNION ALL (SELECT '', '', 'table', CAST(CONCAT(table_schema, '.', table_name) AS BINARY)
+        FROM information_schema.tables WHERE engine <> 'InnoDB'
+          AND table_schema NOT IN ('information_schema', 'mysql', 'performance_schema', 'sys') LIMIT 1)\
       """;
 
   private static final Set<String> SYSTEM_DATABASES =
@@ -56,6 +67,11 @@ final class ProgramWalk {
   /** The matches overlap, since a quote may also be the end of a name or be inside a string. */
   private static final Pattern REFERENCE =
       Pattern.compile("(?=" + NAME + "(?:\\s*+\\.\\s*+" + NAME + ")?)");
+
+  private static final String SEPARATOR = "(?:\\s|/\\*.*?\\*/|(?:--|#)[^\\n]*+)*+";
+
+  private static final Pattern COMPUTED_SQL =
+      Pattern.compile(String.join(SEPARATOR, "(?is)(?<![a-z_])PREPARE\\b", NAME, "FROM", "@"));
 
   private static final Pattern VARIABLE =
       Pattern.compile("(?<!@)@(?=([\\w.$]{1,64})|([`'\"])([ -~]{0,63}?[!-~])\\2)");
@@ -87,6 +103,7 @@ final class ProgramWalk {
   final Set<Name> names = new LinkedHashSet<>();
 
   private final Map<Name, List<Map<String, String>>> rowsByName;
+  private final List<Name> roots;
   private final ShardDatabase shard;
   private final String account;
   private final Set<Visit> visits = new HashSet<>();
@@ -97,6 +114,9 @@ final class ProgramWalk {
   private @Nullable String connectionUse;
   private @Nullable String refusal;
   private boolean hasProgram;
+  private boolean hasWritingProgram;
+  private boolean namesView;
+  private RoutineBody calledRoutines = RoutineBody.PURE;
 
   /** {@code rows} answer {@link #formatQuery} for {@code account}. */
   ProgramWalk(
@@ -105,6 +125,7 @@ final class ProgramWalk {
       boolean isWrite,
       List<Map<String, String>> rows,
       String account) {
+    this.roots = roots;
     this.shard = shard;
     this.account = account;
     this.rowsByName =
@@ -122,11 +143,14 @@ final class ProgramWalk {
   }
 
   static String formatQuery(Set<Name> names) {
-    return QUERY.replace(
-        "<names>",
-        names.stream()
-            .map(name -> "ROW(%s, %s)".formatted(formatName(name.database), formatName(name.name)))
-            .collect(joining(", ")));
+    return QUERY
+        .replace("<any table>", names.contains(ANY_TABLE) ? ANY_TABLE_QUERY : "")
+        .replace(
+            "<names>",
+            names.stream()
+                .map(name ->
+                    "ROW(%s, %s)".formatted(formatName(name.database), formatName(name.name)))
+                .collect(joining(", ")));
   }
 
   /** Throws error 1235 if the statement must not run. */
@@ -140,23 +164,39 @@ final class ProgramWalk {
                   .formatted(VariableSql.MAX_COUNT));
     }
     return new StoredPrograms(
-        hasProgram, variables, earlyReadVariables, updatedVariables, connectionUse);
+        hasProgram,
+        variables,
+        earlyReadVariables,
+        updatedVariables,
+        connectionUse,
+        calledRoutines,
+        namesView && hasWritingProgram);
   }
 
   private void visitObject(Visit visit, String kind, String body) {
     String name = visit.name.name;
-    if (kind.equals("table")) {
+    if (visit.name.equals(ANY_TABLE)) {
+      refusal =
+          "A procedure computes the text of a PREPARE, which can name any table. "
+              + Pin.describeEngineRefusal(body);
+    } else if (kind.equals("table")) {
       refusal = visit.isWritten ? Pin.describeEngineRefusal(name) : refusal;
     } else if (body.isEmpty()) {
       refusal =
           "The %s '%s' is not visible; GRANT SHOW VIEW, SHOW_ROUTINE ON *.* and SELECT ON `%s`.* to %s"
               .formatted(kind, name, visit.name.database, account);
     } else if (kind.equals("view")) {
+      namesView |= roots.contains(visit.name);
       addReferences(visit.name.database, body, visit.isWritten);
-    } else if (visit.isWritten || !kind.equals("trigger")) {
+    } else if (kind.equals("trigger") ? visit.isWritten : addRoutine(visit.name, body)) {
+      boolean mayWrite = WRITE.matcher(body).find();
       hasProgram = true;
-      addReferences(visit.name.database, body, WRITE.matcher(body).find());
+      hasWritingProgram |= mayWrite;
+      addReferences(visit.name.database, body, mayWrite);
       addVariables(body, kind.equals("procedure"));
+      if (kind.equals("procedure") && COMPUTED_SQL.matcher(body).find()) {
+        addComputedSql(name);
+      }
       CONNECTION_USE
           .matcher(body)
           .results()
@@ -168,6 +208,25 @@ final class ProgramWalk {
                           kind.equals("trigger") ? "a trigger of" : "the " + kind,
                           name,
                           use.group(1) == null ? "a non-ASCII variable name" : use.group(1)));
+    }
+  }
+
+  /** Returns false if the routine only computes a value. */
+  private boolean addRoutine(Name name, String body) {
+    RoutineBody routine = RoutineBody.analyze(body);
+    if (roots.contains(name)) {
+      calledRoutines = calledRoutines.combine(routine);
+    }
+    return !routine.equals(RoutineBody.PURE);
+  }
+
+  private void addComputedSql(String procedure) {
+    if (shard.sharesServers()) {
+      refusal =
+          "The procedure '%s' computes the text of a PREPARE, which can name the database of another shard on the same servers; prepare a literal text"
+              .formatted(procedure);
+    } else {
+      addVisit(ANY_TABLE, /* isWritten= */ true);
     }
   }
 

@@ -47,6 +47,10 @@ public final class ShardDatabase {
     return !otherNames.isEmpty() && otherNames.contains(database.toLowerCase(Locale.ROOT));
   }
 
+  boolean sharesServers() {
+    return !otherNames.isEmpty();
+  }
+
   /** Returns whether a client's statement can be sent as it is. */
   boolean isPlain() {
     return alias == null && otherNames.isEmpty();

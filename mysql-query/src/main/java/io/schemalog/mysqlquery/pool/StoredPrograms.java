@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import io.schemalog.sql.routing.RoutineBody;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -11,13 +12,17 @@ import org.jspecify.annotations.Nullable;
  * @param updatedVariables those whose first value they compute from the former one, as in {@code
  *     SET @n = IFNULL(@n, 0) + 1}. That is an integer if it was never set, and a DOUBLE after NULL.
  * @param connectionUse why they need a connection that no other session gets, or null
+ * @param calledRoutines what the routines may do that the statement itself names
+ * @param writesThroughView whether a function of one of the statement's views may write
  */
 public record StoredPrograms(
     boolean isPresent,
     Set<String> variables,
     Set<String> earlyReadVariables,
     Set<String> updatedVariables,
-    @Nullable String connectionUse) {
+    @Nullable String connectionUse,
+    RoutineBody calledRoutines,
+    boolean writesThroughView) {
   public static final StoredPrograms NONE =
-      new StoredPrograms(false, Set.of(), Set.of(), Set.of(), null);
+      new StoredPrograms(false, Set.of(), Set.of(), Set.of(), null, RoutineBody.PURE, false);
 }

@@ -13,24 +13,38 @@ import java.util.List;
  * @param renamedVariables those that have another name in the statement's text
  * @param keepsConnection whether the session keeps the connection, with all its state, until it
  *     ends
+ * @param routineFlags the encoded {@code RoutineBody} by which the router has chosen the connection
+ *     and the transaction
  */
 public record ProgramUse(
     List<String> objectNames,
     List<String> copiedVariables,
     List<String> renamedVariables,
-    boolean keepsConnection) {
-  public static final ProgramUse NONE = new ProgramUse(List.of(), List.of(), List.of(), false);
+    boolean keepsConnection,
+    int routineFlags) {
+  /**
+   * The message of the error 1235 with which an executor refuses, before it runs, a statement whose
+   * programs exceed {@link #routineFlags}.
+   */
+  public static final String MISMATCH_MESSAGE = "A stored program of the statement has changed";
+
+  public static final ProgramUse NONE = new ProgramUse(List.of(), List.of(), List.of(), false, 0);
 
   void writeTo(ByteWriter writer) {
     writeNames(objectNames, writer);
     writeNames(copiedVariables, writer);
     writeNames(renamedVariables, writer);
     writer.writeBoolean(keepsConnection);
+    writer.writeVarInt(routineFlags);
   }
 
   static ProgramUse readFrom(ByteReader reader) {
     return new ProgramUse(
-        readNames(reader), readNames(reader), readNames(reader), reader.readBoolean());
+        readNames(reader),
+        readNames(reader),
+        readNames(reader),
+        reader.readBoolean(),
+        reader.readVarInt());
   }
 
   static void writeNames(List<String> names, ByteWriter writer) {

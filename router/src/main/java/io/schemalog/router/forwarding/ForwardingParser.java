@@ -10,6 +10,7 @@ import io.schemalog.plan.PlanKind;
 import io.schemalog.sql.dml.DmlParser;
 import io.schemalog.sql.dml.DmlStatement;
 import io.schemalog.sql.dml.Statement;
+import io.schemalog.sql.parser.DatabaseReferences;
 import io.schemalog.sql.parser.SqlDialect;
 import io.schemalog.sql.parser.SqlLexer;
 import io.schemalog.sql.parser.StatementDigest;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -300,6 +302,7 @@ public record ForwardingParser(
     } else {
       return null;
     }
+    checkShownDatabases(sql);
     int parameterCount = 0;
     while (!cursor.isAtEnd()) {
       Token token = cursor.readToken();
@@ -316,6 +319,20 @@ public record ForwardingParser(
     return showsSessionVariables
         ? StatefulSql.of(StatefulSql.Kind.SHOW_VARIABLES, show, sql)
         : show;
+  }
+
+  /** A name with a target, as in {@code orders:3}, is replaced when the statement is sent. */
+  private void checkShownDatabases(byte[] sql) {
+    List<Token> tokens =
+        DatabaseReferences.readTokens(characterSet.decodeLeniently(sql, 0, sql.length), dialect);
+    for (DatabaseReferences.Reference reference : DatabaseReferences.find(tokens)) {
+      String name = tokens.get(reference.index()).value();
+      if (!name.matches("(?i)" + Pattern.quote(database) + "([:@].*)?")
+          && !SYSTEM_DATABASES.contains(name.toLowerCase(Locale.ROOT))) {
+        throw createRefusal(
+            "Describing the database '%s', instead of '%s',".formatted(name, database));
+      }
+    }
   }
 
   private static boolean isOperator(Token token) {

@@ -154,6 +154,10 @@ public final class DatabaseReferences {
   }
 
   private void scanShow() {
+    if (matches(2, "EVENTS")) {
+      // SHOW BINLOG EVENTS IN names a file.
+      return;
+    }
     boolean awaitsTable = false;
     for (int index = 1; index < tokens.size() && !matches(index, "WHERE"); index++) {
       awaitsTable |=
@@ -170,7 +174,8 @@ public final class DatabaseReferences {
       }
     }
     if (matches(1, "CREATE") && (matches(2, "DATABASE") || matches(2, "SCHEMA"))) {
-      references.add(new Reference(tokens.size() - 1, Role.DATABASE));
+      references.add(
+          new Reference(tokens.size() - (matches(tokens.size() - 1, ";") ? 2 : 1), Role.DATABASE));
     }
   }
 

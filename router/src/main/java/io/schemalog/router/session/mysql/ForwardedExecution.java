@@ -57,6 +57,7 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
   private ProgramUse programs = ProgramUse.NONE;
   private List<String> argumentVariables = List.of();
   private @Nullable StateListener stateListener;
+  private @Nullable Runnable programRetry;
   private Runnable interruption = () -> {};
   private @Nullable ForwardedSql started;
   private PlanKind kind = PlanKind.SELECT;
@@ -128,6 +129,11 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
     use = required;
     programs = programUse;
     stateListener = listener;
+  }
+
+  /** {@code retry} starts the statement again after {@link ProgramUse#MISMATCH_MESSAGE}. */
+  void setProgramRetry(Runnable retry) {
+    programRetry = retry;
   }
 
   /** Returns the shard that the statement has whatever its tables, or -1. */
@@ -353,6 +359,14 @@ final class ForwardedExecution implements ForwardedQuery.Receiver {
   public void onFailure(SqlException error) {
     session.setExecution(null);
     session.queries.onQueryFinished(new Outcome.Failed(error));
+    // On several shards, others may have run it.
+    if (programRetry != null
+        && findOnlyShard() >= 0
+        && ProgramUse.MISMATCH_MESSAGE.equals(error.getMessage())) {
+      var _ = requireNonNull(stateListener).onFinished(/* isSuccess= */ false);
+      connection.runGuarded(programRetry);
+      return;
+    }
     session.rollbackGuard.onQueryFinished();
     if (state.isInTransaction()) {
       session.rollbackGuard.onQueryFailed(kind.isWrite(), error.error(), state.isAutocommit());

@@ -782,15 +782,33 @@ public final class ForwardingSession implements SessionHandler {
             statement.sql(),
             started.target,
             view -> {
-              StatefulRun run = new StatefulRun(started, statement, variableConsumer);
               if (started.isDescription()) {
-                run.start(view, null);
+                new StatefulRun(started, statement, variableConsumer).start(view, null);
               } else {
-                context.routines.findRoutines(
-                    this, statement, started.target, routines -> run.start(view, routines));
+                runWithRoutines(started, statement, variableConsumer, view, 0);
               }
             })
         .start();
+  }
+
+  /** {@code mismatchCount} counts the earlier attempts, whose stored programs were misjudged. */
+  private void runWithRoutines(
+      ForwardedExecution started,
+      StatefulSql statement,
+      Consumer<Map<String, UserValue>> variableConsumer,
+      @Nullable String view,
+      int mismatchCount) {
+    started.setProgramRetry(() -> {
+      checkOpen();
+      runWithRoutines(started, statement, variableConsumer, view, mismatchCount + 1);
+    });
+    context.routines.findRoutines(
+        this,
+        statement,
+        started.target,
+        found ->
+            new StatefulRun(started, statement, variableConsumer)
+                .start(view, RoutineLookup.widen(found, view != null, mismatchCount)));
   }
 
   /** Answers the current command with {@link #createLoss}, and closes the connection. */

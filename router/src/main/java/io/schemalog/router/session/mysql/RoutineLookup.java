@@ -8,9 +8,9 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.schemalog.mysql.server.TextResult;
 import io.schemalog.router.forwarding.ForwardedSql;
-import io.schemalog.router.forwarding.RoutineBody;
 import io.schemalog.router.forwarding.StatefulSql;
 import io.schemalog.router.routing.Target;
+import io.schemalog.sql.routing.RoutineBody;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -84,8 +84,23 @@ final class RoutineLookup {
             false);
   }
 
+  /**
+   * Returns what to assume of {@code found}, or of a statement without routines, once executors
+   * have found {@code mismatchCount} times that its programs do more. Only they see a view's.
+   */
+  static @Nullable Routines widen(@Nullable Routines found, boolean usesView, int mismatchCount) {
+    if (mismatchCount == 0 || (mismatchCount == 1 && found != null && !usesView)) {
+      return found;
+    }
+    RoutineBody least =
+        mismatchCount == 1 ? new RoutineBody(false, false, true) : RoutineBody.UNKNOWN;
+    return found == null
+        ? new Routines(least, "NULL", () -> {})
+        : new Routines(least.combine(found.body), found.check, found.invalidation);
+  }
+
   private Routines readRoutines(Key key, TextResult result) {
-    RoutineBody combined = new RoutineBody(false, false, false);
+    RoutineBody combined = RoutineBody.PURE;
     List<String> conditions = new ArrayList<>();
     for (int index = 0; index < key.names().size(); index++) {
       String body = result.getText(2 * index);

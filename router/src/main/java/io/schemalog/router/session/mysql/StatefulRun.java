@@ -21,6 +21,7 @@ import io.schemalog.router.routing.SessionLink;
 import io.schemalog.router.routing.SessionLink.Need;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
+import io.schemalog.sql.routing.RoutineBody;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -97,7 +98,7 @@ final class StatefulRun {
         && (temporaryTables.isEmpty() || target.replica())) {
       execution.requireWritable();
     }
-    List<String> objectNames = new ArrayList<>();
+    List<String> objectNames = new ArrayList<>(isDescription ? List.of() : statement.routines());
     if (execution.findOnlyShard() >= 0
         && (isDirect || view != null || !temporaryTables.isEmpty())) {
       // The shard was chosen without any definition, so there is no plan to guard.
@@ -107,7 +108,6 @@ final class StatefulRun {
       if (!isDescription && (view != null || sql.getKind().isWrite() || callsRoutine())) {
         objectNames.addAll(sql.getTables());
         objectNames.removeAll(temporaryTables.keySet());
-        objectNames.addAll(callsRoutine() ? statement.routines() : List.of());
       }
       sql = ForwardedSql.ofOpaque(sql.getKind(), sql.getParameterCount());
     } else if (!temporaryTables.isEmpty()) {
@@ -131,7 +131,8 @@ final class StatefulRun {
             objectNames,
             transfer == null ? List.of() : transfer.listCopiedNames(),
             transfer == null ? List.of() : List.copyOf(transfer.getAliases().keySet()),
-            leavesState() || (need != Need.NONE && reserved.hasRunRoutineOn(shard))),
+            leavesState() || (need != Need.NONE && reserved.hasRunRoutineOn(shard)),
+            (routines == null ? RoutineBody.PURE : routines.body()).encode()),
         this::onFinished);
     if (statement.kind() == Kind.CALL && !isDescription) {
       execution.expectSeveralResults();
@@ -187,7 +188,9 @@ final class StatefulRun {
       execution.requireOneShard("The view '" + view + "'");
     }
     if (callsRoutine()) {
-      int only = execution.requireOneShard("The stored routine " + statement.routines().getFirst());
+      int only =
+          execution.requireOneShard(
+              "The stored routine " + String.join(", ", statement.routines()));
       boolean hasReservation = reserved.link.getReservedShards().contains(only);
       require(
           needsOwnConnection() ? Need.ANY : hasReservation ? Need.EXISTING : Need.NONE,

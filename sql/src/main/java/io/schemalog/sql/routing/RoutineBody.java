@@ -1,4 +1,4 @@
-package io.schemalog.router.forwarding;
+package io.schemalog.sql.routing;
 
 import io.schemalog.sql.dml.Functions;
 import io.schemalog.sql.parser.ReservedWords;
@@ -16,6 +16,9 @@ import java.util.regex.Pattern;
 public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean usesTables) {
   /** That of a routine whose body is not visible. */
   public static final RoutineBody UNKNOWN = new RoutineBody(true, true, true);
+
+  /** That of a routine which only computes a value. */
+  public static final RoutineBody PURE = new RoutineBody(false, false, false);
 
   /** With the system variables that routines usually set, whose names locals seldom have. */
   private static final Pattern STATE =
@@ -98,6 +101,19 @@ public record RoutineBody(boolean leavesState, boolean endsTransactions, boolean
         leavesState || other.leavesState,
         endsTransactions || other.endsTransactions,
         usesTables || other.usesTables);
+  }
+
+  /** Returns whether {@code other} can do nothing that this cannot. */
+  public boolean covers(RoutineBody other) {
+    return combine(other).equals(this);
+  }
+
+  public int encode() {
+    return (leavesState ? 1 : 0) | (endsTransactions ? 2 : 0) | (usesTables ? 4 : 0);
+  }
+
+  public static RoutineBody decode(int flags) {
+    return new RoutineBody((flags & 1) != 0, (flags & 2) != 0, (flags & 4) != 0);
   }
 
   /** A keyword can directly follow a number, as in {@code 1e3FROM}. */

@@ -1,4 +1,4 @@
-package io.schemalog.router.forwarding;
+package io.schemalog.sql.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
