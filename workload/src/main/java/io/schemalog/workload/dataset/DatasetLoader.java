@@ -1,5 +1,6 @@
 package io.schemalog.workload.dataset;
 
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.ParallelTasks;
 import io.schemalog.client.StatementException;
@@ -7,7 +8,6 @@ import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.route.LoadTarget;
 import io.schemalog.workload.route.Route;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -43,16 +43,14 @@ public final class DatasetLoader {
 
   /** Returns the dataset that was loaded into the cluster. */
   public static Dataset readDataset(IoThread loop, LoadTarget target, ClusterConfig config) {
-    List<List<String>> rows = new ArrayList<>();
-    for (Route route : target.auditRoutes()) {
-      try (BlockingSession session = route.openSession(loop, 0)) {
-        if (session.executeIdempotent("SHOW TABLES").contains(List.of(PARAMETER_TABLE))) {
-          rows.addAll(
-              session.executeIdempotent(
-                  "SELECT table_count, rows_per_shard FROM " + PARAMETER_TABLE));
-        }
-      }
-    }
+    List<List<String>> rows =
+        Futures.mapConcurrently(
+                target.auditRoutes(),
+                LoadTarget.MAX_CONCURRENT_LOGINS,
+                route -> readParameters(loop, route))
+            .stream()
+            .flatMap(List::stream)
+            .toList();
     if (rows.size() != config.shardCount() || Set.copyOf(rows).size() != 1) {
       throw new IllegalArgumentException(
           "%d of %d shards are loaded, with %d different datasets; run `schemalog bench prepare`"
@@ -60,6 +58,14 @@ public final class DatasetLoader {
     }
     List<String> row = rows.getFirst();
     return Dataset.create(config, Integer.parseInt(row.get(0)), Integer.parseInt(row.get(1)));
+  }
+
+  private static List<List<String>> readParameters(IoThread loop, Route route) {
+    try (BlockingSession session = route.openSession(loop, 0)) {
+      return session.executeIdempotent("SHOW TABLES LIKE '" + PARAMETER_TABLE + "'").contains(List.of(PARAMETER_TABLE))
+          ? session.executeIdempotent("SELECT table_count, rows_per_shard FROM " + PARAMETER_TABLE)
+          : List.of();
+    }
   }
 
   /** Returns how many (table, shard) pairs are loaded. Thread-safe. */

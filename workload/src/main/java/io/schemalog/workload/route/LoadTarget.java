@@ -1,5 +1,6 @@
 package io.schemalog.workload.route;
 
+import io.schemalog.protocol.rpc.Futures;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.ssl.SslContext;
@@ -36,6 +37,9 @@ public record LoadTarget(
     List<Route> replicaRoutes,
     List<Route> auditRoutes,
     List<Route> shardRoutes) {
+  /** For a load's set-up, which visits every shard. */
+  public static final int MAX_CONCURRENT_LOGINS = 16;
+
   /** Appended to the database name to make another proxy read from replicas. */
   private static final String PROXY_REPLICA_SUFFIX = "_replica";
 
@@ -77,18 +81,15 @@ public record LoadTarget(
     List<Route> shards = new ArrayList<>();
     List<Route> primaries = new ArrayList<>();
     List<Route> replicas = new ArrayList<>();
-    for (MysqlSources.Shard shard : requireMysql(cluster).shards()) {
-      List<Address> servers = shard.servers();
-      List<Address> writable =
-          servers.stream()
-              .filter(server -> isWritable(cluster, loop, server, shard.database()))
-              .toList();
-      if (writable.size() != 1) {
-        throw new IllegalArgumentException(
-            "expected one writable server among " + servers + "; found " + writable);
-      }
+    List<MysqlSources.Shard> sources = requireMysql(cluster).shards();
+    List<Address> primaryAddresses =
+        Futures.mapConcurrently(
+            sources, MAX_CONCURRENT_LOGINS, shard -> findPrimary(cluster, loop, shard));
+    for (int index = 0; index < sources.size(); index++) {
+      MysqlSources.Shard shard = sources.get(index);
+      List<Address> writable = List.of(primaryAddresses.get(index));
       List<Address> readOnly =
-          servers.stream().filter(server -> !writable.contains(server)).toList();
+          shard.servers().stream().filter(server -> !writable.contains(server)).toList();
       shards.add(createDirectRoute(cluster, writable, shard.database(), 0));
       primaries.add(createDirectRoute(cluster, writable, shard.database(), portOffset));
       replicas.add(createDirectRoute(cluster, readOnly, shard.database(), portOffset));
@@ -110,6 +111,18 @@ public record LoadTarget(
         List.of(new Route(endpoints, routers.database() + PROXY_REPLICA_SUFFIX)),
         auditRoutes,
         shardRoutes);
+  }
+
+  private Address findPrimary(ClusterDirectory cluster, IoThread loop, MysqlSources.Shard shard) {
+    List<Address> writable =
+        shard.servers().stream()
+            .filter(server -> isWritable(cluster, loop, server, shard.database()))
+            .toList();
+    if (writable.size() != 1) {
+      throw new IllegalArgumentException(
+          "expected one writable server among " + shard.servers() + "; found " + writable);
+    }
+    return writable.getFirst();
   }
 
   private boolean isWritable(
