@@ -1,10 +1,10 @@
 package io.schemalog.workload.dataset;
 
-import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.client.BlockingSession;
 import io.schemalog.client.ParallelTasks;
 import io.schemalog.client.StatementException;
 import io.schemalog.protocol.cluster.ClusterConfig;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.IoThread;
 import io.schemalog.workload.route.LoadTarget;
 import io.schemalog.workload.route.Route;
@@ -62,7 +62,9 @@ public final class DatasetLoader {
 
   private static List<List<String>> readParameters(IoThread loop, Route route) {
     try (BlockingSession session = route.openSession(loop, 0)) {
-      return session.executeIdempotent("SHOW TABLES LIKE '" + PARAMETER_TABLE + "'").contains(List.of(PARAMETER_TABLE))
+      return session
+              .executeIdempotent("SHOW TABLES LIKE '" + PARAMETER_TABLE + "'")
+              .contains(List.of(PARAMETER_TABLE))
           ? session.executeIdempotent("SELECT table_count, rows_per_shard FROM " + PARAMETER_TABLE)
           : List.of();
     }

@@ -1,6 +1,5 @@
 package io.schemalog.workload.route;
 
-import io.schemalog.protocol.rpc.Futures;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.handler.ssl.SslContext;
@@ -11,6 +10,7 @@ import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.MysqlSslMode;
+import io.schemalog.protocol.rpc.Futures;
 import io.schemalog.protocol.transport.IoThread;
 import java.io.IOException;
 import java.io.UncheckedIOException;
