@@ -34,3 +34,9 @@ so they show only that the rewrite is no large factor:
 ## What failed
 
 A definition that MySQL shows has no column identities, so a statement with aliases on a named shard got 9001. It now requires a version of the history.
+
+**Wrong guess: that a name which a table lacks gives an error.** MySQL looks further, in the enclosing query and in the select list. A differential test found these, all now refused:
+
+- A temporary copy got the stored name, so `DELETE FROM other WHERE customer IN (SELECT customer FROM copy)` deleted every row. Giving the copy the old name would do the same to new code.
+- `HAVING` prefers a grouping key to a label, so rewriting the key changed what an untouched `HAVING` meant.
+- The columns of a row alias, as in `VALUES (...) AS n (a, buyer)`, were missing from the syntax tree.

@@ -45,6 +45,10 @@ class RoutedRenameTest {
       SELECT id, RANK() OVER (PARTITION BY <name> ORDER BY id) AS place FROM invoice WHERE <key> = 1 ORDER BY id FOR UPDATE
       SELECT <name>, SUM(total) OVER w AS sum FROM invoice WHERE <key> = 1 WINDOW w AS (PARTITION BY <name>) ORDER BY id
       SELECT IF(<name> = 'ann', 2, 1) AS <name> FROM invoice WHERE <key> = 1 ORDER BY +<name>
+      SELECT amount FROM payment WHERE seller_id = 1 AND 'ann' IN (SELECT <name> FROM (SELECT {x <name>} FROM invoice WHERE <key> = 1) d)
+      WITH RECURSIVE c AS (SELECT *, 0 AS n FROM invoice WHERE <key> = 1 UNION ALL SELECT <key>, id, c.<name>, total, 1 FROM c WHERE n = 0) SELECT <name> FROM c ORDER BY 1
+      SELECT id, (SELECT COUNT(*) FROM invoice b WHERE b.<key> = 1 HAVING <name> = 'ann') AS n FROM invoice a WHERE <key> = 1 ORDER BY id
+      SELECT <name> AS buyer FROM invoice WHERE <key> = 1 GROUP BY buyer HAVING buyer > 'a' ORDER BY buyer
       SELECT +<name> FROM invoice WHERE <key> = 1 ORDER BY id
       SELECT '<name>', _binary 'é<name>' /* <name> */ FROM invoice WHERE <key> = 1 AND <name> <> 'é' ORDER BY id
       INSERT INTO invoice (<key>, id, <name>) VALUES (3, 1, 'new'), (4, 1, 'new')
@@ -124,6 +128,14 @@ class RoutedRenameTest {
                   "SELECT total + 1 AS buyer FROM invoice GROUP BY buyer",
                   "SELECT amount FROM invoice JOIN payment USING (seller_id)",
                   "SELECT amount FROM invoice NATURAL JOIN payment",
+                  "INSERT INTO invoice (seller_id, id, customer) VALUES (2, 1, 'x') AS n (a, b, buyer) ON DUPLICATE KEY UPDATE customer = buyer",
+                  "SELECT SUM(total) AS buyer FROM invoice GROUP BY customer HAVING buyer > 7",
+                  "SELECT SUM(total) AS customer FROM invoice GROUP BY buyer HAVING customer > 7",
+                  "SELECT MAX(total) AS buyer, customer FROM invoice GROUP BY 2 HAVING buyer > 7",
+                  "SET @n = (SELECT total AS customer FROM invoice ORDER BY customer + 0 LIMIT 1)",
+                  "SET @n = (SELECT total AS buyer FROM invoice ORDER BY buyer + 0 LIMIT 1)",
+                  "CREATE TEMPORARY TABLE copy LIKE invoice",
+                  "CREATE TEMPORARY TABLE copy SELECT d.* FROM (SELECT * FROM invoice) d",
                   "TABLE invoice"))
           .allSatisfy(
               sql -> assertThat(executeText(connection, sql)).as(sql).startsWith("error 1235"));

@@ -132,13 +132,26 @@ public record ColumnAliases(ForwardingParser parser, List<ColumnRename> renames)
   }
 
   /** Throws error 1235 unless {@code sql} can go to MySQL as it is, whichever names are stored. */
-  public static void checkStoredNames(ForwardedSql sql, ClusterView view) {
+  public static void checkStoredNames(ForwardedSql sql, boolean createsTable, ClusterView view) {
     List<String> tables = sql.getTables();
-    checkStoredNames(sql, listRenames(tables, tables.stream().map(view::listDefinitions).toList()));
+    checkStoredNames(
+        sql,
+        createsTable,
+        listRenames(tables, tables.stream().map(view::listDefinitions).toList()));
   }
 
-  private static void checkStoredNames(ForwardedSql sql, List<ColumnRename> renames) {
-    renames.forEach(rename -> StoredNameCheck.requireSameMeaning(sql.getStatement(), rename));
+  /** Throws error 1235 if {@code CREATE TABLE ... LIKE table} would keep only one of two names. */
+  public static void checkCopy(String table, ClusterView view) {
+    List<ColumnRename> renames = listRenames(List.of(table), List.of(view.listDefinitions(table)));
+    if (!renames.isEmpty()) {
+      throw StoredNameCheck.createCopyRefusal(renames.getFirst());
+    }
+  }
+
+  private static void checkStoredNames(
+      ForwardedSql sql, boolean createsTable, List<ColumnRename> renames) {
+    renames.forEach(
+        rename -> StoredNameCheck.requireSameMeaning(sql.getStatement(), rename, createsTable));
   }
 
   private static List<ColumnRename> listRenames(
@@ -159,7 +172,7 @@ public record ColumnAliases(ForwardingParser parser, List<ColumnRename> renames)
     List<ColumnRename> renames = listRenames(tables, definitions);
     Token first = source.dialect().createLexer(new String(text, ISO_8859_1)).readToken();
     if (Stream.of("SET", "DO", "CREATE").anyMatch(first::matches)) {
-      checkStoredNames(sql, renames);
+      checkStoredNames(sql, first.matches("CREATE"), renames);
       return new Statement(sql, text);
     }
     ColumnAliases aliases =

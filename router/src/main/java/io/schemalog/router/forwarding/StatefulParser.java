@@ -127,7 +127,7 @@ final class StatefulParser {
     cursor.accept("IF", "NOT", "EXISTS");
     String table = readTable();
     if (cursor.accept("LIKE") || cursor.accept("(", "LIKE")) {
-      return createChange(Kind.TEMPORARY_TABLE, List.of(table, readTable()));
+      return createChange(Kind.TEMPORARY_COPY, List.of(table, readTable()));
     }
     while (!cursor.isAtEnd() && !isAtQuery()) {
       if (cursor.isAt("(")) {

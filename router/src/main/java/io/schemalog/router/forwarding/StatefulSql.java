@@ -30,6 +30,8 @@ public record StatefulSql(
     SHOW_VARIABLES,
     /** CREATE or DROP with the keyword TEMPORARY. */
     TEMPORARY_TABLE,
+    /** The same with LIKE, whose source is the last of the temporary tables. */
+    TEMPORARY_COPY,
     /** Other DDL that changes no shared structure, and commits first. */
     COMMITTING_CHANGE
   }

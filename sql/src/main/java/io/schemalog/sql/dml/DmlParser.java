@@ -166,8 +166,9 @@ public final class DmlParser {
       query = state.queries.parseQuery();
     }
     String rowAlias = cursor.accept("AS") ? state.foldName(cursor.readIdentifier()) : null;
+    Statement.RenamedRow renamedRow = null;
     if (rowAlias != null && cursor.isAt("(")) {
-      state.readNameList();
+      renamedRow = new Statement.RenamedRow(rowAlias, state.readNameList());
       rowAlias = null;
     }
     List<Assignment> updates =
@@ -176,7 +177,7 @@ public final class DmlParser {
       state.details.insertColumns = columns;
     }
     List<String> columnNames = columns.stream().map(Expression.ColumnReference::name).toList();
-    return new Statement.Insert(table, columnNames, rows, query, rowAlias, updates);
+    return new Statement.Insert(table, columnNames, rows, query, rowAlias, renamedRow, updates);
   }
 
   private Statement parseDelete(List<CommonTable> commonTables) {

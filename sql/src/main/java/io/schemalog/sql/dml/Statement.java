@@ -18,6 +18,7 @@ public sealed interface Statement
    * @param columnNames empty if the statement lists none
    * @param rows empty if the statement has a {@code query}
    * @param rowAlias the alias of the new row, unless it has none or renames the columns
+   * @param renamedRow that alias if it renames them
    */
   record Insert(
       TableReference.Table table,
@@ -25,8 +26,12 @@ public sealed interface Statement
       List<Expression.Row> rows,
       @Nullable Query query,
       @Nullable String rowAlias,
+      @Nullable RenamedRow renamedRow,
       List<Assignment> updates)
       implements Statement {}
+
+  /** The {@code AS alias (columnNames)} of an {@link Insert}. */
+  record RenamedRow(String alias, List<String> columnNames) {}
 
   /** An {@code UPDATE} of one or several tables. */
   record Update(

@@ -84,18 +84,28 @@ public final class AliasRewriter extends NameWalk {
   }
 
   @Override
-  void visitColumn(ColumnReference column, Scope scope, Clause clause) {
+  void visitColumn(ColumnReference column, Scope written, Clause clause) {
+    Scope scope = clause == Clause.HAVING ? limitToGroupedColumns(column, written) : written;
     List<Source.Named> owners =
         scope
             .streamLevels()
             .flatMap(level -> listCandidates(level, column))
             .filter(source -> columns.findRename(source, column.name()) != null)
             .toList();
-    if (owners.isEmpty() || refersToLabel(column, scope, clause)) {
+    if (owners.isEmpty()) {
       return;
     }
     Source.Named owner = owners.getFirst();
     ColumnRename rename = requireNonNull(columns.findRename(owner, column.name()));
+    if (refersToLabel(column, scope, clause)) {
+      if (clause == Clause.HAVING
+          && mayGroupBy(scope, rename)
+          && !labelsOnlyColumn(scope, column, rename)) {
+        // Under its other name, the grouping key would take precedence.
+        throw createAmbiguity(rename, column);
+      }
+      return;
+    }
     boolean isNewName = rename.newName().equalsIgnoreCase(column.name());
     boolean isFound = false;
     for (Scope level : scope.streamLevels().toList()) {
@@ -113,15 +123,17 @@ public final class AliasRewriter extends NameWalk {
               : (!isFound || isNewName) && !owners.containsAll(candidates);
       boolean seesLabels = !level.equals(scope) || clause != Clause.ROW;
       if (hasRival
-          || (seesLabels && hasRivalLabel(level, column, isNewName || !(hasOwner || isFound)))) {
-        throw createDoubt(rename, "'" + column.name() + "' may also mean something else here");
+          || (seesLabels
+              && hasRivalLabel(level, column, isNewName || !(hasOwner || isFound))
+              && !(hasOwner && labelsOnlyColumn(level, column, rename)))) {
+        throw createAmbiguity(rename, column);
       }
       isFound |= hasOwner;
     }
     String storedName =
         owner instanceof Source.Derived ? rename.oldName() : columns.getStoredName(rename);
     if (!storedName.equalsIgnoreCase(column.name())) {
-      requireVisible(owner, scope, rename);
+      requireVisible(owner, written, rename);
       edits.add(
           new Edit(
               details.getNameSpan(column),
@@ -144,7 +156,7 @@ public final class AliasRewriter extends NameWalk {
               .anyMatch(
                   edit -> edit.span.start() >= span.start() && edit.span.end() <= span.end())) {
         String label =
-            removeUnaryPlus(item.value()) instanceof ColumnReference column
+            unwrapName(item.value()) instanceof ColumnReference column
                 ? column.name()
                 : sql.substring(
                     span.start(), Math.min(span.end(), span.start() + MAX_LABEL_LENGTH));
@@ -230,6 +242,52 @@ public final class AliasRewriter extends NameWalk {
             .anyMatch(item -> column.name().equalsIgnoreCase(SourceColumns.findLabel(item)));
   }
 
+  /**
+   * HAVING looks in the enclosing query for a column that its own neither selects nor groups by.
+   */
+  private Scope limitToGroupedColumns(ColumnReference column, Scope scope) {
+    Query.Select select = requireNonNull(scope.select());
+    List<Expression> visible = new ArrayList<>(select.groupBy());
+    select.items().forEach(item -> visible.add(item.value()));
+    boolean isVisible =
+        listCandidates(scope, column)
+            .flatMap(source -> Stream.ofNullable(columns.findRename(source, column.name())))
+            .allMatch(rename -> visible.stream().anyMatch(value -> mayBeColumn(value, rename)));
+    return isVisible ? scope : new Scope(List.of(), select, scope.outer());
+  }
+
+  /** Returns whether a key of GROUP BY may be the column, also by a position or a label. */
+  private static boolean mayGroupBy(Scope scope, ColumnRename rename) {
+    Query.Select select = requireNonNull(scope.select());
+    return select.groupBy().stream()
+        .map(NameWalk::unwrapName)
+        .anyMatch(key ->
+            mayBeColumn(key, rename)
+                || select.items().stream()
+                    .filter(item -> mayBeColumn(item.value(), rename))
+                    .anyMatch(item ->
+                        key instanceof Expression.Literal
+                            || (item.alias() != null && isColumn(key, item.alias()))));
+  }
+
+  /** Returns whether each select item with the name of {@code column} is the renamed column. */
+  private boolean labelsOnlyColumn(Scope scope, ColumnReference column, ColumnRename rename) {
+    return requireNonNull(scope.select()).items().stream()
+        .filter(item -> column.name().equalsIgnoreCase(SourceColumns.findLabel(item)))
+        .allMatch(item ->
+            unwrapName(item.value()) instanceof ColumnReference labelled
+                && listCandidates(scope, labelled).findAny().isPresent()
+                && listCandidates(scope, labelled)
+                    .allMatch(
+                        source -> rename.equals(columns.findRename(source, labelled.name()))));
+  }
+
+  private static boolean mayBeColumn(Expression expression, ColumnRename rename) {
+    return expression instanceof Expression.Star
+        || isColumn(expression, rename.oldName())
+        || isColumn(expression, rename.newName());
+  }
+
   /** Returns whether a select item of that name, which does not use the column, could be meant. */
   private static boolean hasRivalLabel(Scope level, ColumnReference column, boolean mayBeMeant) {
     return mayBeMeant
@@ -240,11 +298,6 @@ public final class AliasRewriter extends NameWalk {
             .anyMatch(item ->
                 SyntaxDetails.listNodes(List.of(item.value())).stream()
                     .noneMatch(node -> isColumn(node, column.name())));
-  }
-
-  private static boolean isColumn(Expression expression, String name) {
-    return removeUnaryPlus(expression) instanceof ColumnReference column
-        && column.name().equalsIgnoreCase(name);
   }
 
   /** Throws if an inner table has the alias by which the new text names {@code owner}. */
@@ -309,6 +362,10 @@ public final class AliasRewriter extends NameWalk {
                     ? ""
                     : " AS " + quoteIdentifier(output.label())))
         .collect(joining(", "));
+  }
+
+  static SqlException createAmbiguity(ColumnRename rename, ColumnReference column) {
+    return createDoubt(rename, "'" + column.name() + "' may also mean something else here");
   }
 
   static SqlException createDoubt(ColumnRename rename, String reason) {

@@ -11,6 +11,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,13 +57,17 @@ abstract class NameWalk {
     return true;
   }
 
-  /** MySQL's parser drops this operator, so {@code +name} is a name and no expression. */
-  static Expression removeUnaryPlus(Expression expression) {
+  /** MySQL's parser drops these operators, so {@code +name} and {@code {x name}} are names. */
+  static Expression unwrapName(Expression expression) {
     return expression instanceof Expression.Operation(String operator, List<Expression> operands)
-            && operator.equals("+")
-            && operands.size() == 1
-        ? removeUnaryPlus(operands.getFirst())
+            && (operator.equals("{}") || (operator.equals("+") && operands.size() == 1))
+        ? unwrapName(operands.getLast())
         : expression;
+  }
+
+  static boolean isColumn(Expression expression, String name) {
+    return unwrapName(expression) instanceof ColumnReference column
+        && column.name().equalsIgnoreCase(name);
   }
 
   final void walkStatement(Statement statement) {
@@ -91,6 +96,9 @@ abstract class NameWalk {
       sources.add(new Source.Table(table, insert.rowAlias(), /* needsQualifier= */ true));
     }
     Scope inserted = new Scope(List.copyOf(sources), null, null);
+    if (insert.renamedRow() instanceof Statement.RenamedRow(String alias, List<String> names)) {
+      sources.add(new Source.Derived(alias, names, null));
+    }
     Block block = insert.query() == null ? null : walkQuery(insert.query(), Scope.EMPTY, true);
     sources.addAll(listLeaves(block == null ? null : block.from()));
     for (Statement.Assignment update : insert.updates()) {
@@ -115,6 +123,12 @@ abstract class NameWalk {
 
   /** Returns the block that names the columns of {@code query}, if it has one. */
   private @Nullable Block walkQuery(Query query, Scope outer, boolean isNested) {
+    return walkQuery(query, outer, isNested, _ -> {});
+  }
+
+  /** {@code onNamed} gets the result before the other terms are walked. */
+  private @Nullable Block walkQuery(
+      Query query, Scope outer, boolean isNested, Consumer<@Nullable Block> onNamed) {
     int outerTableCount = commonTables.size();
     walkCommonTables(query.commonTables(), outer);
     boolean isOneBlock =
@@ -131,6 +145,9 @@ abstract class NameWalk {
               yield null;
             }
           });
+      if (blocks.size() == 1) {
+        onNamed.accept(blocks.getFirst());
+      }
     }
     Block first = blocks.getFirst();
     if (!isOneBlock) {
@@ -148,11 +165,17 @@ abstract class NameWalk {
 
   private void walkCommonTables(List<Query.CommonTable> tables, Scope outer) {
     for (Query.CommonTable table : tables) {
-      // A use inside the definition, recursive or of an outer namesake, has unknown columns.
+      // A use inside the definition is recursive, unless it may mean an outer namesake.
+      boolean hasNamesake =
+          commonTables.stream().anyMatch(other -> other.alias().equals(table.name()));
+      int index = commonTables.size();
+      Consumer<@Nullable Block> definition =
+          block ->
+              commonTables.set(index, new Source.Derived(table.name(), table.columnNames(), block));
       commonTables.add(new Source.Derived(table.name(), List.of(), null));
-      Block block = walkQuery(table.query(), outer, /* isNested= */ true);
-      commonTables.set(
-          commonTables.size() - 1, new Source.Derived(table.name(), table.columnNames(), block));
+      definition.accept(
+          walkQuery(
+              table.query(), outer, /* isNested= */ true, hasNamesake ? _ -> {} : definition));
     }
   }
 
@@ -168,7 +191,7 @@ abstract class NameWalk {
           List.of(later), scope, isHaving(select, later) ? Clause.HAVING : Clause.GROUP);
     }
     for (Expression key : orderBy) {
-      boolean isName = removeUnaryPlus(key) instanceof ColumnReference;
+      boolean isName = unwrapName(key) instanceof ColumnReference;
       walkExpressions(List.of(key), scope, isName ? Clause.SORT_KEY : Clause.GROUP);
     }
     Block block = new Block(select.items(), from);

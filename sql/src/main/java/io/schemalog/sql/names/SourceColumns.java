@@ -181,7 +181,7 @@ record SourceColumns(
 
   /** Returns null if the label of {@code item} is its text. */
   static @Nullable String findLabel(Query.Item item) {
-    return switch (NameWalk.removeUnaryPlus(item.value())) {
+    return switch (NameWalk.unwrapName(item.value())) {
       case Expression _ when item.alias() != null -> item.alias();
       case Expression.ColumnReference column -> column.name();
       case Expression.Literal(String text) -> text;

@@ -22,6 +22,7 @@ import io.schemalog.router.routing.SessionLink.Need;
 import io.schemalog.router.routing.Target;
 import io.schemalog.router.routing.Transaction;
 import io.schemalog.sql.routing.RoutineBody;
+import io.schemalog.tracker.ClusterView;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -103,8 +104,7 @@ final class StatefulRun {
         && (isDirect || view != null || !temporaryTables.isEmpty())) {
       // The shard was chosen without any definition, so there is no plan to guard.
       execution.checkStoredRows(statement.sql());
-      ColumnAliases.checkStoredNames(
-          sql, execution.session.context.getRouter().getContext().tracker().view());
+      ColumnAliases.checkStoredNames(sql, statement.kind() == Kind.TEMPORARY_TABLE, getView());
       if (!isDescription && (view != null || sql.getKind().isWrite() || callsRoutine())) {
         objectNames.addAll(sql.getTables());
         objectNames.removeAll(temporaryTables.keySet());
@@ -153,6 +153,10 @@ final class StatefulRun {
         && (statement.kind() == Kind.CALL || routines.body().usesTables() || leavesState());
   }
 
+  private ClusterView getView() {
+    return execution.session.context.getRouter().getContext().tracker().view();
+  }
+
   private boolean leavesState() {
     return routines != null && routines.body().leavesState();
   }
@@ -175,6 +179,10 @@ final class StatefulRun {
         temporaryTables.put(name, table);
         require(Need.EXISTING, table.shard(), "the temporary table '" + name + "'");
       }
+    }
+    if (statement.kind() == Kind.TEMPORARY_COPY
+        && !temporaryTables.containsKey(statement.temporaryTables().getLast())) {
+      ColumnAliases.checkCopy(statement.temporaryTables().getLast(), getView());
     }
     if (!statement.temporaryTables().isEmpty() && !isDescription) {
       reserved.checkCapacity(statement.temporaryTables().getFirst());
