@@ -63,7 +63,7 @@ public interface ReplicatedLog {
   void confirmLeadership(Completion completion);
 
   /**
-   * Returns the term that this member vouches for, or {@link #NO_TERM} while it recovers. A read
+   * Returns the term that this member attests, or {@link #NO_TERM} while it recovers. A read
    * from the primary of term T is linearizable if <em>another</em> member returns T after the read
    * was issued.
    */

@@ -30,10 +30,6 @@ public final class ShardView {
     this.misplacedTables = misplacedTables;
   }
 
-  /** Returns a view that knows only that no table was replaced after {@code lastReplacedIndex}. */
-  public static ShardView of(LogPosition position, Catalog catalog, long lastReplacedIndex) {
-    return of(new Snapshot(position, catalog.hash(), lastReplacedIndex, Map.of()), catalog);
-  }
 
   static ShardView of(Snapshot snapshot, Catalog catalog) {
     return new ShardView(

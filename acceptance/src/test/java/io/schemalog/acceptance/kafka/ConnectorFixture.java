@@ -184,11 +184,6 @@ final class ConnectorFixture implements RecordWriter, AutoCloseable {
     pollUntil(() -> ends.values().stream().allMatch(this::hasPassed));
   }
 
-  /** Polls until the task of {@code shard} has sent all that it has logged. */
-  void catchUpShard(int shard) throws Exception {
-    LogPosition end = findLogEnds().get(shard);
-    pollWhileFalse(() -> hasPassed(end));
-  }
 
   /**
    * Waits until every sink has the rows of all shards, and returns how many a snapshot has sent.

@@ -170,71 +170,23 @@ public sealed interface RouterRequest {
     }
 
     public StartRollout withQueueing(boolean isAllowed) {
-      return new StartRollout(
-          requestId,
-          script,
-          duration,
-          pauseAfter,
-          allowBreaking,
-          dryRun,
-          keepOldNames,
-          maxReplicaLag,
-          shards,
-          isAllowed,
-          name,
-          copyMode,
-          pausesOnHarm);
+      return withOptions(isAllowed, name, copyMode, pausesOnHarm);
     }
 
     public StartRollout withName(@Nullable String newName) {
-      return new StartRollout(
-          requestId,
-          script,
-          duration,
-          pauseAfter,
-          allowBreaking,
-          dryRun,
-          keepOldNames,
-          maxReplicaLag,
-          shards,
-          mayQueue,
-          newName,
-          copyMode,
-          pausesOnHarm);
+      return withOptions(mayQueue, newName, copyMode, pausesOnHarm);
     }
 
     public StartRollout withCopyMode(CopyMode mode) {
-      return new StartRollout(
-          requestId,
-          script,
-          duration,
-          pauseAfter,
-          allowBreaking,
-          dryRun,
-          keepOldNames,
-          maxReplicaLag,
-          shards,
-          mayQueue,
-          name,
-          mode,
-          pausesOnHarm);
+      return withOptions(mayQueue, name, mode, pausesOnHarm);
     }
 
     public StartRollout withAutomaticPause(boolean isEnabled) {
-      return new StartRollout(
-          requestId,
-          script,
-          duration,
-          pauseAfter,
-          allowBreaking,
-          dryRun,
-          keepOldNames,
-          maxReplicaLag,
-          shards,
-          mayQueue,
-          name,
-          copyMode,
-          isEnabled);
+      return withOptions(mayQueue, name, copyMode, isEnabled);
+    }
+
+    private StartRollout withOptions(boolean newMayQueue, @Nullable String newName, CopyMode newCopyMode, boolean newPausesOnHarm) {
+      return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, maxReplicaLag, shards, newMayQueue, newName, newCopyMode, newPausesOnHarm);
     }
 
     private void encode(ByteWriter writer) {

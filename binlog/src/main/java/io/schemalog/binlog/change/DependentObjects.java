@@ -86,10 +86,7 @@ public record DependentObjects(MysqlSession session, String database) {
      */
     public void checkChange(SchemaChange change) {
       ObjectEffects effects = new ObjectEffects(mapVersions(history, List.of(change)), after);
-      List<String> found = new ArrayList<>(effects.describeEffects(dependents.objects()));
-      if (effects.removesNames() && !dependents.missingGrants().isEmpty()) {
-        found.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
-      }
+      List<String> found = effects.describeEffects(dependents.objects(), dependents.missingGrants());
       if (!found.isEmpty()) {
         throw new SqlException(
             SqlError.ROLLOUT_STOPPED,

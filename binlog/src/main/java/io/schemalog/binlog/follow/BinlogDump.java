@@ -3,6 +3,7 @@ package io.schemalog.binlog.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.binlog.source.RawCommand;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.EventReader;
@@ -240,7 +241,7 @@ final class BinlogDump implements EventStream {
   }
 
   /** The command, which takes the driver's packet reader instead of reading a result. */
-  private static final class Request implements ClientMessage, Completion {
+  private static final class Request extends RawCommand {
     private final GtidSet excluded;
     private final BinlogOffset start;
     private @Nullable Reader responseReader;
@@ -278,23 +279,8 @@ final class BinlogDump implements EventStream {
     }
 
     @Override
-    public Completion readPacket(
-        Statement statement,
-        int fetchSize,
-        long maxRows,
-        int resultSetConcurrency,
-        int resultSetType,
-        boolean closeOnCompletion,
-        Reader reader,
-        Writer writer,
-        Context context,
-        ExceptionFactory exceptionFactory,
-        ClosableLock lock,
-        boolean traceEnable,
-        ClientMessage message,
-        Consumer<String> redirectFunction) {
+    protected void readReply(Reader reader) {
       responseReader = reader;
-      return this;
     }
   }
 }

@@ -111,17 +111,6 @@ final class FieldDecoder {
     }
   }
 
-  /** Skips one value that is not NULL, or a partial update. {@code scratch} is overwritten. */
-  void skipField(EventReader input, ByteWriter scratch) {
-    if (hasLengthPrefix()) {
-      input.skip(input.readSize(width));
-    } else if (kind == TypeKind.SET) {
-      input.skip(width);
-    } else {
-      scratch.clear();
-      writeField(input, scratch, scratch);
-    }
-  }
 
   /** Returns the bytes of the string or document at {@code input}, or -1 for another type. */
   int findEncodedLength(EventReader input) {

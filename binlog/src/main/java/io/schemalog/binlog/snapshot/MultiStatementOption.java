@@ -1,5 +1,6 @@
 package io.schemalog.binlog.snapshot;
 
+import io.schemalog.binlog.source.RawCommand;
 import io.schemalog.binlog.source.MysqlSession;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -18,7 +19,7 @@ import org.mariadb.jdbc.message.ClientMessage;
  * {@code COM_SET_OPTION}, which allows several statements in one packet. It applies to one
  * connection, so those that carry users' SQL stay without it.
  */
-final class MultiStatementOption implements ClientMessage, Completion {
+final class MultiStatementOption extends RawCommand {
   private static final int COM_SET_OPTION = 0x1b;
   private static final short MULTI_STATEMENTS_ON = 0;
   private static final int ERROR_HEADER = 0xff;
@@ -39,26 +40,11 @@ final class MultiStatementOption implements ClientMessage, Completion {
     return 1;
   }
 
+
   @Override
-  public Completion readPacket(
-      Statement statement,
-      int fetchSize,
-      long maxRows,
-      int resultSetConcurrency,
-      int resultSetType,
-      boolean closeOnCompletion,
-      Reader reader,
-      Writer writer,
-      Context context,
-      ExceptionFactory exceptionFactory,
-      ClosableLock lock,
-      boolean traceEnable,
-      ClientMessage message,
-      Consumer<String> redirectFunction)
-      throws IOException, SQLException {
+  protected void readReply(Reader reader) throws IOException, SQLException {
     if (reader.readReusablePacket().getUnsignedByte() == ERROR_HEADER) {
       throw new SQLException("the server refuses several statements in one packet");
     }
-    return this;
   }
 }

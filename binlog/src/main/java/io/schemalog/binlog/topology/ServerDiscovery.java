@@ -126,7 +126,7 @@ final class ServerDiscovery {
     });
   }
 
-  private void considerPeer(Peer peer, Observation voucher, Topology topology) {
+  private void considerPeer(Peer peer, Observation reporter, Topology topology) {
     Attempt last = attempts.get(peer);
     if (topology.findServer(peer.uuid()) != Topology.NO_SERVER
         || shard.getListedServers().stream()
@@ -142,7 +142,7 @@ final class ServerDiscovery {
         .start(() -> {
           String refusal;
           try {
-            refusal = tryAddServer(peer, voucher, topology);
+            refusal = tryAddServer(peer, reporter, topology);
           } catch (SQLException | IllegalArgumentException e) {
             refusal = TopologyMonitor.describeFailure(e);
           }
@@ -157,20 +157,20 @@ final class ServerDiscovery {
   }
 
   /** Returns null, or why {@code peer} is not added. */
-  private @Nullable String tryAddServer(Peer peer, Observation voucher, Topology topology)
+  private @Nullable String tryAddServer(Peer peer, Observation reporter, Topology topology)
       throws SQLException {
     if (peer.host().isEmpty()) {
       return "it has no report_host";
     }
     Address address = new Address(peer.host(), peer.port());
     Map<String, Address> discovered = records.getDiscoveredServers();
-    boolean isReplica = !requireNonNull(voucher.state()).sources().contains(peer);
+    boolean isReplica = !requireNonNull(reporter.state()).sources().contains(peer);
     if (address.equals(discovered.get(peer.uuid()))) {
       return "it does not answer";
     } else if (!shard.getSources().mayDiscover(address)) {
       return "it is in ignored_servers, or is listed under another shard";
-    } else if (address.isLoopback() && !voucher.address().isLoopback()) {
-      return "that address is local to " + voucher.address();
+    } else if (address.isLoopback() && !reporter.address().isLoopback()) {
+      return "that address is local to " + reporter.address();
     } else if (isReplica && discovered.size() >= MAX_SERVER_COUNT) {
       return "the shard has " + MAX_SERVER_COUNT + " discovered servers";
     } else if (isReplica
@@ -189,7 +189,7 @@ final class ServerDiscovery {
       GtidSet lacked = required.subtract(session.queryExecutedAndOwnedSet());
       if (!state.uuid().equals(peer.uuid())) {
         return "it has the server_uuid " + state.uuid() + ", and not " + peer.uuid();
-      } else if (!state.receivesFrom(voucher.state().uuid())
+      } else if (!state.receivesFrom(reporter.state().uuid())
           && (!lacked.isEmpty() || required.isEmpty())) {
         return "it lacks the shard's transactions " + lacked;
       }

@@ -118,15 +118,6 @@ public final class ResultLayout {
                     Lineages.listNames(column), Lineages.listNames(otherColumn))));
   }
 
-  /** Digests what determines the buffers into which a client of the C API reads the columns. */
-  Fingerprint computeTypesDigest() {
-    ByteWriter writer = new ByteWriter(2 * fields.size());
-    for (ResultField field : fields) {
-      writer.writeByte(field.getFieldType());
-      writer.writeBoolean(field.type().unsigned());
-    }
-    return Fingerprint.digest(writer.toByteArray());
-  }
 
   /** Digests the names, except those of expressions, which vary with their literals. */
   public long computeColumnNamesDigest() {

@@ -334,7 +334,7 @@ public sealed interface QueryRequest extends QueryMessage {
   }
 
   /**
-   * A read that another member received while it was in {@code term}, or with 0 if it vouches for
+   * A read that another member received while it was in {@code term}, or with 0 if it attests
    * none. A primary that is still in that term may answer at once: two of three members were in it
    * after the read arrived, so no later term had a majority before.
    */

@@ -42,10 +42,7 @@ final class DependentsCheck {
     }
     ObjectEffects effects = new ObjectEffects(tables, schema.getTables());
     ControlResponse.Dependents dependents = fetchDependents(context, shard, tables);
-    List<String> found = new ArrayList<>(effects.describeEffects(dependents.objects()));
-    if (effects.removesNames() && !dependents.missingGrants().isEmpty()) {
-      found.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
-    }
+    List<String> found = effects.describeEffects(dependents.objects(), dependents.missingGrants());
     if (!found.isEmpty()) {
       throw new SqlException(
           SqlError.ROLLOUT_STOPPED,

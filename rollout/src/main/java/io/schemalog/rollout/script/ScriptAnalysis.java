@@ -210,10 +210,7 @@ public final class ScriptAnalysis {
    * @return the entries added to the breaking changes
    */
   List<String> addDependents(ObjectEffects effects, ControlResponse.Dependents dependents) {
-    List<String> uses = new ArrayList<>(effects.describeEffects(dependents.objects()));
-    if (!dependents.missingGrants().isEmpty() && effects.removesNames()) {
-      uses.add(ObjectEffects.describeUnseenObjects(dependents.missingGrants()));
-    }
+    List<String> uses = effects.describeEffects(dependents.objects(), dependents.missingGrants());
     breakingChanges.addAll(uses);
     return uses;
   }

@@ -20,18 +20,6 @@ public final class TextTemplate {
   private static final int MAX_LABEL_LENGTH = 256;
   private static final int MAX_COLUMN_NAME_LENGTH = 64;
 
-  private static final String[] SELECT_OPTIONS = {
-    "ALL",
-    "DISTINCT",
-    "DISTINCTROW",
-    "HIGH_PRIORITY",
-    "STRAIGHT_JOIN",
-    "SQL_SMALL_RESULT",
-    "SQL_BIG_RESULT",
-    "SQL_BUFFER_RESULT",
-    "SQL_NO_CACHE",
-    "SQL_CALC_FOUND_ROWS"
-  };
 
   private static final String[] ITEM_TERMINATORS = {
     ",",
@@ -123,8 +111,9 @@ public final class TextTemplate {
     } else if ((token.matches(".") || token.matches("@")) && cursor.isAt(Token.Kind.WORD)) {
       cursor.readToken();
     } else if (token.matches("SELECT")) {
-      while (cursor.acceptAny(SELECT_OPTIONS)) {
+      while (DmlParser.isAtSelectOption(cursor)) {
         // None is part of a label.
+        cursor.readToken();
       }
       do {
         int start = cursor.peekToken(0).start();

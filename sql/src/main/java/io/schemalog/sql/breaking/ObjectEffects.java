@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * An object counts as using a column if its body has the names of both the table and the column.
  */
 public record ObjectEffects(Map<String, TableVersion> before, Map<String, TableVersion> after) {
-  /** Returns a verb phrase for each table or column whose change affects one of {@code objects}. */
-  public List<String> describeEffects(List<StoredObject> objects) {
+  /** Returns a verb phrase for each table or column whose change affects one of {@code objects}, and one if {@code missingGrants} may hide an affected object. */
+  public List<String> describeEffects(List<StoredObject> objects, List<String> missingGrants) {
     Set<String> effects = new LinkedHashSet<>();
     for (StoredObject object : objects) {
       ObjectBody body = new ObjectBody(object.body());
@@ -36,11 +36,15 @@ public record ObjectEffects(Map<String, TableVersion> before, Map<String, TableV
             effects.add("%s, which the %s uses".formatted(subject, object.description())));
       });
     }
+    if (!missingGrants.isEmpty() && removesNames()) {
+      effects.add("removes a name that a view, trigger, routine or event may use; to have them checked, run "
+        + String.join("; ", missingGrants));
+    }
     return List.copyOf(effects);
   }
 
   /** Returns whether the name of a table or column ceases to exist. */
-  public boolean removesNames() {
+  private boolean removesNames() {
     return before.entrySet().stream()
         .anyMatch(table -> {
           TableVersion namesake = after.get(table.getKey());
@@ -51,11 +55,6 @@ public record ObjectEffects(Map<String, TableVersion> before, Map<String, TableV
         });
   }
 
-  /** Returns the verb phrase for a change that {@link #removesNames} without {@code grants}. */
-  public static String describeUnseenObjects(List<String> grants) {
-    return "removes a name that a view, trigger, routine or event may use; to have them checked, run "
-        + String.join("; ", grants);
-  }
 
   private List<String> listChangesByName(ObjectBody body, String table, TableVersion version) {
     TableVersion namesake = after.get(table);

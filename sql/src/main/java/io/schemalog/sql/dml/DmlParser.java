@@ -21,6 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses one query, {@code INSERT}, {@code REPLACE}, {@code UPDATE} or {@code DELETE}. */
 public final class DmlParser {
+  private static final String[] SELECT_OPTIONS = {
+    "ALL",
+    "DISTINCT",
+    "DISTINCTROW",
+    "HIGH_PRIORITY",
+    "STRAIGHT_JOIN",
+    "SQL_SMALL_RESULT",
+    "SQL_BIG_RESULT",
+    "SQL_BUFFER_RESULT",
+    "SQL_NO_CACHE",
+    "SQL_CALC_FOUND_ROWS"
+  };
+
   /** Every supported server executes the versioned comments up to this version. */
   private static final int MAX_COMMENT_VERSION = MysqlVersion.OLDEST.id();
 
@@ -223,5 +236,10 @@ public final class DmlParser {
     while (cursor.acceptAny("LOW_PRIORITY", "HIGH_PRIORITY", "DELAYED", "QUICK", "IGNORE")) {
       // None affects where the statement runs.
     }
+  }
+
+  /** Returns whether the next token is one of the keywords that may follow SELECT. */
+  public static boolean isAtSelectOption(TokenCursor cursor) {
+    return cursor.isAtAny(SELECT_OPTIONS);
   }
 }

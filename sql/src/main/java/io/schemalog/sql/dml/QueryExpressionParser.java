@@ -17,18 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Parses queries: common tables, set operations, query blocks and their final clauses. */
 final class QueryExpressionParser {
-  private static final String[] SELECT_OPTIONS = {
-    "ALL",
-    "DISTINCT",
-    "DISTINCTROW",
-    "HIGH_PRIORITY",
-    "STRAIGHT_JOIN",
-    "SQL_SMALL_RESULT",
-    "SQL_BIG_RESULT",
-    "SQL_BUFFER_RESULT",
-    "SQL_NO_CACHE",
-    "SQL_CALC_FOUND_ROWS"
-  };
 
   private final ParserState state;
   private final TokenCursor cursor;
@@ -187,7 +175,7 @@ final class QueryExpressionParser {
     }
     cursor.expect("SELECT");
     boolean isDistinct = false;
-    while (cursor.isAtAny(SELECT_OPTIONS)) {
+    while (DmlParser.isAtSelectOption(cursor)) {
       isDistinct |= cursor.isAtAny("DISTINCT", "DISTINCTROW");
       if (cursor.readToken().matches("SQL_CALC_FOUND_ROWS")) {
         state.features.add(Feature.CALC_FOUND_ROWS);

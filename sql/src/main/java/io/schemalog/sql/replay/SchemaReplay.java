@@ -43,7 +43,7 @@ public final class SchemaReplay {
     this(/* skipsCalls= */ false);
   }
 
-  /** With {@code skipsCalls}, the caller vouches that no CALL or EXECUTE changes a table. */
+  /** With {@code skipsCalls}, the caller guarantees that no CALL or EXECUTE changes a table. */
   public SchemaReplay(boolean skipsCalls) {
     this.databases = new ReplayedDatabases(DdlRules.OFFLINE.databaseCollation());
     this.skipsCalls = skipsCalls;

@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.function.Consumer;
 
 /**
- * Decides by pings whether datagrams reach a server and return. It sends none while nobody doubts a
- * working path, and retries a blocked one with backoff. Owned by the event loop.
+ * Decides by pings whether datagrams reach a server and return. It pings a usable path only after
+ * {@link #start}, and a blocked one with backoff. Owned by the event loop.
  */
 final class PathProbe {
   static final Duration PING_TIMEOUT = Duration.ofMillis(250);

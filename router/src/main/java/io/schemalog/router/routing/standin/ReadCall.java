@@ -43,7 +43,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   private List<Hedge> hedges = List.of();
 
   /** The server that received the main attempt, while that is a lookup in flight. */
-  private @Nullable ServerLink carrier;
+  private @Nullable ServerLink firstHop;
 
   private long sentNanos;
   private boolean hedgeable;
@@ -85,10 +85,10 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
     holdsDatagramWindow = receiver != null && receiver.tryAcquireWindow(sentNanos);
     long correlationId = beginAttempt(server);
     if (holdsDatagramWindow) {
-      carrier = requireNonNull(receiver);
-      sendDatagram(carrier, server, createRead(correlationId, attemptMode));
+      firstHop = requireNonNull(receiver);
+      sendDatagram(firstHop, server, createRead(correlationId, attemptMode));
     } else {
-      carrier = server;
+      firstHop = server;
       server.send(createRead(correlationId, attemptMode));
     }
     hedgeable = true;
@@ -132,7 +132,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
         && server.isWritable()) {
       shard.getContext().metrics().countRetry(RoutingMetrics.Retry.DATAGRAM_LOST);
       releaseWindow(/* answered= */ false);
-      requireNonNull(carrier).backOff(shard.getContext().loop().nanoTime());
+      requireNonNull(firstHop).backOff(shard.getContext().loop().nanoTime());
       server.probeDatagrams();
       server.send(createRead(getCorrelationId(), attemptMode));
     }
@@ -147,12 +147,12 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
 
   @Override
   protected void onAttemptEnded(boolean answered) {
-    if (carrier != null) {
+    if (firstHop != null) {
       if (answered) {
         shard.getHedges().recordResponse(sentNanos);
       }
       releaseWindow(answered);
-      carrier = null;
+      firstHop = null;
       hedgeable = false;
     } else if (!answered && findLinkInFlight() != null) {
       // Shards admit scans independently. Only this makes them agree on which ones to finish.
@@ -194,20 +194,20 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
       return false;
     }
     ServerLink server = requireNonNull(findLinkInFlight());
-    ServerLink first = requireNonNull(carrier);
+    ServerLink first = requireNonNull(firstHop);
     ServerLink other =
         mode == ReadMode.REPLICA
             ? shard.getReplicas().chooseHedgeReader(triedMembers)
             : first.equals(server)
                 ? null
                 : chooseRelay(first.getMemberBit() | server.getMemberBit());
-    boolean bypassesCarrier = other != null && other.isWritable();
-    if (bypassesCarrier) {
+    boolean bypassesFirstHop = other != null && other.isWritable();
+    if (bypassesFirstHop) {
       shard.getContext().metrics().countRetry(RoutingMetrics.Retry.REPLICA_SLOW);
       Hedge hedge = addHedge(mode == ReadMode.REPLICA ? requireNonNull(other) : server, first);
       sendDatagram(requireNonNull(other), hedge.link, createRead(hedge.correlationId, mode));
     }
-    return (mode != ReadMode.REPLICA && askBothReplicas(/* bestEffort= */ true)) || bypassesCarrier;
+    return (mode != ReadMode.REPLICA && startQuorumRead(/* bestEffort= */ true)) || bypassesFirstHop;
   }
 
   /** A locking read waits for locks on the primary, so it is sent once, on the connection. */
@@ -283,12 +283,12 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
 
   private void bypassSilentPrimary() {
     if (!bypassedSilentPrimary && isRepeatable() && (getPlan().isPointLookup() || !isExpensive())) {
-      bypassedSilentPrimary = askBothReplicas(/* bestEffort= */ false);
+      bypassedSilentPrimary = startQuorumRead(/* bestEffort= */ false);
     }
   }
 
   /** Starts a {@link ReadMode#QUORUM} read, and returns whether both replicas could take it. */
-  private boolean askBothReplicas(boolean bestEffort) {
+  private boolean startQuorumRead(boolean bestEffort) {
 
     ServerLink first = shard.getReplicas().chooseWitness(0);
     ServerLink second =
@@ -327,7 +327,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   private void releaseWindow(boolean answered) {
     if (holdsDatagramWindow) {
       holdsDatagramWindow = false;
-      requireNonNull(carrier).releaseWindow(answered);
+      requireNonNull(firstHop).releaseWindow(answered);
     }
   }
 

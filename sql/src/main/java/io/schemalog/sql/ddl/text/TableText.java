@@ -113,10 +113,6 @@ public final class TableText {
     return storageOptions;
   }
 
-  /** The keys are names of {@link DefinitionParts}. */
-  public Map<String, TextPart> getParts() {
-    return Collections.unmodifiableMap(parts);
-  }
 
   /** Also finds a generated constraint name that MySQL has renamed with its table. */
   public @Nullable TextPart findPart(String name) {
