@@ -128,7 +128,7 @@ final class EvidenceTest {
           () ->
               !cluster
                   .getControl()
-                  .callPrimary(
+                  .callLeader(
                       shard,
                       new ControlRequest.ReadRecords("reader/ledger"),
                       ControlResponse.Records.class)

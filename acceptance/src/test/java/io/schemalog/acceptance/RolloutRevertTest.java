@@ -41,7 +41,7 @@ final class RolloutRevertTest extends RolloutFixture {
                   .mapToObj(shard ->
                       cluster
                           .getControl()
-                          .callPrimary(shard, describe, ControlResponse.Tables.class))
+                          .callLeader(shard, describe, ControlResponse.Tables.class))
                   .map(response -> response.tables().get("retried").fingerprint())
                   .distinct())
           .hasSize(1);

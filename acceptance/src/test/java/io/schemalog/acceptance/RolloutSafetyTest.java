@@ -224,7 +224,7 @@ final class RolloutSafetyTest {
   private static ControlResponse.Tables describeTables(int shard, List<String> names) {
     return cluster
         .getControl()
-        .callPrimary(shard, new ControlRequest.DescribeTables(names), ControlResponse.Tables.class);
+        .callLeader(shard, new ControlRequest.DescribeTables(names), ControlResponse.Tables.class);
   }
 
   private static void prune(int shard) {
@@ -246,7 +246,7 @@ final class RolloutSafetyTest {
     assertThat(
             cluster
                 .getControl()
-                .callPrimary(1, request, ControlResponse.ChangeOutcomes.class)
+                .callLeader(1, request, ControlResponse.ChangeOutcomes.class)
                 .outcomes())
         .hasOnlyElementsOfType(ChangeOutcome.Saved.class);
   }

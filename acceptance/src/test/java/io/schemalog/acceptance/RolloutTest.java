@@ -258,7 +258,7 @@ final class RolloutTest extends RolloutFixture {
     Map<String, TableVersion> tables =
         cluster
             .getControl()
-            .callPrimary(
+            .callLeader(
                 1,
                 new ControlRequest.DescribeTables(List.of("fenced")),
                 ControlResponse.Tables.class)
@@ -273,7 +273,7 @@ final class RolloutTest extends RolloutFixture {
     assertThat(
             cluster
                 .getControl()
-                .callPrimary(
+                .callLeader(
                     1,
                     ControlRequest.ApplySchemaChanges.of(started.epoch(), List.of(late)),
                     ControlResponse.ChangeOutcomes.class)

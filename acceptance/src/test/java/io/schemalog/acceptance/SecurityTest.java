@@ -69,7 +69,7 @@ final class SecurityTest {
       try (NettyEventLoop loop = NettyEventLoop.start(cluster.getDirectory(), credential, "test")) {
         assertThatThrownBy(() ->
                 new ControlClient(loop)
-                    .callPrimary(0, new ControlRequest.Prune(LogPosition.startOf(0))))
+                    .callLeader(0, new ControlRequest.Prune(LogPosition.startOf(0))))
             .isInstanceOf(HandshakeException.class)
             .hasMessageContaining("not offered");
         assertThatThrownBy(

@@ -25,8 +25,8 @@ final class HeapLimiter {
   private static final int INTERVAL_PER_PAUSE = 500;
 
   /**
-   * Collecting a larger generation can take long enough for the replicas to elect another primary.
-   * A smaller one is not announced, since an announcement delays a real failover for some seconds.
+   * Collecting a larger generation can take long enough for the replicas to elect another leader. A
+   * smaller one is not announced, since an announcement delays a real failover for some seconds.
    */
   private static final long MIN_ANNOUNCED_BYTES = 48 << 20;
 

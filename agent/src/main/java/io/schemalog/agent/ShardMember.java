@@ -4,8 +4,8 @@ import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.primary.AgentContext;
 import io.schemalog.agent.primary.AgentOptions;
-import io.schemalog.agent.replica.PrimaryBalancer;
-import io.schemalog.agent.replica.PrimaryRanking;
+import io.schemalog.agent.replica.LeaderBalancer;
+import io.schemalog.agent.replica.LeaderRanking;
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.monitoring.MonitoringServer;
@@ -42,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One member of one shard: its log, its state, its backend and its services. */
 final class ShardMember {
-  /** Time for routers to learn of the new primary before this server's connections close. */
+  /** Time for routers to learn of the new leader before this server's connections close. */
   private static final Duration REDIRECT_DELAY = Duration.ofMillis(200);
 
   private static final Duration PEER_CALL_TIMEOUT = Duration.ofSeconds(5);
@@ -158,7 +158,7 @@ final class ShardMember {
     replica.log().announcePause();
   }
 
-  /** Hands the primary over if this server is it, and stops serving. Any thread may call this. */
+  /** Hands the leader over if this server is it, and stops serving. Any thread may call this. */
   CompletableFuture<Void> handOver() {
     CompletableFuture<Void> stopped = new CompletableFuture<>();
     Runnable close =
@@ -202,13 +202,13 @@ final class ShardMember {
     ClusterConfig config = loop.getDirectory().config();
     RpcClient<ControlRequest, ControlResponse> peers =
         new RpcClient<>(loop, ControlRequest.PROTOCOL);
-    new PrimaryBalancer(
+    new LeaderBalancer(
             loop,
             context.log(),
             name,
-            PrimaryRanking.rankMembers(config, name.shard()),
+            LeaderRanking.rankMembers(config, name.shard()),
             config.settings().get(Settings.REBALANCE_DELAY),
-            () -> machine.mayRequestPrimaryRole() && !replica.isCutOffFromReplica(),
+            () -> machine.mayRequestLeaderRole() && !replica.isCutOffFromReplica(),
             (peer, request) -> peers.call(peer, request, PEER_CALL_TIMEOUT))
         .start();
   }

@@ -59,7 +59,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private final SchemaTimestamps acknowledgements =
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
-  private @Nullable PrimaryTerm primaryTerm;
+  private @Nullable PrimaryTerm leaderTerm;
 
   /** Of the current or the last term as the leader. */
   private @Nullable LeaderClock leaderClock;
@@ -79,12 +79,12 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
             context,
             backend,
             () -> !applyDelay.isZero(),
-            () -> primaryTerm == null ? 0 : primaryTerm.getProposalLagMillis(),
+            () -> leaderTerm == null ? 0 : leaderTerm.getProposalLagMillis(),
             this::getLeaderClock);
     this.backend = backend;
     this.control = new ControlService(context, backend, this);
     this.publisher = new SchemaPublisher(context.loop(), published);
-    publisher.setAcknowledgementListener(index -> recordIfPrimary(acknowledgements, index));
+    publisher.setAcknowledgementListener(index -> recordIfLeader(acknowledgements, index));
     this.streams =
         new StreamService(
             context.loop(),
@@ -117,7 +117,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     return publisher;
   }
 
-  /** Returns when this server, as the primary, saved its latest schema changes. */
+  /** Returns when this server, as the leader, saved its latest schema changes. */
   SchemaTimestamps getTimestamps() {
     return timestamps;
   }
@@ -137,7 +137,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
 
   @Override
   public boolean apply(LogEntry entry) {
-    LogRecord proposed = primaryTerm == null ? null : primaryTerm.findProposedRecord(entry);
+    LogRecord proposed = leaderTerm == null ? null : leaderTerm.findProposedRecord(entry);
     LogRecord record = proposed != null ? proposed : backend.tryDecodeEntry(entry);
     if (record == null || !backend.prepareEntry(entry, record)) {
       return false;
@@ -161,16 +161,16 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
       streams.onApplied(entry);
     }
     if (state.getSchemaIndex() == entry.index()) {
-      recordIfPrimary(timestamps, state.getSchemaIndex());
+      recordIfLeader(timestamps, state.getSchemaIndex());
       OptimizerScheduler.recordSchemaChanges(1);
       log.announceCommit();
       publisher.onSchemaChanged();
     } else if (record instanceof LogRecord.PruneFloor) {
       pruneLog();
     }
-    if (primaryTerm != null) {
+    if (leaderTerm != null) {
       getLeaderClock().onApplied(entry.index());
-      primaryTerm.onApplied(entry.term(), entry.index());
+      leaderTerm.onApplied(entry.term(), entry.index());
     }
     return true;
   }
@@ -185,11 +185,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
         term,
         leader,
         state.getAppliedPosition());
-    if (primaryTerm != null && (role != Role.PRIMARY || term != primaryTerm.number())) {
-      primaryTerm.end();
+    if (leaderTerm != null && (role != Role.PRIMARY || term != leaderTerm.number())) {
+      leaderTerm.end();
       setPrimaryTerm(null);
     }
-    if (primaryTerm == null && role == Role.PRIMARY) {
+    if (leaderTerm == null && role == Role.PRIMARY) {
       handedOver = false;
       setPrimaryTerm(new PrimaryTerm(context, term));
     }
@@ -272,7 +272,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
   /**
    * Returns false while this server is delayed, cannot lead, or has been asked to give its role up.
    */
-  public boolean mayRequestPrimaryRole() {
+  public boolean mayRequestLeaderRole() {
     return applyDelay.isZero() && !handedOver && backend.mayLead();
   }
 
@@ -281,7 +281,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     log.pruneThrough(Math.max(0, state.getPruneFloor().index() - 1));
   }
 
-  private void recordIfPrimary(SchemaTimestamps target, long schemaIndex) {
+  private void recordIfLeader(SchemaTimestamps target, long schemaIndex) {
     if (log.role() == Role.PRIMARY) {
       target.addIndex(state.getShard(), schemaIndex);
     }
@@ -292,13 +292,13 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
   }
 
   private void setPrimaryTerm(@Nullable PrimaryTerm term) {
-    primaryTerm = term;
+    leaderTerm = term;
     if (term != null) {
       leaderClock = new LeaderClock(context, term);
       leaderClock.checkPeriodically();
       term.initializeLineages();
     }
     backend.setLeaderTerm(term);
-    control.setPrimaryTerm(term);
+    control.setLeaderTerm(term);
   }
 }

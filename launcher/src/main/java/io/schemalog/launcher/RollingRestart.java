@@ -146,7 +146,7 @@ public final class RollingRestart {
       }
       if (primary.isPresent()
           && (status.term() != primary.get().term()
-              || status.primaryMember() != primary.get().primaryMember())) {
+              || status.leaderMember() != primary.get().leaderMember())) {
         return Optional.of(member + " does not reach its primary");
       }
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * them.
  */
 public interface ReplicatedLog {
-  /** A member whose syncs take longer leaves the primary's role to a faster one. */
+  /** A member whose syncs take longer leaves the leader's role to a faster one. */
   long SLOW_SYNC_MILLIS = 100;
 
   int MEMBER_COUNT = 3;
@@ -31,7 +31,7 @@ public interface ReplicatedLog {
   long appliedIndex();
 
   /**
-   * Returns whether this member is the primary, is sure of the time and is not transferring
+   * Returns whether this member is the leader, is sure of the time and is not transferring
    * leadership.
    */
   boolean canPropose();
@@ -56,16 +56,16 @@ public interface ReplicatedLog {
   void announceCommit();
 
   /**
-   * Read index barrier. Succeeds once a majority has confirmed this primary after the call, and
+   * Read index barrier. Succeeds once a majority has confirmed this leader after the call, and
    * everything committed before the call is applied. Fails if this member is not, or stops being,
-   * the primary. Concurrent calls share one round trip and complete in order.
+   * the leader. Concurrent calls share one round trip and complete in order.
    */
   void confirmLeadership(Completion completion);
 
   /**
-   * Returns the term that this member attests, or {@link #NO_TERM} while it recovers. A read
-   * from the primary of term T is linearizable if <em>another</em> member returns T after the read
-   * was issued.
+   * Returns the term that this member attests, or {@link #NO_TERM} while it recovers. A read from
+   * the leader of term T is linearizable if <em>another</em> member returns T after the read was
+   * issued.
    */
   long witnessTerm();
 
@@ -116,7 +116,7 @@ public interface ReplicatedLog {
    * applied, or the time without confirmed contact with a majority if that is longer. 0 when
    * current.
    *
-   * <p>A primary may also have been deposed for up to {@link #getLeaseAgeMillis}.
+   * <p>A leader may also have been deposed for up to {@link #getLeaseAgeMillis}.
    */
   long lagMillis();
 
@@ -136,7 +136,7 @@ public interface ReplicatedLog {
     return Math.max(getMeanSyncMillis(), getSyncStallMillis() / 5);
   }
 
-  /** Returns for how long this primary's entries have waited without any being committed. */
+  /** Returns for how long this leader's entries have waited without any being committed. */
   long getCommitStallMillis();
 
   /**

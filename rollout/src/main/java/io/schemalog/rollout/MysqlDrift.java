@@ -6,7 +6,7 @@ import io.schemalog.catalog.Column;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.protocol.admin.ControlClient;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.script.MysqlTexts;
 import io.schemalog.sql.ddl.text.TableText;
 import io.schemalog.sql.drift.ShownDefinitions;
@@ -25,9 +25,9 @@ import java.util.TreeSet;
  * Asks MySQL whether tables differ whose recorded definitions do. The history has an expression as
  * it was written if it followed the statement, and as MySQL shows it otherwise.
  */
-public record MysqlDrift(PrimaryCaller control) {
+public record MysqlDrift(LeaderCaller control) {
   public static MysqlDrift create(ControlClient control) {
-    return new MysqlDrift(control::callPrimary);
+    return new MysqlDrift(control::callLeader);
   }
 
   /**

@@ -391,7 +391,7 @@ final class RolloutCommands {
               stopped.shards(),
               RolloutPlan.MAX_CONCURRENT_SHARDS,
               progress -> {
-                context.withWaiting(_ -> {}).control().callPrimary(progress.shard(), fence);
+                context.withWaiting(_ -> {}).control().callLeader(progress.shard(), fence);
                 context.discardCopy(progress.shard(), stopped.id());
               });
     }

@@ -9,7 +9,7 @@ import io.schemalog.protocol.admin.UsageRequirement;
 import io.schemalog.protocol.cluster.Durations;
 import io.schemalog.protocol.control.CopyMode;
 import io.schemalog.rollout.RolloutReport.NextStep;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.context.VirtualThreadScheduler;
 import io.schemalog.rollout.script.RolloutAliases;
 import io.schemalog.rollout.script.RolloutSpec;
@@ -27,7 +27,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Derives {@link RolloutReport}s from the records in shard 0. Blocks while that has no primary. */
+/** Derives {@link RolloutReport}s from the records in shard 0. Blocks while that has no leader. */
 public final class RolloutReporter {
   private final RolloutStore store;
   private final Set<String> aliasRolloutIds;
@@ -43,7 +43,7 @@ public final class RolloutReporter {
 
   /** Returns the unfinished and the recent rollouts, oldest first. */
   public static List<RolloutReport> listReports(ControlClient control) {
-    return listReports(control::callPrimary);
+    return listReports(control::callLeader);
   }
 
   /**
@@ -53,7 +53,7 @@ public final class RolloutReporter {
    * @throws RolloutException if there is no such rollout
    */
   public static Optional<RolloutReport> findReport(ControlClient control, String reference) {
-    RolloutStore store = new RolloutStore(control::callPrimary, new VirtualThreadScheduler());
+    RolloutStore store = new RolloutStore(control::callLeader, new VirtualThreadScheduler());
     boolean isId = Migration.isRolloutId(reference);
     String id =
         isId
@@ -78,11 +78,11 @@ public final class RolloutReporter {
 
   /** Returns the {@code --require-unused-for} of rollout {@code id}, if that is unfinished. */
   public static Optional<UsageRequirement> findUsageRequirement(ControlClient control, String id) {
-    return new RolloutStore(control::callPrimary, new VirtualThreadScheduler())
+    return new RolloutStore(control::callLeader, new VirtualThreadScheduler())
         .findUsageRequirement(id);
   }
 
-  static List<RolloutReport> listReports(PrimaryCaller control) {
+  static List<RolloutReport> listReports(LeaderCaller control) {
     return listReports(
         new RolloutStore(control, new VirtualThreadScheduler()),
         RolloutAliases.listOwners(control));

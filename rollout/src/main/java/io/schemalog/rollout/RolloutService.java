@@ -88,8 +88,8 @@ public final class RolloutService implements SchemaChangeService {
     context =
         new RolloutContext(
             mysql != null
-                ? new AliasAnnouncingCaller(control::callPrimary, this::announceChange)
-                : new KeyReservingCaller(control::callPrimary, reservedKeySource),
+                ? new AliasAnnouncingCaller(control::callLeader, this::announceChange)
+                : new KeyReservingCaller(control::callLeader, reservedKeySource),
             shard -> control.getStatuses(NodeName.serversOf(shard)),
             view::findDefinition,
             new VirtualThreadScheduler(

@@ -12,7 +12,7 @@ public final class UnfinishedRollouts {
 
   /** Returns, for each table that an unfinished rollout touches, the id of the earliest one. */
   public static Map<String, String> readRolloutIdsByTable(ControlClient control) {
-    RolloutStore store = new RolloutStore(control::callPrimary, new VirtualThreadScheduler());
+    RolloutStore store = new RolloutStore(control::callLeader, new VirtualThreadScheduler());
     Map<String, String> rolloutIds = new HashMap<>();
     for (RolloutStore.QueueEntry entry : store.listQueue()) {
       store

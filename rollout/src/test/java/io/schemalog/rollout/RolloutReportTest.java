@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.admin.RouterRequest;
 import io.schemalog.rollout.SimulatedCluster.Router;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -88,7 +88,7 @@ class RolloutReportTest {
   }
 
   private RolloutReport getReport(String id) {
-    PrimaryCaller control = (shard, request) -> cluster.shards.get(shard).handleRequest(request);
+    LeaderCaller control = (shard, request) -> cluster.shards.get(shard).handleRequest(request);
     return RolloutReporter.listReports(control).stream()
         .filter(report -> report.rollout().id().equals(id))
         .findFirst()

@@ -7,7 +7,7 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.rollout.audit.MysqlBaseline;
 import io.schemalog.rollout.audit.ShardAudit;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.context.RolloutContext;
 import io.schemalog.rollout.script.RolloutPlan;
 import java.time.Duration;
@@ -20,7 +20,7 @@ class ShardAuditTest {
   void undoThatIsSavedDuringTheInspectionIsFound() {
     SimulatedCluster cluster = new SimulatedCluster(1, SimulatedShard.Defect.NONE);
     SimulatedShard shard = cluster.shards.getFirst();
-    PrimaryCaller laggingShard =
+    LeaderCaller laggingShard =
         (_, request) -> {
           if (!(request instanceof ControlRequest.InspectTables inspection)) {
             return shard.handleRequest(request);

@@ -94,7 +94,7 @@ final class Router {
         new ShardMonitor(tracker.view(), controlLoop, InstantSource.system());
     var _ = tracker.view().getRestoreNotice().thenAccept(Router::haltAfterRestore);
     tracker.start();
-    new PrimarySearch(controlLoop, tracker.view(), tunnels).scheduleCheck();
+    new LeaderSearch(controlLoop, tracker.view(), tunnels).scheduleCheck();
     RouterUsage usage =
         new RouterUsage(
             directory.getUsageFile(name),

@@ -18,7 +18,7 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.ControlResponse.Done;
 import io.schemalog.protocol.control.ControlResponse.ForeignPosition;
 import io.schemalog.protocol.control.ControlResponse.History;
-import io.schemalog.protocol.control.ControlResponse.NotPrimary;
+import io.schemalog.protocol.control.ControlResponse.NotLeader;
 import io.schemalog.protocol.control.ControlResponse.PositionPruned;
 import io.schemalog.protocol.control.ControlResponse.RecordConflict;
 import io.schemalog.protocol.control.ControlResponse.RecordWritten;
@@ -159,7 +159,7 @@ class ControlServiceTest {
   void replicaRedirectsLinearizableRequests() {
     server.log.becomeReplica();
     assertThat(server.call(new DescribeTables(List.of("item"))))
-        .isEqualTo(new NotPrimary(server.log.term(), 1));
+        .isEqualTo(new NotLeader(server.log.term(), 1));
     assertThat(((Tables) server.call(new ListTables())).tables()).containsOnlyKeys("item");
     assertThat(((Status) server.call(new GetStatus())).role()).isEqualTo(ServerRole.REPLICA);
   }

@@ -111,7 +111,7 @@ class SchemaChangeTest {
     assertThat(server.getChangeStatus(change)).isEqualTo(new Pending());
     server.log.discardUncommitted();
     server.log.becomePrimary();
-    assertThat(server.await(response)).isInstanceOf(ControlResponse.NotPrimary.class);
+    assertThat(server.await(response)).isInstanceOf(ControlResponse.NotLeader.class);
     assertThat(server.getChangeStatus(change)).isEqualTo(new Absent());
   }
 
@@ -156,7 +156,7 @@ class SchemaChangeTest {
     assertThat(writes).allMatch(write -> write.getNow(null) instanceof QueryResponse.Written);
     long schemaIndex = server.state.getSchemaIndex();
     server.log.becomePrimary();
-    assertThat(server.await(response)).isInstanceOf(ControlResponse.NotPrimary.class);
+    assertThat(server.await(response)).isInstanceOf(ControlResponse.NotLeader.class);
     assertThat(server.state.getSchemaIndex()).isEqualTo(schemaIndex);
   }
 

@@ -14,7 +14,7 @@ sealed interface Delivery {
    */
   record Events(ReceiveWindow window, Supplier<EventBatch> decoder, int cost) implements Delivery {}
 
-  /** A primary's clock showed {@code serverTime} at the reader's {@link StartPoint.Now}. */
+  /** A leader's clock showed {@code serverTime} at the reader's {@link StartPoint.Now}. */
   record StartTime(Instant serverTime) implements Delivery {}
 
   /** A shard has reached the requested end. */

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The order in which a reader tries one shard's servers. A round looks for the stream replica, then
- * falls back to the other replica, and last to the primary. The delay between rounds grows.
+ * falls back to the other replica, and last to the leader. The delay between rounds grows.
  */
 final class ServerRotation {
   private static final Duration MIN_ROUND_DELAY = Duration.ofMillis(20);
@@ -34,10 +34,10 @@ final class ServerRotation {
    * The first round assumes that the first member leads, as it mostly does, since each wrong guess
    * costs a handshake.
    */
-  ServerRotation(int shard, boolean needsPrimary) {
+  ServerRotation(int shard, boolean needsLeader) {
     this.shard = shard;
     for (int leader = 0; leader < NodeName.MEMBER_COUNT; leader++) {
-      int member = needsPrimary ? leader : NodeName.getStreamMember(leader);
+      int member = needsLeader ? leader : NodeName.getStreamMember(leader);
       round.add(new Attempt(NodeName.server(shard, member), false, Duration.ZERO));
     }
   }
@@ -62,8 +62,8 @@ final class ServerRotation {
     }
   }
 
-  /** Starts afresh with the stream replica of {@code primary}. */
-  void restartWithPrimary(NodeName primary) {
+  /** Starts afresh with the stream replica of {@code leader}. */
+  void restartWithLeader(NodeName primary) {
     restart(primary);
     if (round.element().server().member() != NodeName.getStreamMember(primary.member())) {
       round.add(round.remove());
@@ -73,7 +73,7 @@ final class ServerRotation {
 
   /** Tries {@code server} again at the end of this round, if no other accepts. */
   void addFallback(NodeName server) {
-    // Of the two fallbacks, the replica is the member that follows the primary.
+    // Of the two fallbacks, the replica is the member that follows the leader.
     if (!fallbacks.isEmpty()
         && server.member() == (fallbacks.getFirst().member() + 1) % NodeName.MEMBER_COUNT) {
       fallbacks.addFirst(server);

@@ -71,8 +71,8 @@ final class ShardCursor {
     this.listsPassedChanges = !(options.resumed() && start instanceof StartPoint.After);
   }
 
-  /** Returns whether the next request is one that only the primary can answer. */
-  boolean needsPrimary() {
+  /** Returns whether the next request is one that only the leader can answer. */
+  boolean needsLeader() {
     return end == null && (options.untilNow() || StartLocator.isTime(next) || isInSnapshot());
   }
 
@@ -123,7 +123,7 @@ final class ShardCursor {
     fetching = false;
     advanced = false;
     subscription = null;
-    locator = needsPrimary() ? new StartLocator(next) : null;
+    locator = needsLeader() ? new StartLocator(next) : null;
     if (locator != null) {
       incompleteReason = null;
       return locator.createFirstRequest(options.untilNow());

@@ -36,9 +36,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one shard's subscription alive. It first asks the primary for whatever depends on the end
- * of the log, then subscribes to a replica, and moves to another server whenever that one fails,
- * falls silent or declines. Owned by the event loop.
+ * Keeps one shard's subscription alive. It first asks the leader for whatever depends on the end of
+ * the log, then subscribes to a replica, and moves to another server whenever that one fails, falls
+ * silent or declines. Owned by the event loop.
  */
 final class ShardReader implements ConnectionHandler<StreamMessage> {
   static final int TICK_MILLIS = 500;
@@ -86,7 +86,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
       // No earlier run can exist, so this one needs no leader, and any claim fences it.
       heldClaim = new StreamMessage.HoldClaim(requireNonNull(group.options.claim()), 0);
     }
-    this.rotation = new ServerRotation(shard, needsClaim() || cursor.needsPrimary());
+    this.rotation = new ServerRotation(shard, needsClaim() || cursor.needsLeader());
     this.attempt = rotation.nextAttempt();
   }
 
@@ -312,7 +312,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void onClaimed(long index) {
     heldClaim = new StreamMessage.HoldClaim(requireNonNull(group.options.claim()), index);
-    if (cursor.needsPrimary()) {
+    if (cursor.needsLeader()) {
       disconnect();
       connect();
     } else {
@@ -322,7 +322,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void moveToReplica() {
     disconnect();
-    rotation.restartWithPrimary(attempt.server());
+    rotation.restartWithLeader(attempt.server());
     attempt = rotation.nextAttempt();
     connect();
   }
@@ -342,7 +342,7 @@ final class ShardReader implements ConnectionHandler<StreamMessage> {
 
   private void sendCredit(long oldestUnpolledMillis, long polledIndex) {
     ticksSinceCredit = 0;
-    if (connection != null && !needsClaim() && !cursor.needsPrimary()) {
+    if (connection != null && !needsClaim() && !cursor.needsLeader()) {
       connection.send(new Credit(group.getCreditLimit(window), oldestUnpolledMillis, polledIndex));
     }
   }

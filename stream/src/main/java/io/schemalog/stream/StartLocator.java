@@ -13,8 +13,8 @@ import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The requests, on one connection to a primary, that find the end of the log and turn a start that
- * is a time into a position. Only the primary's clock is used. Owned by the event loop.
+ * The requests, on one connection to a leader, that find the end of the log and turn a start that
+ * is a time into a position. Only the leader's clock is used. Owned by the event loop.
  */
 final class StartLocator {
   /** A later start time is taken for a mistake, which would silently skip every change. */
@@ -43,7 +43,7 @@ final class StartLocator {
   /**
    * Returns the request that follows {@code clock}.
    *
-   * @throws IllegalArgumentException if the start time is too far in the primary's future
+   * @throws IllegalArgumentException if the start time is too far in the leader's future
    */
   Request onClock(Clock clock) {
     Instant serverTime = Instant.EPOCH.plus(clock.epochMicros(), ChronoUnit.MICROS);
@@ -62,7 +62,7 @@ final class StartLocator {
     return new StreamMessage.LocateCommit(time.toEpochMilli());
   }
 
-  /** Returns the instant of a {@link StartPoint.Now} by the primary's clock, and else null. */
+  /** Returns the instant of a {@link StartPoint.Now} by the leader's clock, and else null. */
   @Nullable Instant findServerTime() {
     return estimate == null ? null : estimate.getLowerBound();
   }

@@ -11,7 +11,7 @@ final class ServerRotationTest {
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void readerOfAFailedStreamReplicaMovesToTheOtherReplicaFirst(int primaryMember) {
-    ServerRotation rotation = new ServerRotation(0, /* needsPrimary= */ false);
+    ServerRotation rotation = new ServerRotation(0, /* needsLeader= */ false);
     NodeName failed = NodeName.server(0, NodeName.getStreamMember(primaryMember));
     rotation.restartAfterFailure(new ServerRotation.Attempt(failed, false, Duration.ZERO));
 

@@ -69,7 +69,7 @@ public final class ClusterView {
   }
 
   /**
-   * Returns null until the shard's primary has confirmed a first view. Later results never go back.
+   * Returns null until the shard's leader has confirmed a first view. Later results never go back.
    */
   public @Nullable ShardView getShardView(int shard) {
     return entries.get(shard).view;
@@ -80,7 +80,7 @@ public final class ClusterView {
   }
 
   /**
-   * Returns whether the shard's primary is reachable, and a view that is read after this call has
+   * Returns whether the shard's leader is reachable, and a view that is read after this call has
    * every change that was saved more than {@link #MAX_STALENESS} before it.
    */
   public boolean isConnected(int shard) {

@@ -10,7 +10,7 @@ import java.util.Set;
 /**
  * Starts a subscriber's connection attempts a few at a time. Thousands of simultaneous TLS
  * handshakes would all end late, and delay every other message on the loop until then. Links to
- * shards with a known primary are requeued once, so that all shards serve first.
+ * shards with a known leader are requeued once, so that all shards serve first.
  */
 final class ConnectionQueue {
   static final int MAX_ATTEMPT_COUNT = 96;

@@ -9,7 +9,7 @@ import io.schemalog.protocol.control.ServerRole;
  * subscriber of many shards asks for fewer; see {@link TrackerMessage.LimitHeartbeats}.
  *
  * @param schemaIndex the index of the last schema change that the server has applied
- * @param lagMillis for a primary, also covers the entries that it has logged and not yet committed
+ * @param lagMillis for a leader, also covers the entries that it has logged and not yet committed
  */
 public record Heartbeat(
     long term, ServerRole role, long appliedIndex, long schemaIndex, long lagMillis)

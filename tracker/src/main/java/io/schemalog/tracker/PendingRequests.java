@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The callers that wait for one shard's view to reach an index or for its primary to confirm one.
+ * The callers that wait for one shard's view to reach an index or for its leader to confirm one.
  */
 final class PendingRequests {
   static final int MAX_PENDING_COUNT = 4096;
@@ -59,7 +59,7 @@ final class PendingRequests {
    * flight, callers share the next. One for {@link #NO_TABLE} is never refused, because the view's
    * own confirmation must not fail when statements overload the shard.
    */
-  CompletableFuture<Confirmed> addConfirmation(String table, @Nullable HeartbeatLink primary) {
+  CompletableFuture<Confirmed> addConfirmation(String table, @Nullable HeartbeatLink leader) {
     Confirmation deferred = deferredByTable.get(table);
     if (deferred != null) {
       return deferred.result();
@@ -71,8 +71,8 @@ final class PendingRequests {
       confirmations.put(request.requestId(), confirmation);
       if (!tablesInFlight.add(table)) {
         deferredByTable.put(table, confirmation);
-      } else if (primary != null) {
-        primary.send(request);
+      } else if (leader != null) {
+        leader.send(request);
       }
     }
     return result;
@@ -83,7 +83,7 @@ final class PendingRequests {
         .forEach(waiter -> waiter.result().complete(view));
   }
 
-  /** Any primary's answer will do, since it was confirmed after the request was first made. */
+  /** Any leader's answer will do, since it was confirmed after the request was first made. */
   void onConfirmed(HeartbeatLink source, Confirmed reply) {
     Confirmation confirmation = confirmations.remove(reply.requestId());
     if (confirmation != null) {
@@ -98,17 +98,17 @@ final class PendingRequests {
     }
   }
 
-  void onPrimaryChanged(HeartbeatLink primary) {
+  void onLeaderChanged(HeartbeatLink leader) {
     deferredByTable.clear();
     tablesInFlight.clear();
-    confirmations.values().forEach(confirmation -> primary.send(confirmation.request()));
+    confirmations.values().forEach(confirmation -> leader.send(confirmation.request()));
   }
 
-  void onTick(@Nullable HeartbeatLink primary) {
+  void onTick(@Nullable HeartbeatLink leader) {
     tick++;
     // The requests in flight may be lost.
-    if (primary != null) {
-      deferredByTable.values().forEach(deferred -> primary.send(deferred.request()));
+    if (leader != null) {
+      deferredByTable.values().forEach(deferred -> leader.send(deferred.request()));
     }
     deferredByTable.clear();
     tablesInFlight.clear();
@@ -123,8 +123,8 @@ final class PendingRequests {
       if (age > TIMEOUT_TICKS) {
         confirmations.remove(confirmation.request().requestId());
         fail(confirmation.result(), SqlError.NO_PRIMARY, "has no primary to confirm its schema");
-      } else if (age > 1 && primary != null) {
-        primary.send(confirmation.request());
+      } else if (age > 1 && leader != null) {
+        leader.send(confirmation.request());
       }
     }
   }

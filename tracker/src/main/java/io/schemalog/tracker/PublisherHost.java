@@ -29,8 +29,8 @@ public interface PublisherHost {
   Optional<Boolean> containsPosition(LogPosition position);
 
   /**
-   * Runs a read barrier. Passes true once this server is confirmed as the primary and has applied
-   * everything committed before the call, or false if it is not the primary.
+   * Runs a read barrier. Passes true once this server is confirmed as the leader and has applied
+   * everything committed before the call, or false if it is not the leader.
    */
   void confirmLeadership(Consumer<Boolean> callback);
 }

@@ -195,7 +195,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     }
   }
 
-  /** That an index lies beyond the log, only a confirmed primary can tell. */
+  /** That an index lies beyond the log, only a confirmed leader can tell. */
   private void checkPosition(Connection<TrackerMessage> source, LogPosition position) {
     Runnable sendReply =
         () -> {
@@ -208,13 +208,13 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
     if (host.containsPosition(position).isPresent()) {
       sendReply.run();
     } else {
-      runAsConfirmedPrimary(sendReply);
+      runAsConfirmedLeader(sendReply);
     }
   }
 
   /** Sends no refusal: the subscriber repeats the request to whichever server then leads. */
   private void confirm(Connection<TrackerMessage> source, Confirm request) {
-    runAsConfirmedPrimary(() ->
+    runAsConfirmedLeader(() ->
         source.send(
             new Confirmed(
                 request.requestId(),
@@ -222,7 +222,7 @@ final class PublisherSession implements ConnectionHandler<TrackerMessage> {
                 host.getLineage(request.table()))));
   }
 
-  private void runAsConfirmedPrimary(Runnable action) {
+  private void runAsConfirmedLeader(Runnable action) {
     if (pendingConfirmationCount == MAX_PENDING_CONFIRMATIONS) {
       return;
     }

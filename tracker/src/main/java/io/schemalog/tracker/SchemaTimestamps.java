@@ -8,14 +8,14 @@ import java.util.Map;
 import java.util.stream.Collectors;
 
 /**
- * The wall-clock times at which a node reached its latest schema indexes. A primary's and a
- * router's together give the notification delay. Owned by one event loop.
+ * The wall-clock times at which a node reached its latest schema indexes. A leader's and a router's
+ * together give the notification delay. Owned by one event loop.
  */
 public final class SchemaTimestamps {
-  /** The HTTP path of the times at which a primary saved a change, or a router installed it. */
+  /** The HTTP path of the times at which a leader saved a change, or a router installed it. */
   public static final String HTTP_PATH = "/schema-timestamps";
 
-  /** The HTTP path of the times at which a primary had every router's acknowledgement. */
+  /** The HTTP path of the times at which a leader had every router's acknowledgement. */
   public static final String ACKNOWLEDGED_HTTP_PATH = HTTP_PATH + "/acknowledged";
 
   private record Entry(int shard, long index, long epochMillis) {}

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps one shard's view current. Owned by the subscriber's event loop.
  *
- * <p>It first has the primary confirm a schema index, and from then on alternates between waiting
+ * <p>It first has the leader confirm a schema index, and from then on alternates between waiting
  * for one update and loading the objects that the update names. {@link #minimumIndex} only grows
  * and no update below it is accepted, so duplicates, reordering and stale servers cannot move the
  * view back. A heartbeat that is ahead of the view renews the subscription, which heals every loss.
@@ -52,7 +52,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
       Comparator.<HeartbeatLink, Boolean>comparing(link -> !isAhead(link))
           .thenComparing(ShardSubscription::isLagging)
           .thenComparingInt(HeartbeatLink::getSuspicion)
-          .thenComparing(link -> !link.equals(findPrimary()));
+          .thenComparing(link -> !link.equals(findLeader()));
 
   /** The lowest schema index that the next view may have. */
   private long minimumIndex = UNCONFIRMED;
@@ -119,12 +119,12 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   CompletableFuture<Confirmed> confirm(String table) {
-    return pending.addConfirmation(table, findPrimary());
+    return pending.addConfirmation(table, findLeader());
   }
 
   void onTick() {
     links.forEach(HeartbeatLink::onTick);
-    pending.onTick(findPrimary());
+    pending.onTick(findLeader());
     confirmation.onTick();
     boolean behind = !loading && (pending.hasWaiters() || links.stream().anyMatch(this::isAhead));
     if (behind && behindAtLastTick && source != null) {
@@ -152,7 +152,7 @@ final class ShardSubscription implements HeartbeatLink.Listener {
     }
     sender.setLogVerified();
     if (heartbeat.role() == ServerRole.PRIMARY) {
-      // A primary has applied the first entry of its term.
+      // A leader has applied the first entry of its term.
       observePosition(new LogPosition(shard, heartbeat.term(), heartbeat.appliedIndex()));
     }
     return true;
@@ -366,16 +366,16 @@ final class ShardSubscription implements HeartbeatLink.Listener {
   }
 
   private void onRolesChanged() {
-    HeartbeatLink primary = findPrimary();
-    if (primary != null) {
-      pending.onPrimaryChanged(primary);
+    HeartbeatLink leader = findLeader();
+    if (leader != null) {
+      pending.onLeaderChanged(leader);
     }
     cluster.notifyListeners(shard);
   }
 
-  private @Nullable HeartbeatLink findPrimary() {
-    ServerStatus primary = cluster.getShardStatus(shard).primary();
-    return primary == null ? null : links.get(primary.node().member());
+  private @Nullable HeartbeatLink findLeader() {
+    ServerStatus leader = cluster.getShardStatus(shard).primary();
+    return leader == null ? null : links.get(leader.node().member());
   }
 
   private void publishStatus() {

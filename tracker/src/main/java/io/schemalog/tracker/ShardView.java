@@ -30,7 +30,6 @@ public final class ShardView {
     this.misplacedTables = misplacedTables;
   }
 
-
   static ShardView of(Snapshot snapshot, Catalog catalog) {
     return new ShardView(
         snapshot.position(),

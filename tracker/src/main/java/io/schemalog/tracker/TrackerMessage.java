@@ -206,7 +206,7 @@ public sealed interface TrackerMessage
   }
 
   /**
-   * A linearizable read of the schema index, which only a confirmed primary answers.
+   * A linearizable read of the schema index, which only a confirmed leader answers.
    *
    * @param table the name whose lineage to report, or the empty string
    */

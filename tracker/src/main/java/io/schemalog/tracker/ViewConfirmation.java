@@ -9,7 +9,7 @@ import java.util.function.Supplier;
 /**
  * Proves, every few seconds, that a shard's view is recent. Heartbeats cannot: they still arrive
  * when the subscriber's own messages are lost, and they may be delayed or come from a deposed
- * primary. A view that includes the schema index of a linearizable read has every change that was
+ * leader. A view that includes the schema index of a linearizable read has every change that was
  * saved before that read was sent. Owned by the subscriber's event loop.
  */
 final class ViewConfirmation {

@@ -176,7 +176,7 @@ final class FollowedShard implements AutoCloseable {
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(cluster), Credential.ADMIN, "test")) {
       return new ControlClient(loop)
-          .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+          .callLeader(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
           .status();
     }
   }

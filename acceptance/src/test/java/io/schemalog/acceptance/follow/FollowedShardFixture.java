@@ -160,7 +160,7 @@ abstract class FollowedShardFixture {
         NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
       ServerRecords records = new ServerRecords();
       new ControlClient(loop)
-          .callPrimary(
+          .callLeader(
               0, new ControlRequest.ReadRecords(ServerRecords.KEY), ControlResponse.Records.class)
           .records()
           .forEach(logged -> records.decodeRecords(logged.value()));

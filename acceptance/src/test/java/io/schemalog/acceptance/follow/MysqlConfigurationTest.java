@@ -82,7 +82,7 @@ final class MysqlConfigurationTest extends FollowedShardFixture {
     shard.waitForStatus(status -> status.state() == SourceStatus.State.WAITING);
     // The modification time stays, so the leader keeps the wrong address.
     replaceFile(file, text);
-    int leader = getServerStatuses().values().iterator().next().primaryMember();
+    int leader = getServerStatuses().values().iterator().next().leaderMember();
     NodeName follower = NodeName.server(0, (leader + 1) % NodeName.MEMBER_COUNT);
     shard.getNodes().kill(follower);
     shard.getNodes().start(follower);
@@ -96,7 +96,7 @@ final class MysqlConfigurationTest extends FollowedShardFixture {
       statuses.putAll(getServerStatuses());
       return statuses.containsKey(follower);
     });
-    assertThat(statuses.get(follower).primaryMember()).isNotEqualTo(leader);
+    assertThat(statuses.get(follower).leaderMember()).isNotEqualTo(leader);
   }
 
   private static void replaceFile(Path file, String text) throws IOException {

@@ -133,7 +133,7 @@ final class MysqlFaultTest {
   private void injectFault(int shard, Fault fault, SplittableRandom random) throws Exception {
     ReplicaSet mysql = run.getShard(shard);
     LocalCluster nodes = run.getNodes();
-    NodeName leader = run.getControl().findPrimary(shard);
+    NodeName leader = run.getControl().findLeader(shard);
     Duration duration = Duration.ofMillis(random.nextInt(500, 6_000));
     switch (fault) {
       case FAILOVER -> rejoin(mysql, mysql.failOver());

@@ -112,7 +112,7 @@ final class MysqlRolloutFaultTest {
           .allMatch(violation -> violation.matches("shard [123]: 0 times .*"));
 
       // The statement continues without its driver and its shard's leader.
-      NodeName leader = control.findPrimary(1);
+      NodeName leader = control.findLeader(1);
       NodeName driver =
           NodeName.parse(
               client

@@ -176,7 +176,7 @@ final class MysqlRolloutSafetyTest {
     shard.waitForStatus(status -> status.pendingDdl() != null);
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
-      new ControlClient(loop).callPrimary(0, new ControlRequest.Resynchronize(attachedIndex));
+      new ControlClient(loop).callLeader(0, new ControlRequest.Resynchronize(attachedIndex));
     }
     shard.waitForStatus(
         status -> status.state() == SourceStatus.State.ATTACHING && status.pendingDdl() == null);
@@ -194,7 +194,7 @@ final class MysqlRolloutSafetyTest {
   private void killLeader() {
     try (NettyEventLoop loop =
         NettyEventLoop.start(ClusterDirectory.open(shard.cluster), Credential.ADMIN, "test")) {
-      shard.getNodes().kill(new ControlClient(loop).findPrimary(0));
+      shard.getNodes().kill(new ControlClient(loop).findLeader(0));
     }
   }
 

@@ -173,8 +173,7 @@ final class MysqlRun implements AutoCloseable {
     while (true) {
       SourceStatus status =
           getControl()
-              .callPrimary(
-                  shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+              .callLeader(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
               .status();
       if (condition.test(status)) {
         return status;

@@ -184,7 +184,6 @@ final class ConnectorFixture implements RecordWriter, AutoCloseable {
     pollUntil(() -> ends.values().stream().allMatch(this::hasPassed));
   }
 
-
   /**
    * Waits until every sink has the rows of all shards, and returns how many a snapshot has sent.
    */

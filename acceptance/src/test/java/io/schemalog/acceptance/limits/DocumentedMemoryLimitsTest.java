@@ -233,7 +233,7 @@ class DocumentedMemoryLimitsTest {
     var _ =
         cluster
             .getControl()
-            .callPrimary(0, new ControlRequest.Prune(getPrimaryStatus().appliedPosition()));
+            .callLeader(0, new ControlRequest.Prune(getPrimaryStatus().appliedPosition()));
   }
 
   private void insertRows(int rowCount) throws SQLException {

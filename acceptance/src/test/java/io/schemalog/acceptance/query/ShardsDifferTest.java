@@ -406,7 +406,7 @@ class ShardsDifferTest {
   private static void pruneHistory(int shard) throws SQLException {
     NodeName primary = cluster.findPrimary(shard);
     ControlResponse.Status status = cluster.getControl().getStatuses(List.of(primary)).get(primary);
-    cluster.getControl().callPrimary(shard, new ControlRequest.Prune(status.appliedPosition()));
+    cluster.getControl().callLeader(shard, new ControlRequest.Prune(status.appliedPosition()));
     // Pruning runs in the background, but the next schema change completes it.
     cluster.execute(
         SHARDS.get(shard), "CREATE TABLE barrier (id INT PRIMARY KEY)", "DROP TABLE barrier");

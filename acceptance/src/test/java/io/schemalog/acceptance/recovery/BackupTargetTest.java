@@ -99,7 +99,7 @@ final class BackupTargetTest {
         positions.add(
             cluster
                 .getControl()
-                .callPrimary(
+                .callLeader(
                     0, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class)
                 .position()
                 .toString());

@@ -273,7 +273,7 @@ final class BackupTest {
     }
     NodeName primary = cluster.findPrimary(0);
     ControlResponse.Status status = cluster.getControl().getStatuses(List.of(primary)).get(primary);
-    cluster.getControl().callPrimary(0, new ControlRequest.Prune(status.appliedPosition()));
+    cluster.getControl().callLeader(0, new ControlRequest.Prune(status.appliedPosition()));
     waitUntil(
         "the first segment is deleted",
         () ->

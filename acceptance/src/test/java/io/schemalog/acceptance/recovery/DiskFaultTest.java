@@ -246,7 +246,7 @@ final class DiskFaultTest {
     NodeName primary = cluster.findPrimary(0);
     promote(SERVERS.get(primary.equals(SERVERS.getFirst()) ? 1 : 0));
     ControlResponse.Status status = getStatus(cluster.findPrimary(0));
-    cluster.getControl().callPrimary(0, new ControlRequest.Prune(status.appliedPosition()));
+    cluster.getControl().callLeader(0, new ControlRequest.Prune(status.appliedPosition()));
     resumePosition = status.appliedPosition().toString();
   }
 
@@ -301,7 +301,7 @@ final class DiskFaultTest {
   private static void promote(NodeName server) {
     waitUntilCurrent(server);
     if (!cluster.findPrimary(0).equals(server)) {
-      cluster.getControl().callPrimary(0, new ControlRequest.TransferLeadership(server.member()));
+      cluster.getControl().callLeader(0, new ControlRequest.TransferLeadership(server.member()));
       waitUntil(server + " is the primary", () -> getRole(server) == ServerRole.PRIMARY);
     }
   }

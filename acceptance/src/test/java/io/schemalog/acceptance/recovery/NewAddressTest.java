@@ -39,7 +39,7 @@ final class NewAddressTest {
                   cluster.getControl().getStatuses(List.of(server)).get(server);
               return status != null && status.role() != ServerRole.RECOVERING;
             });
-        cluster.getControl().callPrimary(0, new ControlRequest.TransferLeadership(server.member()));
+        cluster.getControl().callLeader(0, new ControlRequest.TransferLeadership(server.member()));
         waitUntil("the replacement is the primary", () -> cluster.findPrimary(0).equals(server));
 
         cluster.execute("orders", "INSERT INTO note VALUES (2)");

@@ -64,10 +64,10 @@ final class SilentServerTest {
         (request, responder) -> {
           wasAsked.compareAndSet(false, request instanceof ControlRequest.GetStatus);
           // Without the search, the call would come here only after a timeout.
-          responder.accept(wasAsked.get() ? createStatus() : new ControlResponse.NotPrimary(1, 0));
+          responder.accept(wasAsked.get() ? createStatus() : new ControlResponse.NotLeader(1, 0));
         });
 
-    assertThat(new ControlClient(command).findPrimary(0)).isEqualTo(primary);
+    assertThat(new ControlClient(command).findLeader(0)).isEqualTo(primary);
   }
 
   @Test

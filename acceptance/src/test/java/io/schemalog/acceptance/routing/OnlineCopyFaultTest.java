@@ -132,7 +132,7 @@ final class OnlineCopyFaultTest {
       writer.waitForWrites();
     }
     LocalCluster nodes = shard.fleet.getNodes();
-    nodes.kill(shard.control.findPrimary(0));
+    nodes.kill(shard.control.findLeader(0));
     nodes.kill(NodeName.router(0));
     LocalMysql former = shard.mysql.failOver();
     releaseLocks();
@@ -184,7 +184,7 @@ final class OnlineCopyFaultTest {
 
   private ProcessHandle findTool() throws Exception {
     ProcessHandle leader =
-        shard.fleet.getNodes().findProcess(shard.control.findPrimary(0)).orElseThrow();
+        shard.fleet.getNodes().findProcess(shard.control.findLeader(0)).orElseThrow();
     List<ProcessHandle> tools = new ArrayList<>();
     waitUntil(() ->
         tools.addAll(

@@ -75,7 +75,7 @@ class IsolatedPrimaryTest {
       network.block(peer.toString(), isolated.toString());
     }
     assertThat(control.call(isolated, ControlRequest.ApplySchemaChanges.of(0, List.of(lost))))
-        .isInstanceOf(ControlResponse.NotPrimary.class);
+        .isInstanceOf(ControlResponse.NotLeader.class);
     assertThat(containsText(isolated, lost.ddl()))
         .as("the isolated primary logged the change")
         .isTrue();

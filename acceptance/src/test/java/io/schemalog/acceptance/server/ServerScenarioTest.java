@@ -111,7 +111,7 @@ class ServerScenarioTest {
     assertThat(
             cluster
                 .getControl()
-                .callPrimary(
+                .callLeader(
                     0, new ControlRequest.DescribeTables(names), ControlResponse.Tables.class)
                 .tables())
         .hasSize(freeCount);

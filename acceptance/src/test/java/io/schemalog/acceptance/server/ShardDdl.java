@@ -18,7 +18,7 @@ record ShardDdl(ControlClient control) {
     DdlResolver resolver = DdlResolver.parse(ddl, DdlRules.forCluster(1));
     var tables =
         control
-            .callPrimary(
+            .callLeader(
                 0,
                 new ControlRequest.DescribeTables(resolver.listTableNames()),
                 ControlResponse.Tables.class)
@@ -28,7 +28,7 @@ record ShardDdl(ControlClient control) {
 
   List<ChangeOutcome> apply(List<SchemaChange> changes) {
     return control
-        .callPrimary(
+        .callLeader(
             0,
             ControlRequest.ApplySchemaChanges.of(0, changes),
             ControlResponse.ChangeOutcomes.class)
@@ -37,7 +37,7 @@ record ShardDdl(ControlClient control) {
 
   ChangeOutcome getStatus(String changeId) {
     return control
-        .callPrimary(
+        .callLeader(
             0,
             new ControlRequest.GetChangeStatus(List.of(changeId)),
             ControlResponse.ChangeOutcomes.class)

@@ -61,7 +61,7 @@ final class StreamReads {
   static LogPosition getEnd(TestCluster cluster, int shard) {
     return cluster
         .getControl()
-        .callPrimary(
+        .callLeader(
             shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class)
         .position();
   }

@@ -58,8 +58,8 @@ public record ClusterSurvey(
     return new ClusterSurvey(statuses, tablesByShard);
   }
 
-  /** Without a primary, a shard's tables are those of a replica that may lag. */
-  public boolean hasPrimary(int shard) {
+  /** Without a leader, a shard's tables are those of a replica that may lag. */
+  public boolean hasLeader(int shard) {
     return NodeName.serversOf(shard).stream()
         .map(statuses::get)
         .anyMatch(status -> status != null && status.role() == ServerRole.PRIMARY);

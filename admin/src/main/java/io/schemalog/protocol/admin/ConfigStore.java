@@ -71,7 +71,7 @@ public final class ConfigStore {
     Entry entry = readEntry(0);
     if (entry.getVersion() <= baseVersion) {
       // A conflict can be with an earlier attempt of the same write, so the content decides.
-      var _ = control.callPrimary(0, ConfigRecords.createWrite(next, entry.recordVersion));
+      var _ = control.callLeader(0, ConfigRecords.createWrite(next, entry.recordVersion));
       entry = readEntry(0);
     }
     if (entry.config == null || !ClusterFile.format(entry.config).equals(text)) {
@@ -117,7 +117,7 @@ public final class ConfigStore {
       for (Entry entry = readEntry(shard);
           entry.getVersion() < stored.revision().version();
           entry = readEntry(shard)) {
-        var _ = control.callPrimary(shard, ConfigRecords.createWrite(stored, entry.recordVersion));
+        var _ = control.callLeader(shard, ConfigRecords.createWrite(stored, entry.recordVersion));
       }
       return true;
     } catch (UncheckedIOException _) {
@@ -128,7 +128,7 @@ public final class ConfigStore {
   private Entry readEntry(int shard) {
     List<SystemRecord> records =
         control
-            .callPrimary(
+            .callLeader(
                 shard,
                 new ControlRequest.ReadRecords(ConfigRecords.CONTENT_KEY),
                 ControlResponse.Records.class)

@@ -44,7 +44,7 @@ public final class ControlClient {
 
   private final RpcClient<ControlRequest, ControlResponse> rpc;
   private final ClusterDirectory directory;
-  private final Map<Integer, Integer> primaryMembers = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> leaderMembers = new ConcurrentHashMap<>();
 
   public ControlClient(NettyEventLoop loop) {
     directory = loop.getDirectory();
@@ -75,11 +75,11 @@ public final class ControlClient {
     }
   }
 
-  /** Like {@link #call}, but finds the shard's primary and follows it through failovers. */
-  public ControlResponse callPrimary(int shard, ControlRequest request) {
+  /** Like {@link #call}, but finds the shard's leader and follows it through failovers. */
+  public ControlResponse callLeader(int shard, ControlRequest request) {
     Deadline deadline = Deadline.after(DEFAULT_TIMEOUT);
     Duration attemptTimeout = FIRST_ATTEMPT_TIMEOUT;
-    int member = primaryMembers.getOrDefault(shard, 0);
+    int member = leaderMembers.getOrDefault(shard, 0);
     for (int attempt = 1; ; attempt++) {
       String problem = "no server is primary";
       int nextMember = (member + 1) % NodeName.MEMBER_COUNT;
@@ -88,11 +88,11 @@ public final class ControlClient {
         NodeName server = NodeName.server(shard, member);
         ControlResponse response =
             call(server, request, attemptTimeout, pending -> awaitOrRedirect(server, pending));
-        if (!(response instanceof ControlResponse.NotPrimary redirect)) {
-          primaryMembers.put(shard, member);
+        if (!(response instanceof ControlResponse.NotLeader redirect)) {
+          leaderMembers.put(shard, member);
           return response;
         }
-        nextMember = redirect.primaryMember() < 0 ? nextMember : redirect.primaryMember();
+        nextMember = redirect.leaderMember() < 0 ? nextMember : redirect.leaderMember();
       } catch (UncheckedIOException e) {
         problem = String.valueOf(e.getMessage());
         if (attemptDeadline.hasPassed()) {
@@ -117,16 +117,16 @@ public final class ControlClient {
     }
   }
 
-  /** Like {@link #callPrimary(int, ControlRequest)}, for a request with one kind of response. */
-  public <R extends ControlResponse> R callPrimary(
+  /** Like {@link #callLeader(int, ControlRequest)}, for a request with one kind of response. */
+  public <R extends ControlResponse> R callLeader(
       int shard, ControlRequest request, Class<R> responseType) {
-    return responseType.cast(callPrimary(shard, request));
+    return responseType.cast(callLeader(shard, request));
   }
 
-  /** Returns the server that has just confirmed with a majority that it is the primary. */
-  public NodeName findPrimary(int shard) {
-    callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
-    return NodeName.server(shard, requireNonNull(primaryMembers.get(shard)));
+  /** Returns the server that has just confirmed with a majority that it is the leader. */
+  public NodeName findLeader(int shard) {
+    callLeader(shard, new ControlRequest.DescribeTables(List.of()));
+    return NodeName.server(shard, requireNonNull(leaderMembers.get(shard)));
   }
 
   /** Asks all {@code servers} at once; those that do not answer are absent from the result. */
@@ -196,7 +196,7 @@ public final class ControlClient {
     return response;
   }
 
-  /** While {@code server} is silent, asks its peers, and redirects to one that is the primary. */
+  /** While {@code server} is silent, asks its peers, and redirects to one that is the leader. */
   private ControlResponse awaitOrRedirect(
       NodeName server, CompletableFuture<ControlResponse> pending) {
     CompletableFuture<ControlResponse> result = pending.copy();
@@ -209,7 +209,7 @@ public final class ControlClient {
               .thenAccept(response -> {
                 if (response instanceof ControlResponse.Status status
                     && status.role() == ServerRole.PRIMARY) {
-                  result.complete(new ControlResponse.NotPrimary(status.term(), peer.member()));
+                  result.complete(new ControlResponse.NotLeader(status.term(), peer.member()));
                 }
               });
         }

@@ -15,7 +15,7 @@ public final class HistoryPages {
   /**
    * Passes every saved change to {@code action}, oldest first.
    *
-   * @param server the server to read; null reads the primary, after all that it has acknowledged
+   * @param server the server to read; null reads the leader, after all that it has acknowledged
    * @param table null for all tables
    * @return the latest change that the shard no longer keeps, or null if it keeps all
    */
@@ -25,7 +25,7 @@ public final class HistoryPages {
       @Nullable NodeName server,
       @Nullable String table,
       Consumer<HistoryItem> action) {
-    NodeName source = server != null ? server : control.findPrimary(shard);
+    NodeName source = server != null ? server : control.findLeader(shard);
     return forEachItemAfter(control, source, table, 0, action);
   }
 

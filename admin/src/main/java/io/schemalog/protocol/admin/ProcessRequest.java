@@ -18,7 +18,7 @@ public record ProcessRequest(Action action, long processId) {
   public enum Action {
     START,
 
-    /** Hands the primary's role over first, as SIGTERM does. */
+    /** Hands the leader's role over first, as SIGTERM does. */
     STOP,
 
     /** Stops at once, as SIGKILL does. */

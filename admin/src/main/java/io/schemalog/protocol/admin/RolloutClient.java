@@ -191,7 +191,7 @@ public final class RolloutClient {
             .map(Map.Entry::getKey)
             .toList();
     if (candidates.isEmpty()) {
-      // A router reports that this rollout does not exist only once shard 0's primary has said so.
+      // A router reports that this rollout does not exist only once shard 0's leader has said so.
       candidates =
           rpc.callAll(statuses.keySet(), new RouterRequest.GetRollout(""), STATUS_TIMEOUT).keySet();
     }

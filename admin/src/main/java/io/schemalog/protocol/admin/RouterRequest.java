@@ -185,8 +185,25 @@ public sealed interface RouterRequest {
       return withOptions(mayQueue, name, copyMode, isEnabled);
     }
 
-    private StartRollout withOptions(boolean newMayQueue, @Nullable String newName, CopyMode newCopyMode, boolean newPausesOnHarm) {
-      return new StartRollout(requestId, script, duration, pauseAfter, allowBreaking, dryRun, keepOldNames, maxReplicaLag, shards, newMayQueue, newName, newCopyMode, newPausesOnHarm);
+    private StartRollout withOptions(
+        boolean newMayQueue,
+        @Nullable String newName,
+        CopyMode newCopyMode,
+        boolean newPausesOnHarm) {
+      return new StartRollout(
+          requestId,
+          script,
+          duration,
+          pauseAfter,
+          allowBreaking,
+          dryRun,
+          keepOldNames,
+          maxReplicaLag,
+          shards,
+          newMayQueue,
+          newName,
+          newCopyMode,
+          newPausesOnHarm);
     }
 
     private void encode(ByteWriter writer) {

@@ -43,7 +43,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     /** Returns the connected readers, and those whose exit is not logged yet. */
     Collection<ReaderRecord> listObservedReaders();
 
-    /** Returns the times that identify no position. Called on a confirmed primary. */
+    /** Returns the times that identify no position. Called on a confirmed leader. */
     ClockIntervals checkClock();
 
     void setApplyDelay(Duration delay);
@@ -58,7 +58,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   private final AgentContext context;
   private final Host host;
   private final ShardBackend backend;
-  private @Nullable PrimaryTerm primaryTerm;
+  private @Nullable PrimaryTerm leaderTerm;
 
   public ControlService(AgentContext context, ShardBackend backend, Host host) {
     this.backend = backend;
@@ -66,9 +66,9 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     this.host = host;
   }
 
-  /** Starts a term as the primary, or ends it if {@code term} is null. */
-  public void setPrimaryTerm(@Nullable PrimaryTerm term) {
-    primaryTerm = term;
+  /** Starts a term as the leader, or ends it if {@code term} is null. */
+  public void setLeaderTerm(@Nullable PrimaryTerm term) {
+    leaderTerm = term;
     if (term != null) {
       new RetentionPolicy(context, term).scheduleCheck();
     }
@@ -173,7 +173,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
                       epoch,
                       applied ->
                           responder.accept(
-                              applied ? describeFence(rolloutId) : createNotPrimary())));
+                              applied ? describeFence(rolloutId) : createNotLeader())));
       case ControlRequest.GetRolloutChanges(String rolloutId) ->
           read(
               responder,
@@ -239,18 +239,18 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
     }
   }
 
-  /** Runs {@code action} as a linearizable read on the primary. */
+  /** Runs {@code action} as a linearizable read on the leader. */
   private void read(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
-    PrimaryTerm primary = primaryTerm;
+    PrimaryTerm primary = leaderTerm;
     if (primary == null) {
-      responder.accept(createNotPrimary());
+      responder.accept(createNotLeader());
       return;
     }
     primary.confirm(confirmed -> {
       if (confirmed) {
         action.accept(primary);
       } else {
-        responder.accept(createNotPrimary());
+        responder.accept(createNotLeader());
       }
     });
   }
@@ -264,17 +264,17 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
               if (applied) {
                 action.run();
               } else {
-                responder.accept(createNotPrimary());
+                responder.accept(createNotLeader());
               }
             }));
   }
 
-  /** Runs {@code action} on a primary that accepts proposals. */
+  /** Runs {@code action} on a leader that accepts proposals. */
   private void write(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
-    if (primaryTerm == null || !primaryTerm.isActive()) {
-      responder.accept(createNotPrimary());
-    } else if (!primaryTerm.waitUnlessProposable(() -> write(responder, action))) {
-      action.accept(primaryTerm);
+    if (leaderTerm == null || !leaderTerm.isActive()) {
+      responder.accept(createNotLeader());
+    } else if (!leaderTerm.waitUnlessProposable(() -> write(responder, action))) {
+      action.accept(leaderTerm);
     }
   }
 
@@ -300,11 +300,11 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   private void respondToBatch(
       @Nullable List<ChangeOutcome> outcomes, Consumer<ControlResponse> responder) {
     if (outcomes == null) {
-      responder.accept(createNotPrimary());
+      responder.accept(createNotLeader());
     } else if (outcomes.stream().allMatch(ChangeOutcome.Saved.class::isInstance)) {
       responder.accept(new ControlResponse.ChangeOutcomes(outcomes));
     } else {
-      // A deposed primary may have refused a change that its successor has saved.
+      // A deposed leader may have refused a change that its successor has saved.
       read(responder, _ -> responder.accept(new ControlResponse.ChangeOutcomes(outcomes)));
     }
   }
@@ -331,7 +331,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
                   SystemRecords records = context.state().getSystemRecords();
                   long index = context.state().getAppliedIndex();
                   if (!applied) {
-                    responder.accept(createNotPrimary());
+                    responder.accept(createNotLeader());
                   } else if (records.wasWrittenAt(index)) {
                     responder.accept(new ControlResponse.RecordWritten(index));
                   } else {
@@ -417,10 +417,10 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   }
 
   private ReplicatedLog.Completion respondWhenDone(Consumer<ControlResponse> responder) {
-    return applied -> responder.accept(applied ? new Done() : createNotPrimary());
+    return applied -> responder.accept(applied ? new Done() : createNotLeader());
   }
 
-  private ControlResponse createNotPrimary() {
-    return new ControlResponse.NotPrimary(context.log().term(), context.log().leader());
+  private ControlResponse createNotLeader() {
+    return new ControlResponse.NotLeader(context.log().term(), context.log().leader());
   }
 }

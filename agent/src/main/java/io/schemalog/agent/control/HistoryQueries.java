@@ -161,7 +161,7 @@ record HistoryQueries(
     };
   }
 
-  /** Returns why {@code position} is not a retained one of the confirmed primary's log, or null. */
+  /** Returns why {@code position} is not a retained one of the confirmed leader's log, or null. */
   @Nullable ControlResponse findRefusal(LogPosition position, LogReader reader) {
     if (position.shard() != appliedPosition.shard()) {
       return new ControlResponse.ForeignPosition(

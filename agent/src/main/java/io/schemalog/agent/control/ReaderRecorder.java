@@ -24,7 +24,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stores the positions of this server's named readers in the shard's log, through the primary. One
+ * Stores the positions of this server's named readers in the shard's log, through the leader. One
  * entry covers all readers that are due. The records are reports: no reader resumes from them.
  * Owned by the event loop.
  */
@@ -97,7 +97,7 @@ public final class ReaderRecorder {
     return lags;
   }
 
-  /** Returns the named readers that this server observes and, on the primary, those that left. */
+  /** Returns the named readers that this server observes and, on the leader, those that left. */
   public Collection<ReaderRecord> listNamed() {
     Map<String, ReaderRecord> records = new TreeMap<>();
     listExited().forEach(record -> records.put(record.name(), record.withConnected(false)));
@@ -106,7 +106,7 @@ public final class ReaderRecorder {
     return records.values();
   }
 
-  /** On the primary, returns the stored readers that are not connected to the shard. */
+  /** On the leader, returns the stored readers that are not connected to the shard. */
   private List<ReaderRecord> listExited() {
     if (context.log().role() != Role.PRIMARY) {
       return List.of();
@@ -147,7 +147,7 @@ public final class ReaderRecorder {
               .limit(MAX_STORED_READERS)
               .toList();
       Map<String, ReaderRecord> exits = Map.copyOf(unsavedExits);
-      sendToPrimary(
+      sendToLeader(
           leader,
           createWrite(batch, stored),
           isWritten -> {
@@ -198,8 +198,8 @@ public final class ReaderRecorder {
         updates);
   }
 
-  /** {@code listener} receives whether the primary confirmed the write. */
-  private void sendToPrimary(int leader, ControlRequest request, Consumer<Boolean> listener) {
+  /** {@code listener} receives whether the leader confirmed the write. */
+  private void sendToLeader(int leader, ControlRequest request, Consumer<Boolean> listener) {
     if (context.log().role() == Role.PRIMARY) {
       localControl.handleRequest(
           request, response -> listener.accept(response instanceof ControlResponse.RecordWritten));

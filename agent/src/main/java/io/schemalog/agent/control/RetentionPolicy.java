@@ -14,7 +14,7 @@ import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the primary raise the prune floor by age and by size. Owned by the event loop. */
+/** Makes the leader raise the prune floor by age and by size. Owned by the event loop. */
 final class RetentionPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(RetentionPolicy.class);
   private static final Duration MIN_INTERVAL = Duration.ofMillis(100);

@@ -20,7 +20,7 @@ public interface FaultHooks {
     return false;
   }
 
-  /** Called before the primary logs a schema change. */
+  /** Called before the leader logs a schema change. */
   default void onChangeProposed() {}
 
   /** Called before a committed schema change is applied. */

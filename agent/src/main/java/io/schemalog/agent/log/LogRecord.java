@@ -152,7 +152,7 @@ public sealed interface LogRecord {
     }
   }
 
-  /** A schema change. The primary has checked it, so it always makes new table versions. */
+  /** A schema change. The leader has checked it, so it always makes new table versions. */
   record SchemaChanged(SchemaChange change) implements LogRecord {}
 
   /** A transaction of MySQL, or a part of one. */

@@ -1,4 +1,4 @@
-/** What a member's services share, and what it holds only while it is the primary. */
+/** What a member's services share, and what it holds only while it is the leader. */
 @NullMarked
 package io.schemalog.agent.primary;
 

@@ -143,7 +143,7 @@ public final class ReplicaHost {
     connections.start(connector);
   }
 
-  /** Returns whether this replica, as the primary, would lose a follower that the primary has. */
+  /** Returns whether this replica, as the leader, would lose a follower that the leader has. */
   public boolean isCutOffFromReplica() {
     return connections.isCutOffFromFollower(member.leader());
   }

@@ -253,7 +253,7 @@ public final class ShardState {
   private void applySchemaChange(SchemaChange change, LogPosition position, long timeMillis) {
     addHistoryBytes(HistorySize.estimateGrowth(history, change, chargedColumns::add));
     if (history.findChangePosition(change.changeId()) != null) {
-      // The primary has finished a pruning that forgets this id, and this server must decide alike.
+      // The leader has finished a pruning that forgets this id, and this server must decide alike.
       history = history.pruneThrough(pruneFloor.index());
     }
     history = history.apply(change, position);

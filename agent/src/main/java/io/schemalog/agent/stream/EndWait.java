@@ -27,7 +27,7 @@ final class EndWait {
   }
 
   void poll() {
-    if (!context.isPrimary()) {
+    if (!context.isLeader()) {
       channel.decline("the server is not the primary");
     }
     if (channel.isClosed()) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one request for the end of the log and the position of a time. Created on a confirmed
- * primary, and owned by its event loop.
+ * leader, and owned by its event loop.
  */
 final class PositionLookup {
   private final StreamContext context;

@@ -28,7 +28,7 @@ record StreamContext(
   /** Above the election timeout, so that an ordinary failover moves no reader. */
   private static final long MAX_LAG_MILLIS = 2_000;
 
-  boolean isPrimary() {
+  boolean isLeader() {
     return log.role() == Role.PRIMARY;
   }
 
@@ -43,7 +43,7 @@ record StreamContext(
     if (log.role() == Role.RECOVERING) {
       return "the server is recovering";
     }
-    if (isPrimary()) {
+    if (isLeader()) {
       return null;
     }
     if (source.hasApplyDelay()) {

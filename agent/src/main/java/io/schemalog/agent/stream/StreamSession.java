@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * certain. Owned by the event loop.
  *
  * <p>Applied entries and the prune floor are committed, so any server can prove that a term is
- * wrong or a position pruned. That an index lies beyond the log, only a confirmed primary can.
+ * wrong or a position pruned. That an index lies beyond the log, only a confirmed leader can.
  */
 final class StreamSession {
   /** A replica learns of a commit within tens of milliseconds, so it waits briefly for one. */
@@ -192,7 +192,7 @@ final class StreamSession {
   }
 
   private void sendClock() {
-    if (context.isPrimary()) {
+    if (context.isLeader()) {
       channel.reply(new Clock(ChronoUnit.MICROS.between(Instant.EPOCH, source.getTime())));
     } else {
       decline("the server is not the primary");
@@ -219,8 +219,8 @@ final class StreamSession {
       decline("the server belongs to shard " + applied.shard());
     } else if (position.index() <= applied.index()) {
       start(request, request.origin() == Origin.SNAPSHOT ? applied : position);
-    } else if (context.isPrimary()) {
-      confirmLeadership(() -> admitOnConfirmedPrimary(request));
+    } else if (context.isLeader()) {
+      confirmLeadership(() -> admitOnConfirmedLeader(request));
     } else if (applyWaitCount < MAX_APPLY_WAITS) {
       context.loop().schedule(APPLY_WAIT, () -> admit(request, applyWaitCount + 1));
     } else {
@@ -228,7 +228,7 @@ final class StreamSession {
     }
   }
 
-  private void admitOnConfirmedPrimary(Subscribe request) {
+  private void admitOnConfirmedLeader(Subscribe request) {
     LogPosition end = source.getAppliedPosition();
     if (request.mark().position().index() > end.index()) {
       channel.finish(new Foreign("the log ends at " + end));
@@ -280,7 +280,7 @@ final class StreamSession {
   }
 
   private void confirmLeadership(Runnable continuation) {
-    if (!context.isPrimary()) {
+    if (!context.isLeader()) {
       decline("the server is not the primary");
       return;
     }

@@ -60,15 +60,15 @@ public interface StreamSource {
 
   MemoryBudget getMemory();
 
-  /** Returns the time of the clock by which this server, as the primary, stamps entries. */
+  /** Returns the time of the clock by which this server, as the leader, stamps entries. */
   Instant getTime();
 
-  /** Returns the times that identify no position. Called on a confirmed primary. */
+  /** Returns the times that identify no position. Called on a confirmed leader. */
   default ClockIntervals checkClock() {
     return ClockIntervals.EMPTY;
   }
 
-  /** Returns this primary's commit index of {@code ageMillis} ago, if it remembers that. */
+  /** Returns this leader's commit index of {@code ageMillis} ago, if it remembers that. */
   default OptionalLong findCommitIndex(long ageMillis) {
     return OptionalLong.empty();
   }

@@ -320,7 +320,7 @@ final class Subscription {
   }
 
   private long getFallbackServiceTicks() {
-    return request.acceptsFallback() && !context.isPrimary()
+    return request.acceptsFallback() && !context.isLeader()
         ? RETRIED_REPLICA_SERVICE_TICKS
         : FALLBACK_SERVICE_TICKS;
   }

@@ -86,7 +86,8 @@ public record DependentObjects(MysqlSession session, String database) {
      */
     public void checkChange(SchemaChange change) {
       ObjectEffects effects = new ObjectEffects(mapVersions(history, List.of(change)), after);
-      List<String> found = effects.describeEffects(dependents.objects(), dependents.missingGrants());
+      List<String> found =
+          effects.describeEffects(dependents.objects(), dependents.missingGrants());
       if (!found.isEmpty()) {
         throw new SqlException(
             SqlError.ROLLOUT_STOPPED,

@@ -3,13 +3,13 @@ package io.schemalog.binlog.follow;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.binlog.source.RawCommand;
 import io.schemalog.binlog.event.BinlogEvent;
 import io.schemalog.binlog.event.BinlogOffset;
 import io.schemalog.binlog.event.EventReader;
 import io.schemalog.binlog.event.EventTypes;
 import io.schemalog.binlog.source.GtidSet;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.RawCommand;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.codec.ByteWriter;
 import java.io.IOException;
@@ -19,19 +19,13 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.zip.CRC32;
 import java.util.zip.CheckedInputStream;
 import org.jspecify.annotations.Nullable;
-import org.mariadb.jdbc.Statement;
-import org.mariadb.jdbc.client.Completion;
 import org.mariadb.jdbc.client.Context;
 import org.mariadb.jdbc.client.socket.Reader;
 import org.mariadb.jdbc.client.socket.Writer;
-import org.mariadb.jdbc.client.util.ClosableLock;
-import org.mariadb.jdbc.export.ExceptionFactory;
-import org.mariadb.jdbc.message.ClientMessage;
 
 /**
  * The events of a server's binary log, read with {@code COM_BINLOG_DUMP_GTID} on a connection of

@@ -111,7 +111,6 @@ final class FieldDecoder {
     }
   }
 
-
   /** Returns the bytes of the string or document at {@code input}, or -1 for another type. */
   int findEncodedLength(EventReader input) {
     return hasLengthPrefix()

@@ -1,19 +1,13 @@
 package io.schemalog.binlog.snapshot;
 
-import io.schemalog.binlog.source.RawCommand;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.binlog.source.RawCommand;
 import java.io.IOException;
 import java.sql.SQLException;
-import java.util.function.Consumer;
 import org.mariadb.jdbc.Connection;
-import org.mariadb.jdbc.Statement;
-import org.mariadb.jdbc.client.Completion;
 import org.mariadb.jdbc.client.Context;
 import org.mariadb.jdbc.client.socket.Reader;
 import org.mariadb.jdbc.client.socket.Writer;
-import org.mariadb.jdbc.client.util.ClosableLock;
-import org.mariadb.jdbc.export.ExceptionFactory;
-import org.mariadb.jdbc.message.ClientMessage;
 
 /**
  * {@code COM_SET_OPTION}, which allows several statements in one packet. It applies to one
@@ -39,7 +33,6 @@ final class MultiStatementOption extends RawCommand {
     writer.flush();
     return 1;
   }
-
 
   @Override
   protected void readReply(Reader reader) throws IOException, SQLException {

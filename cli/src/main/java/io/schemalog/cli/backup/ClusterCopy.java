@@ -59,7 +59,7 @@ final class ClusterCopy implements AutoCloseable {
   }
 
   private NodeName selectSource(int shard) {
-    NodeName primary = control.findPrimary(shard);
+    NodeName primary = control.findLeader(shard);
     NodeName replica = NodeName.server(shard, NodeName.getStreamMember(primary.member()));
     return silentServers.contains(replica) ? primary : replica;
   }
@@ -117,7 +117,7 @@ final class ClusterCopy implements AutoCloseable {
   private ConsistentCut.Observation observeShard(int shard) {
     while (true) {
       ControlResponse.Tables confirmed =
-          control.callPrimary(
+          control.callLeader(
               shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class);
       ControlResponse.Status status = fetchStatus(shard);
       if (status.appliedPosition().index() >= confirmed.position().index()) {
@@ -128,6 +128,6 @@ final class ClusterCopy implements AutoCloseable {
   }
 
   private ControlResponse.Status fetchStatus(int shard) {
-    return control.callPrimary(shard, new ControlRequest.GetStatus(), ControlResponse.Status.class);
+    return control.callLeader(shard, new ControlRequest.GetStatus(), ControlResponse.Status.class);
   }
 }

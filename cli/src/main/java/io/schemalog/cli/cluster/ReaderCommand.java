@@ -118,13 +118,13 @@ public final class ReaderCommand {
 
   private static ControlResponse deleteRecord(ControlClient control, int shard, String key) {
     return control
-        .callPrimary(shard, new ControlRequest.ReadRecords(key), ControlResponse.Records.class)
+        .callLeader(shard, new ControlRequest.ReadRecords(key), ControlResponse.Records.class)
         .records()
         .stream()
         .filter(record -> record.key().equals(key))
         .findFirst()
         .map(record ->
-            control.callPrimary(shard, new ControlRequest.WriteRecord(key, record.version(), null)))
+            control.callLeader(shard, new ControlRequest.WriteRecord(key, record.version(), null)))
         .orElseGet(ControlResponse.Done::new);
   }
 

@@ -51,7 +51,7 @@ public final class ReplicaCommand {
     try (NettyEventLoop loop = cluster.startAdminLoop()) {
       ControlClient control = new ControlClient(loop);
       if (!isPrimary(control, requireServer(loop, node))) {
-        control.callPrimary(node.shard(), new ControlRequest.TransferLeadership(node.member()));
+        control.callLeader(node.shard(), new ControlRequest.TransferLeadership(node.member()));
       }
       Deadline deadline = Deadline.after(PROMOTION_TIMEOUT);
       while (!isPrimary(control, node)) {

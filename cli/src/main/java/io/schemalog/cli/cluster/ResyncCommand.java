@@ -94,9 +94,9 @@ final class ResyncCommand implements Runnable {
         new ControlRequest.InvalidateTable("resync " + UUID.randomUUID(), name);
     Deadline deadline = Deadline.after(timeout);
     // The request is repeated, so that it reaches a new leader too.
-    while (control.callPrimary(shard, request)
+    while (control.callLeader(shard, request)
         instanceof ControlResponse.Source(SourceStatus status)) {
-      if (control.callPrimary(shard, lookup, ControlResponse.Tables.class).tables().isEmpty()) {
+      if (control.callLeader(shard, lookup, ControlResponse.Tables.class).tables().isEmpty()) {
         throw new CommandException(
             ExitStatus.FAILURE, "shard " + shard + " has no table `" + name + "`");
       } else if (deadline.hasPassed() || status.state() == SourceStatus.State.STOPPED) {
@@ -116,6 +116,6 @@ final class ResyncCommand implements Runnable {
   }
 
   private SourceStatus sendRequest(ControlClient control, ControlRequest request) {
-    return control.callPrimary(shard, request, ControlResponse.Source.class).status();
+    return control.callLeader(shard, request, ControlResponse.Source.class).status();
   }
 }

@@ -178,7 +178,7 @@ final class SpareHost {
     long version = SystemRecord.ABSENT;
     for (SystemRecord claim :
         control
-            .callPrimary(shard, new ControlRequest.ReadRecords(key), ControlResponse.Records.class)
+            .callLeader(shard, new ControlRequest.ReadRecords(key), ControlResponse.Records.class)
             .records()) {
       if (replacement.generation()
           < new ByteReader(claim.value()).readVarInt() + delay.toSeconds()) {
@@ -188,7 +188,7 @@ final class SpareHost {
     }
     ByteWriter value = new ByteWriter();
     value.writeVarInt(replacement.generation());
-    return control.callPrimary(
+    return control.callLeader(
             shard, new ControlRequest.WriteRecord(key, version, value.toByteArray()))
         instanceof ControlResponse.RecordWritten;
   }
@@ -238,8 +238,6 @@ final class SpareHost {
     return ReplaceCommand.listPeers(server).stream()
         .map(statuses::get)
         .allMatch(status ->
-            status != null
-                && status.role() != ServerRole.RECOVERING
-                && status.primaryMember() >= 0);
+            status != null && status.role() != ServerRole.RECOVERING && status.leaderMember() >= 0);
   }
 }

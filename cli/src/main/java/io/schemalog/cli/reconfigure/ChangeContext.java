@@ -86,7 +86,7 @@ final class ChangeContext {
 
   SourceStatus fetchStatus(int shard) {
     return control
-        .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+        .callLeader(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
         .status();
   }
 

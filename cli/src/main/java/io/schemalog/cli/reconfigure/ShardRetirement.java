@@ -92,13 +92,13 @@ record ShardRetirement(ChangeContext context) {
     long endIndex =
         context
             .control
-            .callPrimary(
+            .callLeader(
                 shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class)
             .position()
             .index();
     // Unlike the first request, this one is also answered by a server that has just been deposed.
     ControlResponse.Readers readers =
-        context.control.callPrimary(
+        context.control.callLeader(
             shard, new ControlRequest.ListReaders(), ControlResponse.Readers.class);
     return readers.appliedIndex() >= endIndex ? readers.lastEventIndex() : endIndex;
   }

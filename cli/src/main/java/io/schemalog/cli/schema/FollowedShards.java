@@ -99,7 +99,7 @@ record FollowedShards(MysqlSources mysql, NavigableMap<Integer, SourceStatus> st
             .map(LocalDateTime::toString)
             .toList();
     ControlResponse.Settings settings =
-        control.callPrimary(
+        control.callLeader(
             statuses.firstKey(),
             new ControlRequest.GetSettings(localTimes),
             ControlResponse.Settings.class);

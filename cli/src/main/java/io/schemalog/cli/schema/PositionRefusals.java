@@ -17,7 +17,7 @@ final class PositionRefusals {
     int shardCount = loop.getDirectory().config().shardCount();
     ControlResponse response =
         position.shard() < shardCount
-            ? new ControlClient(loop).callPrimary(position.shard(), request)
+            ? new ControlClient(loop).callLeader(position.shard(), request)
             : new ControlResponse.ForeignPosition("the cluster has " + shardCount + " shards");
     return switch (response) {
       case ControlResponse.PositionPruned pruned ->

@@ -128,7 +128,7 @@ final class RolloutWaitCommand implements Runnable {
   /** A server that is down or recovering catches up before it serves. */
   private List<String> listLaggingServers(ControlClient control, int shard) {
     if (!requiredIndexes.containsKey(shard)) {
-      NodeName primary = control.findPrimary(shard);
+      NodeName primary = control.findLeader(shard);
       var status = (ControlResponse.Status) control.call(primary, new ControlRequest.GetStatus());
       requiredIndexes.put(shard, status.schemaPosition().index());
     }
@@ -144,7 +144,7 @@ final class RolloutWaitCommand implements Runnable {
   private List<String> listLaggingMysqlServers(ControlClient control, int shard) {
     SourceStatus source =
         control
-            .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+            .callLeader(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
             .status();
     if (source.state() != SourceStatus.State.FOLLOWING) {
       return List.of("those of shard " + shard + ", which is not following MySQL");

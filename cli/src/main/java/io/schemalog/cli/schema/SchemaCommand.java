@@ -67,7 +67,7 @@ public final class SchemaCommand {
               ? PositionRefusals.callAt(
                   loop, position, new ControlRequest.GetDefinition(table, position))
               : new ControlClient(loop)
-                  .callPrimary(
+                  .callLeader(
                       loop.getDirectory().config().checkShard(requireNonNull(shard)),
                       time == null
                           ? new ControlRequest.DescribeTables(List.of(table))

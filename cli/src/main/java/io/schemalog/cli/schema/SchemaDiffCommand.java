@@ -76,7 +76,7 @@ final class SchemaDiffCommand implements Callable<Integer> {
       Map<String, String> rolloutIds =
           printsRepair ? UnfinishedRollouts.readRolloutIdsByTable(control) : Map.of();
       ClusterSurvey survey = ClusterSurvey.collect(control, config);
-      survey.tablesByShard().keySet().removeIf(shard -> !survey.hasPrimary(shard));
+      survey.tablesByShard().keySet().removeIf(shard -> !survey.hasLeader(shard));
       MysqlSchemas schemas = null;
       if (followed != null) {
         survey.tablesByShard().keySet().retainAll(followed.statuses().keySet());

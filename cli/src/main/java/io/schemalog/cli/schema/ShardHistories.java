@@ -79,7 +79,7 @@ record ShardHistories(
       moveChange(change, builder, attachedIndex, Long.MAX_VALUE);
     }
     control
-        .callPrimary(
+        .callLeader(
             shard,
             new ControlRequest.GetLineages(List.copyOf(tables.keySet())),
             ControlResponse.Lineages.class)

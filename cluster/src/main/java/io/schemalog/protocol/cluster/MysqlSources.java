@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * @param database the name that clients and events use for the databases of all shards
  * @param accounts the MySQL accounts that routers accept
  * @param confirmationCount how many replicas confirm a saved change, which needs at least one, and
- *     a write or a primary read through a router
+ *     a write or a leader read through a router
  * @param ignoredServers those that are never discovered
  * @param zones the labels of the servers' hosts; see {@link ClusterConfig#shareZone}
  */
@@ -31,7 +31,7 @@ public record MysqlSources(
   /**
    * One shard. Shards that share a server list the same servers, and have different databases.
    *
-   * @param servers two or more, any of which may be its primary
+   * @param servers two or more, any of which may be its leader
    * @param database the name of its database on those servers
    */
   public record Shard(List<Address> servers, String database) {}

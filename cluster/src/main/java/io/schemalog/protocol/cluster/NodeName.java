@@ -49,11 +49,11 @@ public record NodeName(int number, int member) implements Comparable<NodeName> {
   }
 
   /**
-   * Returns the member that serves change streams while {@code primaryMember} leads. Routers prefer
+   * Returns the member that serves change streams while {@code leaderMember} leads. Routers prefer
    * the other replica.
    */
-  public static int getStreamMember(int primaryMember) {
-    return (primaryMember + 2) % MEMBER_COUNT;
+  public static int getStreamMember(int leaderMember) {
+    return (leaderMember + 2) % MEMBER_COUNT;
   }
 
   public boolean isServer() {

@@ -27,7 +27,7 @@ public final class ProcessLayout {
     Map<Slot, List<NodeName>> openProcesses = new LinkedHashMap<>();
     for (NodeConfig server : servers) {
       NodeName name = server.name();
-      // Rotating by shard gives each of a host's processes a third of the first primaries.
+      // Rotating by shard gives each of a host's processes a third of the first leaders.
       int index =
           memberCounts.getOrDefault(getShardOnHost(server), 0L) == 1
               ? 0

@@ -118,7 +118,6 @@ public final class ResultLayout {
                     Lineages.listNames(column), Lineages.listNames(otherColumn))));
   }
 
-
   /** Digests the names, except those of expressions, which vary with their literals. */
   public long computeColumnNamesDigest() {
     ByteWriter writer = new ByteWriter(256);

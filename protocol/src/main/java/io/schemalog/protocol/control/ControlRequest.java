@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A request on a control connection. Any request can also get {@link ControlResponse.Failed}. One
- * marked <em>primary</em> is linearizable and can get {@link ControlResponse.NotPrimary}; its
- * effect is then unknown, and it is safe to send again.
+ * marked <em>leader</em> is linearizable and can get {@link ControlResponse.NotLeader}; its effect
+ * is then unknown, and it is safe to send again.
  */
 public sealed interface ControlRequest {
   Codec<ControlRequest> CODEC =
@@ -138,7 +138,7 @@ public sealed interface ControlRequest {
   RpcProtocol<ControlRequest, ControlResponse> PROTOCOL =
       new RpcProtocol<>(Service.CONTROL, CODEC, ControlResponse.CODEC);
 
-  /** Primary. Gets {@link ControlResponse.Tables} with those of {@code tables} that exist. */
+  /** Leader. Gets {@link ControlResponse.Tables} with those of {@code tables} that exist. */
   record DescribeTables(List<String> tables) implements ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeStrings(tables);
@@ -149,19 +149,17 @@ public sealed interface ControlRequest {
     }
   }
 
-  /**
-   * Primary. Gets {@link ControlResponse.Tables} with the tables in which a column has an alias.
-   */
+  /** Leader. Gets {@link ControlResponse.Tables} with the tables in which a column has an alias. */
   record DescribeAliasedTables() implements ControlRequest {}
 
-  /** Primary. Gets {@link ControlResponse.Versions}. */
+  /** Leader. Gets {@link ControlResponse.Versions}. */
   record DescribeVersions(List<String> tables) implements ControlRequest {}
 
   /** Any server. Gets {@link ControlResponse.Tables} with all tables that it has applied. */
   record ListTables() implements ControlRequest {}
 
   /**
-   * Primary. Gets {@link ControlResponse.ChangeOutcomes} once every change is saved or refused. The
+   * Leader. Gets {@link ControlResponse.ChangeOutcomes} once every change is saved or refused. The
    * changes continue if the connection closes. They run in order, up to the first that is refused;
    * if they are only validated, they are independent of each other.
    *
@@ -272,7 +270,7 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Primary. Gets {@link ControlResponse.ChangeOutcomes}: saved, pending or absent for each id. */
+  /** Leader. Gets {@link ControlResponse.ChangeOutcomes}: saved, pending or absent for each id. */
   record GetChangeStatus(List<String> changeIds) implements ControlRequest {
     private void encode(ByteWriter writer) {
       writer.writeStrings(changeIds);
@@ -284,7 +282,7 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary. Gets {@link ControlResponse.Done} once no change of the rollout with a lower epoch can
+   * Leader. Gets {@link ControlResponse.Done} once no change of the rollout with a lower epoch can
    * be saved any more, and until then {@link ChangeOutcome.Waiting} from MySQL. A fence never moves
    * back.
    */
@@ -299,20 +297,20 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Primary. Gets {@link ControlResponse.RolloutChanges}. */
+  /** Leader. Gets {@link ControlResponse.RolloutChanges}. */
   record GetRolloutChanges(String rolloutId) implements ControlRequest {}
 
-  /** Primary. Gets the {@link ControlResponse.RolloutIds} whose pruned changes the shard keeps. */
+  /** Leader. Gets the {@link ControlResponse.RolloutIds} whose pruned changes the shard keeps. */
   record ListArchivedRollouts() implements ControlRequest {}
 
-  /** Primary. Discards the rollouts' pruned changes. Gets {@link ControlResponse.Done}. */
+  /** Leader. Discards the rollouts' pruned changes. Gets {@link ControlResponse.Done}. */
   record ReleaseRollouts(List<String> rolloutIds) implements ControlRequest {}
 
-  /** Primary. Gets {@link ControlResponse.Records}, in key order. */
+  /** Leader. Gets {@link ControlResponse.Records}, in key order. */
   record ReadRecords(String keyPrefix) implements ControlRequest {}
 
   /**
-   * Primary. Compare-and-set: gets {@link ControlResponse.RecordWritten} or {@link
+   * Leader. Compare-and-set: gets {@link ControlResponse.RecordWritten} or {@link
    * ControlResponse.RecordConflict}. A repetition of a write that succeeded is a conflict.
    *
    * @param expectedVersion the record's version, or {@link SystemRecord#ABSENT}
@@ -333,7 +331,7 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary. Like {@code guard} alone, but if that succeeds, the same log entry also makes the
+   * Leader. Like {@code guard} alone, but if that succeeds, the same log entry also makes the
    * {@code updates}, whatever the versions of their records.
    */
   record WriteRecords(WriteRecord guard, List<RecordUpdate> updates) implements ControlRequest {
@@ -374,7 +372,7 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary. Gets {@link ControlResponse.Tables} with the version in effect at {@code position}, or
+   * Leader. Gets {@link ControlResponse.Tables} with the version in effect at {@code position}, or
    * with none if the table did not exist; {@link ControlResponse.PositionPruned}; or {@link
    * ControlResponse.ForeignPosition}.
    */
@@ -390,7 +388,7 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary. Gets {@link ControlResponse.Tables} with the version in effect at {@code timeMillis},
+   * Leader. Gets {@link ControlResponse.Tables} with the version in effect at {@code timeMillis},
    * or with none if the table did not exist; or {@link ControlResponse.PositionPruned}.
    */
   record GetDefinitionAtTime(String table, long timeMillis) implements ControlRequest {
@@ -405,7 +403,7 @@ public sealed interface ControlRequest {
   }
 
   /**
-   * Primary. Gets the {@link ControlResponse.Inspection} of {@code tables} on the MySQL primary.
+   * Leader. Gets the {@link ControlResponse.Inspection} of {@code tables} on the MySQL primary.
    *
    * @param waitsForHistory whether to wait briefly, first, until the log has all its transactions
    */
@@ -428,11 +426,11 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Primary. Gets the {@link ControlResponse.Lineages} of {@code tables}. */
+  /** Leader. Gets the {@link ControlResponse.Lineages} of {@code tables}. */
   record GetLineages(List<String> tables) implements ControlRequest {}
 
   /**
-   * Primary. Records that {@code tables} are the same on all shards. Gets {@link
+   * Leader. Records that {@code tables} are the same on all shards. Gets {@link
    * ControlResponse.Done}.
    */
   record AlignLineages(String rolloutId, List<Table> tables) implements ControlRequest {
@@ -465,7 +463,7 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** Primary. Is answered by the MySQL primary. */
+  /** Leader. Is answered by the MySQL primary. */
   sealed interface ServerQuery extends ControlRequest {}
 
   /** Gets {@link ControlResponse.Settings}, with the offsets at {@code localTimes}. */
@@ -480,7 +478,7 @@ public sealed interface ControlRequest {
    */
   record DiscardCopy(String rolloutId) implements ServerQuery {}
 
-  /** Primary. Gets {@link ControlResponse.TableTexts} from the MySQL primary. */
+  /** Leader. Gets {@link ControlResponse.TableTexts} from the MySQL primary. */
   sealed interface TextRequest extends ControlRequest {}
 
   /** Asks for MySQL's {@code SHOW CREATE TABLE} of those {@code tables} that exist. */
@@ -548,7 +546,7 @@ public sealed interface ControlRequest {
     }
   }
 
-  /** A request about MySQL. Primary. Gets {@link ControlResponse.Source} at once. */
+  /** A request about MySQL. Leader. Gets {@link ControlResponse.Source} at once. */
   sealed interface SourceRequest extends ControlRequest {}
 
   record GetSourceStatus() implements SourceRequest {}
@@ -569,15 +567,15 @@ public sealed interface ControlRequest {
   record SetApplyDelay(long delayMillis) implements ControlRequest {}
 
   /**
-   * Primary. Drops the log before {@code through}. Gets {@link ControlResponse.Done} or {@link
+   * Leader. Drops the log before {@code through}. Gets {@link ControlResponse.Done} or {@link
    * ControlResponse.ForeignPosition}.
    */
   record Prune(LogPosition through) implements ControlRequest {}
 
   /**
-   * Primary. Gets {@link ControlResponse.Done} once this server no longer leads.
+   * Leader. Gets {@link ControlResponse.Done} once this server no longer leads.
    *
-   * @param member the next primary (0 to 2), or -1 for the most current replica
+   * @param member the next leader (0 to 2), or -1 for the most current replica
    */
   record TransferLeadership(int member) implements ControlRequest {}
 }

@@ -30,7 +30,7 @@ public sealed interface ControlResponse {
   Codec<ControlResponse> CODEC =
       TaggedCodec.builder(ControlResponse.class)
           .add(1, Done.class, (_, _) -> {}, _ -> new Done())
-          .add(2, NotPrimary.class, NotPrimary::encode, NotPrimary::decode)
+          .add(2, NotLeader.class, NotLeader::encode, NotLeader::decode)
           .add(
               3,
               Failed.class,
@@ -132,18 +132,18 @@ public sealed interface ControlResponse {
   }
 
   /**
-   * This server is not the primary, or stopped being it before the request finished.
+   * This server is not the leader, or stopped being it before the request finished.
    *
-   * @param primaryMember the member (0 to 2) that it believes to be the primary, or -1
+   * @param leaderMember the member (0 to 2) that it believes to be the leader, or -1
    */
-  record NotPrimary(long term, int primaryMember) implements ControlResponse {
+  record NotLeader(long term, int leaderMember) implements ControlResponse {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(term);
-      writer.writeVarInt(primaryMember + 1);
+      writer.writeVarInt(leaderMember + 1);
     }
 
-    private static NotPrimary decode(ByteReader reader) {
-      return new NotPrimary(reader.readVarLong(), reader.readVarInt() - 1);
+    private static NotLeader decode(ByteReader reader) {
+      return new NotLeader(reader.readVarLong(), reader.readVarInt() - 1);
     }
   }
 
@@ -359,13 +359,13 @@ public sealed interface ControlResponse {
   /**
    * A server's own state.
    *
-   * @param primaryMember the member (0 to 2) that it believes to be the primary, or -1
+   * @param leaderMember the member (0 to 2) that it believes to be the leader, or -1
    * @param oldestPosition the prune floor: the earliest position at which a reader can resume
    */
   record Status(
       ServerRole role,
       long term,
-      int primaryMember,
+      int leaderMember,
       long processId,
       LogPosition appliedPosition,
       LogPosition schemaPosition,
@@ -380,7 +380,7 @@ public sealed interface ControlResponse {
     private void encode(ByteWriter writer) {
       role.encode(writer);
       writer.writeVarLong(term);
-      writer.writeVarInt(primaryMember + 1);
+      writer.writeVarInt(leaderMember + 1);
       writer.writeVarLong(processId);
       appliedPosition.encode(writer);
       schemaPosition.encode(writer);

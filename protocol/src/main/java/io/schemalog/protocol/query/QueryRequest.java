@@ -140,7 +140,7 @@ public sealed interface QueryRequest extends QueryMessage {
 
   /**
    * Commits a transaction. With a {@code requestId}, it may be sent again on any connection, also
-   * to a new primary, which answers {@link QueryResponse.Written} if it was committed and {@link
+   * to a new leader, which answers {@link QueryResponse.Written} if it was committed and {@link
    * QueryResponse.RolledBack} if it never will be.
    */
   record Commit(long correlationId, long transactionId, @Nullable RequestId requestId)
@@ -207,7 +207,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Asks the primary for a {@link QueryResponse.TableState}. */
+  /** Asks the leader for a {@link QueryResponse.TableState}. */
   record GetTableState(long correlationId, String table) implements QueryRequest {
     void encode(ByteWriter writer) {
       writer.writeVarLong(correlationId);
@@ -296,7 +296,7 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
-  /** Tells a replica that a statement is waiting for the primary. It has no response. */
+  /** Tells a replica that a statement is waiting for the leader. It has no response. */
   record CheckPrimary() implements QueryRequest {}
 
   /** Tells a server on which connection to answer the {@link Relay}s of {@code sessionId}. */
@@ -311,20 +311,20 @@ public sealed interface QueryRequest extends QueryMessage {
   }
 
   /**
-   * Asks a replica to pass an autocommit SELECT to the primary as {@link Witnessed}. The primary
+   * Asks a replica to pass an autocommit SELECT to the leader as {@link Witnessed}. The leader
    * answers the router, under a correlation id of the router's connection to it. Any of the three
    * messages may be lost.
    */
-  record Relay(long sessionId, int primaryMember, Execute read) implements QueryRequest {
+  record Relay(long sessionId, int leaderMember, Execute read) implements QueryRequest {
     public Relay {
-      if (primaryMember < 0 || primaryMember >= NodeName.MEMBER_COUNT) {
-        throw new IllegalArgumentException("primaryMember " + primaryMember + " is not a member");
+      if (leaderMember < 0 || leaderMember >= NodeName.MEMBER_COUNT) {
+        throw new IllegalArgumentException("primaryMember " + leaderMember + " is not a member");
       }
     }
 
     void encode(ByteWriter writer) {
       writer.writeLong(sessionId);
-      writer.writeByte(primaryMember);
+      writer.writeByte(leaderMember);
       read.encode(writer);
     }
 
@@ -334,9 +334,9 @@ public sealed interface QueryRequest extends QueryMessage {
   }
 
   /**
-   * A read that another member received while it was in {@code term}, or with 0 if it attests
-   * none. A primary that is still in that term may answer at once: two of three members were in it
-   * after the read arrived, so no later term had a majority before.
+   * A read that another member received while it was in {@code term}, or with 0 if it attests none.
+   * A leader that is still in that term may answer at once: two of three members were in it after
+   * the read arrived, so no later term had a majority before.
    */
   record Witnessed(long sessionId, long term, Execute read) implements QueryRequest {
     void encode(ByteWriter writer) {

@@ -13,7 +13,7 @@ import io.schemalog.codec.ByteWriter;
  * @param sessionId a random number for each incarnation of a router's event loop
  * @param sequence unique within the session and shard
  * @param lowWatermark the lowest sequence that the session may still send to this shard
- * @param term the term in which the sender believes the receiver to be the primary
+ * @param term the term in which the sender believes the receiver to be the leader
  * @param firstTerm the term of the earliest attempt with an unknown outcome, or 0 if there is none
  * @param deadlineNanos the reading of the receiver's {@link QueryResponse.Clock} from which it must
  *     not log the write.

@@ -102,7 +102,7 @@ public sealed interface StreamMessage {
   /** A message from a server. */
   sealed interface Response extends StreamMessage {}
 
-  /** Asks the primary for the time by which it stamps entries. Answered by {@link Clock}. */
+  /** Asks the leader for the time by which it stamps entries. Answered by {@link Clock}. */
   record ReadClock() implements Request {}
 
   /**
@@ -150,7 +150,7 @@ public sealed interface StreamMessage {
   }
 
   /**
-   * Asks the primary for the end of the log, and for its commit index at {@code timeMillis} if
+   * Asks the leader for the end of the log, and for its commit index at {@code timeMillis} if
    * given. That is a moment which the reader has derived from a {@link Clock} on this connection.
    */
   record Locate(@Nullable Long timeMillis) implements Request {

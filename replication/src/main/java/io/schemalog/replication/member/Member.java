@@ -51,7 +51,7 @@ public final class Member implements ReplicatedLog {
   private final LogRepair repair;
   private final LogBackfill backfill;
   private final Scrubber scrubber;
-  private final PrimaryRequests requests;
+  private final LeaderRequests requests;
   private final LogTailReader tailReader;
   private final ProgressTimer syncProgress = new ProgressTimer();
   private final ProgressTimer commitProgress = new ProgressTimer();
@@ -105,7 +105,7 @@ public final class Member implements ReplicatedLog {
     repair = new LogRepair(runtime, consensus, log, settings, consensus::discardLogAndRecover);
     backfill = new LogBackfill(runtime, consensus, log, settings);
     scrubber = new Scrubber(runtime, log.reader(), checkpointer, settings);
-    requests = new PrimaryRequests(runtime);
+    requests = new LeaderRequests(runtime);
     tailReader = new LogTailReader(log);
   }
 
@@ -161,7 +161,7 @@ public final class Member implements ReplicatedLog {
     runtime.handleInput(() -> {
       consensus.admit(envelope, () -> dispatch(envelope));
       // Other handlers of this event loop iteration must not see a role that has just ended.
-      if (stateMachine != null && role == Role.PRIMARY && findPrimary() == null) {
+      if (stateMachine != null && role == Role.PRIMARY && findLeader() == null) {
         updateRole(stateMachine);
       }
     });
@@ -247,7 +247,7 @@ public final class Member implements ReplicatedLog {
 
   @Override
   public boolean canPropose() {
-    Leader primary = findPrimary();
+    Leader primary = findLeader();
     return primary != null
         && !requests.isTransferring(primary)
         && !runtime.environment.isClockUncertain();
@@ -264,7 +264,7 @@ public final class Member implements ReplicatedLog {
       throw new IllegalArgumentException(
           "payload must have 1 to " + LogEntry.MAX_PAYLOAD_BYTES + " bytes: " + payload.length);
     }
-    Leader primary = findPrimary();
+    Leader primary = findLeader();
     if (primary == null || requests.isTransferring(primary)) {
       throw new IllegalStateException("member " + config.member() + " does not accept proposals");
     }
@@ -284,7 +284,7 @@ public final class Member implements ReplicatedLog {
 
   @Override
   public void confirmLeadership(Completion completion) {
-    requests.addRead(findPrimary(), commitIndex(), completion);
+    requests.addRead(findLeader(), commitIndex(), completion);
     runtime.requestStep();
   }
 
@@ -363,8 +363,8 @@ public final class Member implements ReplicatedLog {
     boolean behind = applier.appliedIndex() < raft.leaderCommitIndex();
     long applyLagMillis =
         behind ? runtime.environment.wallClockMillis() - applier.oldestUnappliedMillis() : 0;
-    boolean isPrimary = role == Role.PRIMARY && raft.asLeader() != null;
-    return Math.max(applyLagMillis, isPrimary ? 0 : raft.millisWithoutLeader());
+    boolean isLeader = role == Role.PRIMARY && raft.asLeader() != null;
+    return Math.max(applyLagMillis, isLeader ? 0 : raft.millisWithoutLeader());
   }
 
   @Override
@@ -376,7 +376,7 @@ public final class Member implements ReplicatedLog {
 
   @Override
   public void transferLeadership(int target, Completion completion) {
-    Leader primary = findPrimary();
+    Leader primary = findLeader();
     if (primary == null || target == config.member()) {
       runtime.post(() -> completion.complete(false));
     } else {
@@ -481,7 +481,7 @@ public final class Member implements ReplicatedLog {
     }
   }
 
-  private @Nullable Leader findPrimary() {
+  private @Nullable Leader findLeader() {
     RaftNode raft = consensus.raft();
     return role == Role.PRIMARY && raft.term() == term ? raft.asLeader() : null;
   }

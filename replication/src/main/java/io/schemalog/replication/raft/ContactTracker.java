@@ -4,7 +4,6 @@ import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 
 import io.schemalog.replication.message.PeerMessage.ContactProbe;
 import io.schemalog.replication.message.PeerMessage.ContactReply;
-import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,7 +94,6 @@ public final class ContactTracker {
       }
     }
   }
-
 
   /** A new incarnation has forgotten that its lease was revoked. */
   void onPeerRestarted() {

@@ -323,8 +323,8 @@ public final class RaftNode {
 
   /**
    * Discards what the former generation of {@code peer} has said. That process may still run and
-   * answer clients, as a primary or as a witness, so this node neither leads nor attests a term
-   * on the strength of anything that happened before the fence.
+   * answer clients, as a leader or as a witness, so this node neither leads nor attests a term on
+   * the strength of anything that happened before the fence.
    */
   public void onPeerFenced(int peer) {
     probe.discardReply(peer);

@@ -17,10 +17,10 @@ import java.util.function.Consumer;
  * @param announcer sends a request to all routers, and waits briefly for their responses
  */
 public record AliasAnnouncingCaller(
-    PrimaryCaller delegate, Consumer<RouterRequest.CatchUp> announcer) implements PrimaryCaller {
+    LeaderCaller delegate, Consumer<RouterRequest.CatchUp> announcer) implements LeaderCaller {
   @Override
-  public ControlResponse callPrimary(int shard, ControlRequest request) {
-    ControlResponse response = delegate.callPrimary(shard, request);
+  public ControlResponse callLeader(int shard, ControlRequest request) {
+    ControlResponse response = delegate.callLeader(shard, request);
     if (request instanceof ControlRequest.ApplySchemaChanges batch
         && response instanceof ControlResponse.ChangeOutcomes(List<ChangeOutcome> outcomes)) {
       for (int index = Math.min(outcomes.size(), batch.encodedChanges().size()) - 1;

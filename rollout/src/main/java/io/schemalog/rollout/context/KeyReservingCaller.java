@@ -20,26 +20,26 @@ import java.util.regex.Pattern;
  * option of the shards that have it. Their rows may hold the lower values. A rollout that states an
  * option keeps it. Thread-safe.
  */
-public final class KeyReservingCaller implements PrimaryCaller {
+public final class KeyReservingCaller implements LeaderCaller {
   private static final Pattern CREATE = Pattern.compile("CREATE", Pattern.CASE_INSENSITIVE);
   private static final int MAX_CACHED_COUNT = 16_384;
 
   private record Creation(String changeId, String table) {}
 
-  private final PrimaryCaller delegate;
+  private final LeaderCaller delegate;
   private final ToLongFunction<String> reservedKeySource;
 
   /** A rollout asks once for all its shards. */
   private final Map<Creation, Long> reservedKeys = new ConcurrentHashMap<>();
 
-  public KeyReservingCaller(PrimaryCaller delegate, ToLongFunction<String> reservedKeySource) {
+  public KeyReservingCaller(LeaderCaller delegate, ToLongFunction<String> reservedKeySource) {
     this.delegate = delegate;
     this.reservedKeySource = reservedKeySource;
   }
 
   @Override
-  public ControlResponse callPrimary(int shard, ControlRequest request) {
-    return delegate.callPrimary(
+  public ControlResponse callLeader(int shard, ControlRequest request) {
+    return delegate.callLeader(
         shard,
         request instanceof ControlRequest.ApplySchemaChanges batch
             ? new ControlRequest.ApplySchemaChanges(

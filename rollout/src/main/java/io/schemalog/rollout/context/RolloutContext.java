@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param mysqlDatabase the database that the shards follow, or null if they are stand-ins
  */
 public record RolloutContext(
-    PrimaryCaller control,
+    LeaderCaller control,
     IntFunction<Map<NodeName, ControlResponse.Status>> serverStatuses,
     Function<Fingerprint, @Nullable TableDefinition> knownDefinitions,
     Scheduler scheduler,
@@ -65,7 +65,7 @@ public record RolloutContext(
 
   /** Creates the context of a cluster whose shards and placement never change. */
   public RolloutContext(
-      PrimaryCaller control,
+      LeaderCaller control,
       IntFunction<Map<NodeName, ControlResponse.Status>> serverStatuses,
       Function<Fingerprint, @Nullable TableDefinition> knownDefinitions,
       Scheduler scheduler,
@@ -115,14 +115,14 @@ public record RolloutContext(
 
   public SourceStatus fetchSourceStatus(int shard) {
     return control
-        .callPrimary(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
+        .callLeader(shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
         .status();
   }
 
   /** Ends the online copy that the fenced rollout may have on {@code shard}. */
   public void discardCopy(int shard, String rolloutId) {
     if (followsMysql()) {
-      control.callPrimary(shard, new ControlRequest.DiscardCopy(rolloutId));
+      control.callLeader(shard, new ControlRequest.DiscardCopy(rolloutId));
     }
   }
 
@@ -137,9 +137,9 @@ public record RolloutContext(
 
   private RolloutContext mapChangeRequests(
       UnaryOperator<ControlRequest.ApplySchemaChanges> mapper) {
-    PrimaryCaller caller =
+    LeaderCaller caller =
         (shard, request) ->
-            control.callPrimary(
+            control.callLeader(
                 shard,
                 request instanceof ControlRequest.ApplySchemaChanges changes
                     ? mapper.apply(changes)
@@ -153,10 +153,10 @@ public record RolloutContext(
    * passes each reason to {@code onWaiting}, which may throw.
    */
   public RolloutContext withWaiting(Consumer<String> onWaiting) {
-    PrimaryCaller repeating =
+    LeaderCaller repeating =
         (shard, request) -> {
           while (true) {
-            ControlResponse response = control.callPrimary(shard, request);
+            ControlResponse response = control.callLeader(shard, request);
             if (!(response instanceof ControlResponse.ChangeOutcomes(List<ChangeOutcome> outcomes)
                 && outcomes.size() == 1
                 && outcomes.getFirst() instanceof ChangeOutcome.Waiting(String reason))) {
@@ -172,7 +172,7 @@ public record RolloutContext(
 
   /** Runs the changes of {@code request} in order, up to the first that is refused. */
   public List<ChangeOutcome> applyChanges(int shard, ControlRequest.ApplySchemaChanges request) {
-    return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
+    return control.callLeader(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
   }
 
   /**
@@ -185,7 +185,7 @@ public record RolloutContext(
       resolved =
           resolveVersions(
               tables,
-              control.callPrimary(
+              control.callLeader(
                   shard,
                   new ControlRequest.DescribeVersions(tables),
                   ControlResponse.Versions.class));
@@ -196,7 +196,7 @@ public record RolloutContext(
     }
     return resolved != null
         ? resolved
-        : control.callPrimary(
+        : control.callLeader(
             shard, new ControlRequest.DescribeTables(tables), ControlResponse.Tables.class);
   }
 

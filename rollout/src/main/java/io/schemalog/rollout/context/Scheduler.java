@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 
 /**
  * The clock and the threads of the rollout code, which blocks only here and in {@link
- * PrimaryCaller}. Tests substitute both to run it deterministically. Thread-safe.
+ * LeaderCaller}. Tests substitute both to run it deterministically. Thread-safe.
  */
 public interface Scheduler {
   /** Returns the monotonic time. */

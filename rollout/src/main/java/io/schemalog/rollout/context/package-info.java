@@ -1,4 +1,4 @@
-/** What rollouts depend on outside the router: the shards' primaries, the clock and the threads. */
+/** What rollouts depend on outside the router: the shards' leaders, the clock and the threads. */
 @NullMarked
 package io.schemalog.rollout.context;
 

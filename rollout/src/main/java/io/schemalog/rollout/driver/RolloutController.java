@@ -332,7 +332,7 @@ public final class RolloutController implements TrafficMonitor.Host {
     }
   }
 
-  /** Returns whether this router reaches a primary that another router, the driver, does not. */
+  /** Returns whether this router reaches a leader that another router, the driver, does not. */
   private boolean isDriverCutOff(Rollout rollout) {
     return rollout.started()
         && !rollout.driver().equals(routerName)

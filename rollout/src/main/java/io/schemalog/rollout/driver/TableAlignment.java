@@ -60,7 +60,7 @@ final class TableAlignment {
               Map<String, Long> indexes = new HashMap<>();
               context
                   .control()
-                  .callPrimary(shard, request, ControlResponse.Lineages.class)
+                  .callLeader(shard, request, ControlResponse.Lineages.class)
                   .tables()
                   .forEach((name, table) -> {
                     indexes.put(name, table.versionIndex());
@@ -96,7 +96,7 @@ final class TableAlignment {
                   tables.add(
                       new AlignLineages.Table(
                           name, indexes.getOrDefault(name, TableChange.ABSENT), keys)));
-              context.control().callPrimary(shard, new AlignLineages(rolloutId, tables));
+              context.control().callLeader(shard, new AlignLineages(rolloutId, tables));
             });
   }
 

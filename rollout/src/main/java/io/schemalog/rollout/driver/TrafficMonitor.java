@@ -69,8 +69,8 @@ final class TrafficMonitor {
   /** Null unless the rollout is guarded. Its monitor guards it. */
   private final @Nullable StepGate gate;
 
-  /** The primary of each shard from when the tables first had traffic, as far as it is known. */
-  private final Map<Integer, String> primaries = new ConcurrentHashMap<>();
+  /** The leader of each shard from when the tables first had traffic, as far as it is known. */
+  private final Map<Integer, String> leaders = new ConcurrentHashMap<>();
 
   // Owned by the monitor's thread.
   private final Set<Integer> startedShards = new HashSet<>();
@@ -184,7 +184,7 @@ final class TrafficMonitor {
     if (!hasTraffic && traffic.getTotal().getCount() > 0) {
       hasTraffic = true;
       if (detector != null) {
-        context.scheduler().startThread("rollout-primaries", this::recordPrimaries);
+        context.scheduler().startThread("rollout-primaries", this::recordLeaders);
       }
     }
     if (hasTraffic && !traffic.isPartial()) {
@@ -212,7 +212,7 @@ final class TrafficMonitor {
               .filter(harm -> harm.symptom() == Harm.SLOWDOWN)
               .flatMap(harm -> harm.shards().stream())
               .distinct()
-              .filter(shard -> !fetchPrimary(shard).equals(primaries.get(shard)))
+              .filter(shard -> !fetchLeader(shard).equals(leaders.get(shard)))
               .toList();
       if (failedOver.isEmpty()) {
         return assessment;
@@ -221,22 +221,22 @@ final class TrafficMonitor {
     }
   }
 
-  private void recordPrimaries() {
+  private void recordLeaders() {
     context
         .scheduler()
         .forEachConcurrently(
             initial.shards(),
             RolloutPlan.MAX_CONCURRENT_SHARDS,
             progress -> {
-              String primary = fetchPrimary(progress.shard());
-              if (!primary.isEmpty()) {
-                primaries.put(progress.shard(), primary);
+              String leader = fetchLeader(progress.shard());
+              if (!leader.isEmpty()) {
+                leaders.put(progress.shard(), leader);
               }
             });
   }
 
-  /** Returns a text that a failover changes, or an empty one if the primary is not known. */
-  private String fetchPrimary(int shard) {
+  /** Returns a text that a failover changes, or an empty one if the leader is not known. */
+  private String fetchLeader(int shard) {
     try {
       if (context.followsMysql()) {
         return context.fetchSourceStatus(shard).servers().stream()
@@ -247,7 +247,7 @@ final class TrafficMonitor {
       return Long.toString(
           context
               .control()
-              .callPrimary(shard, new ControlRequest.GetStatus(), ControlResponse.Status.class)
+              .callLeader(shard, new ControlRequest.GetStatus(), ControlResponse.Status.class)
               .term());
     } catch (UncheckedIOException _) {
       return "";

@@ -84,7 +84,7 @@ public final class HarmDetector {
         .forEach(shapes::remove);
   }
 
-  /** Disregards the latency of {@code shard}, whose new primary may be cold or far away. */
+  /** Disregards the latency of {@code shard}, whose new leader may be cold or far away. */
   public void recordFailover(int shard) {
     failedOverShards.add(shard);
   }

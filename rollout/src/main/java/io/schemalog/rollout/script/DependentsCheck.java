@@ -11,7 +11,6 @@ import io.schemalog.sql.breaking.ObjectEffects;
 import io.schemalog.sql.ddl.InMemorySchema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 
@@ -21,7 +20,7 @@ final class DependentsCheck {
 
   /**
    * Throws an {@link SqlException} if {@code steps} can break such an object, and an {@link
-   * UncheckedIOException} while the shard's primary does not answer.
+   * UncheckedIOException} while the shard's leader does not answer.
    */
   static void checkSteps(
       RolloutContext context, int shard, String rolloutId, List<ParsedScript.Step> steps) {
@@ -56,12 +55,12 @@ final class DependentsCheck {
     try {
       return context
           .control()
-          .callPrimary(
+          .callLeader(
               shard,
               new ControlRequest.ListDependents(List.copyOf(tables.keySet())),
               ControlResponse.Dependents.class);
     } catch (SqlException e) {
-      // A running rollout waits for a primary instead of failing.
+      // A running rollout waits for a leader instead of failing.
       throw new UncheckedIOException("shard " + shard + ": " + e.getMessage(), new IOException(e));
     }
   }

@@ -5,7 +5,7 @@ import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest.InspectTables;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.InspectedTable;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -19,12 +19,12 @@ import java.util.stream.Gatherers;
  * Asks a shard's MySQL primary about its tables. Every method throws an {@link
  * UncheckedIOException} while the shard cannot reach that primary.
  */
-public record MysqlInspection(PrimaryCaller control, int shard) {
+public record MysqlInspection(LeaderCaller control, int shard) {
   /** A request for this many tables ends well within its timeout. */
   static final int MAX_REQUEST_TABLES = 200;
 
   public static MysqlInspection create(ControlClient control, int shard) {
-    return new MysqlInspection(control::callPrimary, shard);
+    return new MysqlInspection(control::callLeader, shard);
   }
 
   /** Waits briefly for the history. Returns false if MySQL has transactions that it lacks. */
@@ -58,7 +58,7 @@ public record MysqlInspection(PrimaryCaller control, int shard) {
 
   private ControlResponse.Inspection sendRequest(InspectTables request) {
     try {
-      return control.callPrimary(shard, request, ControlResponse.Inspection.class);
+      return control.callLeader(shard, request, ControlResponse.Inspection.class);
     } catch (SqlException e) {
 
       throw new UncheckedIOException("shard " + shard + ": " + e.getMessage(), new IOException(e));

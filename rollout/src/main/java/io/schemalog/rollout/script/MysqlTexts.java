@@ -6,7 +6,7 @@ import io.schemalog.catalog.history.StatementTexts;
 import io.schemalog.protocol.admin.ControlClient;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.sql.revert.ShardTexts;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -24,9 +24,9 @@ import java.util.stream.Gatherers;
  * Asks a shard for MySQL's own {@code SHOW CREATE TABLE}. Every method throws an {@link
  * UncheckedIOException} while the shard cannot ask its MySQL primary.
  */
-public record MysqlTexts(PrimaryCaller control, int shard) {
+public record MysqlTexts(LeaderCaller control, int shard) {
   public static MysqlTexts create(ControlClient control, int shard) {
-    return new MysqlTexts(control::callPrimary, shard);
+    return new MysqlTexts(control::callLeader, shard);
   }
 
   /** Returns the current text of those {@code tables} that exist. */
@@ -63,10 +63,10 @@ public record MysqlTexts(PrimaryCaller control, int shard) {
   public Map<String, String> tryStatements(ControlRequest.Trial trial) {
     while (true) {
       try {
-        return control.callPrimary(shard, trial, ControlResponse.TableTexts.class).texts();
+        return control.callLeader(shard, trial, ControlResponse.TableTexts.class).texts();
       } catch (UncheckedIOException _) {
         // A long trial outlasts the request; a shard that is down fails this call too.
-        control.callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+        control.callLeader(shard, new ControlRequest.DescribeTables(List.of()));
       } catch (SqlException failure) {
         throw failure.error() == SqlError.NO_PRIMARY ? createUnavailable(failure) : failure;
       }
@@ -78,7 +78,7 @@ public record MysqlTexts(PrimaryCaller control, int shard) {
     String prefix = StatementTexts.getKeyPrefix(rolloutId);
     Map<String, StatementTexts> texts = new HashMap<>();
     control
-        .callPrimary(shard, new ControlRequest.ReadRecords(prefix), ControlResponse.Records.class)
+        .callLeader(shard, new ControlRequest.ReadRecords(prefix), ControlResponse.Records.class)
         .records()
         .forEach(record ->
             texts.put(
@@ -94,7 +94,7 @@ public record MysqlTexts(PrimaryCaller control, int shard) {
 
   private Map<String, String> sendRequest(ControlRequest.TextRequest request) {
     try {
-      return control.callPrimary(shard, request, ControlResponse.TableTexts.class).texts();
+      return control.callLeader(shard, request, ControlResponse.TableTexts.class).texts();
     } catch (SqlException failure) {
       throw createUnavailable(failure);
     }

@@ -71,7 +71,7 @@ public final class NameFolding {
             false,
             List.of(ControlRequest.ApplySchemaChanges.encodeChange(createProbe("A"))));
     return control
-                .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
+                .callLeader(shard, request, ControlResponse.ChangeOutcomes.class)
                 .outcomes()
                 .getFirst()
             instanceof ChangeOutcome.Rejected(SqlException error)

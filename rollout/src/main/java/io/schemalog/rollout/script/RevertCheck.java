@@ -151,7 +151,7 @@ public final class RevertCheck {
     for (ChangeOutcome outcome :
         context
             .control()
-            .callPrimary(shard, request, ControlResponse.ChangeOutcomes.class)
+            .callLeader(shard, request, ControlResponse.ChangeOutcomes.class)
             .outcomes()) {
       if (outcome instanceof ChangeOutcome.Rejected(SqlException error)) {
         addConflicts(shard, List.of(String.valueOf(error.getMessage())));

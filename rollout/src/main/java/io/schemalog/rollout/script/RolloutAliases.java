@@ -8,7 +8,7 @@ import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.context.RolloutContext;
 import io.schemalog.sql.ddl.ColumnRename;
 import java.util.Comparator;
@@ -111,7 +111,7 @@ public record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
   }
 
   /** Returns the rollouts that have an alias. All shards get and lose one together. */
-  public static Set<String> listOwners(PrimaryCaller control) {
+  public static Set<String> listOwners(LeaderCaller control) {
     return fetchAliasedTables(control, 0).values().stream()
         .flatMap(version -> version.definition().columns().stream())
         .flatMap(column -> Stream.ofNullable(column.alias()))
@@ -119,10 +119,9 @@ public record RolloutAliases(List<ColumnRename> renames, boolean isRemoval) {
         .collect(Collectors.toSet());
   }
 
-  private static Map<String, TableVersion> fetchAliasedTables(PrimaryCaller control, int shard) {
+  private static Map<String, TableVersion> fetchAliasedTables(LeaderCaller control, int shard) {
     return control
-        .callPrimary(
-            shard, new ControlRequest.DescribeAliasedTables(), ControlResponse.Tables.class)
+        .callLeader(shard, new ControlRequest.DescribeAliasedTables(), ControlResponse.Tables.class)
         .tables();
   }
 

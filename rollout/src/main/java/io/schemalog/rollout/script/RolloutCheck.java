@@ -258,7 +258,7 @@ public record RolloutCheck(
   static <T extends ControlResponse> T queryServer(
       RolloutContext context, int shard, ControlRequest query, Class<T> type) {
     try {
-      return context.control().callPrimary(shard, query, type);
+      return context.control().callLeader(shard, query, type);
     } catch (SqlException e) {
       throw RolloutPlan.addShard(shard, e);
     } catch (UncheckedIOException e) {

@@ -18,7 +18,7 @@ import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.rollout.context.KeyReservingCaller;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.context.ResolutionLock;
 import io.schemalog.rollout.context.RolloutContext;
 import io.schemalog.rollout.context.SupersededException;
@@ -48,7 +48,7 @@ public final class ShardMigration implements ShardTask {
   private record ResolvedStep(Step step, byte[] encodedChange) {}
 
   private final RolloutContext context;
-  private final PrimaryCaller control;
+  private final LeaderCaller control;
   private final int shard;
   private final ParsedScript script;
   private final String changeIdPrefix;
@@ -81,7 +81,7 @@ public final class ShardMigration implements ShardTask {
 
   @Override
   public void recover(ShardProgress known) {
-    control.callPrimary(shard, new ControlRequest.FenceRollout(changeIdPrefix, epoch));
+    control.callLeader(shard, new ControlRequest.FenceRollout(changeIdPrefix, epoch));
     completed.set(0, known.completedStatements());
     refreshProgress();
     if (lastPosition == null && known.completedStatements() >= script.steps().size()) {
@@ -121,7 +121,7 @@ public final class ShardMigration implements ShardTask {
             refreshProgress();
           } else {
             // Only a repetition extends the change's deadline, which passes before this call fails.
-            control.callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+            control.callLeader(shard, new ControlRequest.DescribeTables(List.of()));
           }
         }
       }
@@ -154,13 +154,13 @@ public final class ShardMigration implements ShardTask {
 
   static List<ChangeOutcome> awaitValidation(
       RolloutContext context, int shard, ControlRequest.ApplySchemaChanges request) {
-    PrimaryCaller control = context.control();
+    LeaderCaller control = context.control();
     while (true) {
       try {
-        return control.callPrimary(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
+        return control.callLeader(shard, request, ControlResponse.ChangeOutcomes.class).outcomes();
       } catch (UncheckedIOException e) {
         // A long validation outlasts the request; a shard that is down fails this call too.
-        control.callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+        control.callLeader(shard, new ControlRequest.DescribeTables(List.of()));
       }
     }
   }
@@ -197,7 +197,7 @@ public final class ShardMigration implements ShardTask {
       List<ChangeOutcome> outcomes =
           context
               .control()
-              .callPrimary(
+              .callLeader(
                   shard,
                   new ControlRequest.GetChangeStatus(changeIds),
                   ControlResponse.ChangeOutcomes.class)

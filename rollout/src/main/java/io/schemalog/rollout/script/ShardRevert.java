@@ -73,7 +73,7 @@ public final class ShardRevert implements ShardTask {
       RolloutContext context, int shard, String rolloutId) {
     return context
         .control()
-        .callPrimary(
+        .callLeader(
             shard,
             new ControlRequest.GetRolloutChanges(rolloutId),
             ControlResponse.RolloutChanges.class);
@@ -199,7 +199,7 @@ public final class ShardRevert implements ShardTask {
 
   @Override
   public void recover(ShardProgress known) {
-    context.control().callPrimary(shard, new ControlRequest.FenceRollout(rolloutId, epoch));
+    context.control().callLeader(shard, new ControlRequest.FenceRollout(rolloutId, epoch));
     planRemaining(ColumnAlignment.NONE);
   }
 
@@ -227,7 +227,7 @@ public final class ShardRevert implements ShardTask {
         sendChanges(revert.changes());
       } catch (UncheckedIOException e) {
         // A long validation outlasts the request; a shard that is down fails this call too.
-        context.control().callPrimary(shard, new ControlRequest.DescribeTables(List.of()));
+        context.control().callLeader(shard, new ControlRequest.DescribeTables(List.of()));
       }
     }
   }
@@ -249,7 +249,7 @@ public final class ShardRevert implements ShardTask {
    */
   private boolean waitForOwnStatement() {
     boolean hasWaited = false;
-    while (context.control().callPrimary(shard, new ControlRequest.FenceRollout(rolloutId, epoch))
+    while (context.control().callLeader(shard, new ControlRequest.FenceRollout(rolloutId, epoch))
         instanceof ControlResponse.ChangeOutcomes) {
       context.scheduler().sleep(PENDING_POLL_INTERVAL);
       hasWaited = true;

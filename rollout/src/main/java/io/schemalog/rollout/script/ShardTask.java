@@ -22,7 +22,7 @@ public interface ShardTask {
    * called again after it has thrown.
    *
    * @throws io.schemalog.catalog.SqlException if the shard's tables or rows do not allow a change
-   * @throws java.io.UncheckedIOException if the shard has no primary
+   * @throws java.io.UncheckedIOException if the shard has no leader
    * @throws SupersededException if the rollout has a later epoch
    */
   void apply(ColumnAlignment alignment);

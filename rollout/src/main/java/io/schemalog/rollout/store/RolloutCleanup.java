@@ -44,7 +44,7 @@ public record RolloutCleanup(RolloutContext context, RolloutStore store) impleme
                 shard,
                 context
                     .control()
-                    .callPrimary(
+                    .callLeader(
                         shard,
                         new ControlRequest.ListArchivedRollouts(),
                         ControlResponse.RolloutIds.class)
@@ -62,7 +62,7 @@ public record RolloutCleanup(RolloutContext context, RolloutStore store) impleme
                   .filter(id -> !neededIds.contains(id))
                   .toList();
           if (!ids.isEmpty()) {
-            context.control().callPrimary(shard, new ControlRequest.ReleaseRollouts(ids));
+            context.control().callLeader(shard, new ControlRequest.ReleaseRollouts(ids));
           }
         });
   }

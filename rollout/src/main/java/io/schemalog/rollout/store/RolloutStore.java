@@ -20,8 +20,8 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.RecordUpdate;
 import io.schemalog.protocol.control.SystemRecord;
 import io.schemalog.rollout.audit.MysqlBaseline;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.context.Mutex;
-import io.schemalog.rollout.context.PrimaryCaller;
 import io.schemalog.rollout.context.RolloutContext;
 import io.schemalog.rollout.context.Scheduler;
 import io.schemalog.rollout.harm.TrafficPlot;
@@ -84,7 +84,7 @@ public final class RolloutStore {
    */
   public record QueueEntry(String id, List<String> tables, @Nullable Long scriptSize) {}
 
-  private final PrimaryCaller control;
+  private final LeaderCaller control;
 
   /** Guards {@link #knownCounter}: concurrent creations would only conflict with each other. */
   private final Mutex creationLock;
@@ -96,7 +96,7 @@ public final class RolloutStore {
     this(context.control(), context.scheduler());
   }
 
-  public RolloutStore(PrimaryCaller control, Scheduler scheduler) {
+  public RolloutStore(LeaderCaller control, Scheduler scheduler) {
     this.control = control;
     this.creationLock = new Mutex(scheduler);
   }
@@ -489,7 +489,7 @@ public final class RolloutStore {
 
   private ControlResponse write(
       String key, long expectedVersion, byte @Nullable [] value, List<RecordUpdate> updates) {
-    return control.callPrimary(
+    return control.callLeader(
         SHARD,
         new ControlRequest.WriteRecords(
             new ControlRequest.WriteRecord(key, expectedVersion, value), updates));
@@ -505,8 +505,7 @@ public final class RolloutStore {
 
   private List<SystemRecord> readRecords(String keyPrefix) {
     return control
-        .callPrimary(
-            SHARD, new ControlRequest.ReadRecords(keyPrefix), ControlResponse.Records.class)
+        .callLeader(SHARD, new ControlRequest.ReadRecords(keyPrefix), ControlResponse.Records.class)
         .records();
   }
 }

@@ -11,7 +11,7 @@ import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.rollout.SimulatedCluster;
 import io.schemalog.rollout.SimulatedShard;
-import io.schemalog.rollout.context.PrimaryCaller;
+import io.schemalog.rollout.context.LeaderCaller;
 import io.schemalog.rollout.context.RolloutContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -89,7 +89,7 @@ final class RolloutSettingsTest {
   }
 
   private RolloutCheck checkCreation(String definition, ControlResponse.Settings secondSettings) {
-    PrimaryCaller caller =
+    LeaderCaller caller =
         (shard, request) ->
             switch (request) {
               case ControlRequest.GetSettings _ -> shard == 0 ? DEFAULTS : secondSettings;

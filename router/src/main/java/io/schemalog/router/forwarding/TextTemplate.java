@@ -20,7 +20,6 @@ public final class TextTemplate {
   private static final int MAX_LABEL_LENGTH = 256;
   private static final int MAX_COLUMN_NAME_LENGTH = 64;
 
-
   private static final String[] ITEM_TERMINATORS = {
     ",",
     ")",

@@ -217,10 +217,10 @@ public final class QueryRouter {
   }
 
   /**
-   * Completes on the loop; fails unless each of the target's shards has a primary within
+   * Completes on the loop; fails unless each of the target's shards has a leader within
    * query_timeout.
    */
-  public CompletableFuture<Void> awaitPrimaries(Target target) {
+  public CompletableFuture<Void> awaitLeaders(Target target) {
     long deadlineNanos = context.loop().nanoTime() + context.settings().queryTimeout().toNanos();
     return TableStateCall.fetchStates(
             this, listShards(target).stream().boxed().toList(), "", deadlineNanos)
@@ -302,7 +302,7 @@ public final class QueryRouter {
     return definition == null ? List.of() : List.of(definition);
   }
 
-  /** Returns the shards in turn, skipping those without a working primary. */
+  /** Returns the shards in turn, skipping those without a working leader. */
   public int chooseAnyShard() {
     int fallback = -1;
     for (int tried = 0; tried < anyShardCount; tried++) {

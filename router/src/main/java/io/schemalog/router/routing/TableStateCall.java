@@ -15,7 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a shard's primary for the state of a table. */
+/** Asks a shard's leader for the state of a table. */
 final class TableStateCall extends ShardCall {
 
   private final String table;
@@ -63,9 +63,9 @@ final class TableStateCall extends ShardCall {
 
   @Override
   protected void attempt() {
-    ServerLink primary = findWritablePrimary();
-    if (primary != null) {
-      primary.send(new QueryRequest.GetTableState(beginAttempt(primary), table));
+    ServerLink leader = findWritableLeader();
+    if (leader != null) {
+      leader.send(new QueryRequest.GetTableState(beginAttempt(leader), table));
     }
   }
 

@@ -11,9 +11,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings the views of several shards up to date with their primaries. It needs one of them, and
- * waits only briefly for the rest, so that a failed shard does not hold up every error and every
- * SHOW statement.
+ * Brings the views of several shards up to date with their leaders. It needs one of them, and waits
+ * only briefly for the rest, so that a failed shard does not hold up every error and every SHOW
+ * statement.
  */
 final class ViewRefresh {
   private static final Duration STRAGGLER_TIMEOUT = Duration.ofMillis(500);

@@ -18,9 +18,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds the requests that one loop's statements make to primaries, whatever their number.
- * Statements that need the same {@link ViewRefresh} share the next one to start, which therefore
- * begins after each of them. Owned by the loop.
+ * Bounds the requests that one loop's statements make to leaders, whatever their number. Statements
+ * that need the same {@link ViewRefresh} share the next one to start, which therefore begins after
+ * each of them. Owned by the loop.
  */
 public final class ViewRefreshQueue {
   /** While statements wait, a refresh is followed by a delay of this much for each shard. */

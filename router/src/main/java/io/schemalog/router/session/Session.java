@@ -422,7 +422,7 @@ final class Session implements SessionHandler {
     SchemaChangeService service = context.getSchemaChanges();
     QueryRouter router = context.getRouter();
     router
-        .awaitPrimaries(target)
+        .awaitLeaders(target)
         .thenCompose(_ ->
             target.isOneShard()
                 ? service.applyToShard(target.shard(), sql)

@@ -35,7 +35,7 @@ final class LookupRoutingTest {
   void primaryAnswersALookupThatAReplicaRelays() {
     var outcome = fixture.execute(PRIMARY, LOOKUP);
     Relay relay = firstReplica.takeRequest(Relay.class);
-    assertThat(relay.primaryMember()).isZero();
+    assertThat(relay.leaderMember()).isZero();
     assertThat(firstReplica.datagramCount).isOne();
     primary.respondWithNoRows(relay.read());
     assertColumns(outcome, "a");

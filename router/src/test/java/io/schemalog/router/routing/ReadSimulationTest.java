@@ -91,7 +91,7 @@ final class ReadSimulationTest {
     while (!server.requests.isEmpty()) {
       QueryRequest request = server.requests.remove();
       ScriptedQueryServer executor =
-          request instanceof QueryRequest.Relay relay ? servers.get(relay.primaryMember()) : server;
+          request instanceof QueryRequest.Relay relay ? servers.get(relay.leaderMember()) : server;
       QueryRequest.Execute read =
           request instanceof QueryRequest.Relay relay
               ? relay.read()

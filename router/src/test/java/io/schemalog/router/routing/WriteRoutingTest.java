@@ -270,7 +270,7 @@ class WriteRoutingTest {
   @Test
   void schemaChangeWaitsForAPrimaryOnlyUntilQueryTimeout() {
     primary.silent = true;
-    var result = fixture.router.awaitPrimaries(Target.DEFAULT);
+    var result = fixture.router.awaitLeaders(Target.DEFAULT);
     fixture.loop.runFor(QUERY_TIMEOUT.plusSeconds(1));
 
     assertThat(RoutingErrors.toSqlException(result.exceptionNow()).error())

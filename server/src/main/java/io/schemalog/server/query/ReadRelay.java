@@ -67,9 +67,9 @@ final class ReadRelay {
   }
 
   void forward(QueryRequest.Relay relay) {
-    if (relay.primaryMember() != name.member()) {
+    if (relay.leaderMember() != name.member()) {
       peers
-          .get(relay.primaryMember())
+          .get(relay.leaderMember())
           .send(
               new QueryRequest.Witnessed(
                   relay.sessionId(), Math.max(0, log.witnessTerm()), relay.read()));

@@ -17,7 +17,10 @@ import org.jspecify.annotations.Nullable;
  * An object counts as using a column if its body has the names of both the table and the column.
  */
 public record ObjectEffects(Map<String, TableVersion> before, Map<String, TableVersion> after) {
-  /** Returns a verb phrase for each table or column whose change affects one of {@code objects}, and one if {@code missingGrants} may hide an affected object. */
+  /**
+   * Returns a verb phrase for each table or column whose change affects one of {@code objects}, and
+   * one if {@code missingGrants} may hide an affected object.
+   */
   public List<String> describeEffects(List<StoredObject> objects, List<String> missingGrants) {
     Set<String> effects = new LinkedHashSet<>();
     for (StoredObject object : objects) {
@@ -37,8 +40,9 @@ public record ObjectEffects(Map<String, TableVersion> before, Map<String, TableV
       });
     }
     if (!missingGrants.isEmpty() && removesNames()) {
-      effects.add("removes a name that a view, trigger, routine or event may use; to have them checked, run "
-        + String.join("; ", missingGrants));
+      effects.add(
+          "removes a name that a view, trigger, routine or event may use; to have them checked, run "
+              + String.join("; ", missingGrants));
     }
     return List.copyOf(effects);
   }
@@ -54,7 +58,6 @@ public record ObjectEffects(Map<String, TableVersion> before, Map<String, TableV
                   .anyMatch(other -> !listRemovedNames(table.getValue(), other).isEmpty());
         });
   }
-
 
   private List<String> listChangesByName(ObjectBody body, String table, TableVersion version) {
     TableVersion namesake = after.get(table);

@@ -92,7 +92,7 @@ public final class CheckedRun implements AutoCloseable {
     target = LoadTarget.ofAllRouters(cluster);
     dataset = Dataset.create(cluster.config(), TABLE_COUNT, ROWS_PER_SHARD);
     if (!control
-        .callPrimary(0, new ControlRequest.ListTables(), ControlResponse.Tables.class)
+        .callLeader(0, new ControlRequest.ListTables(), ControlResponse.Tables.class)
         .tables()
         .isEmpty()) {
       throw new IllegalStateException(
@@ -258,7 +258,7 @@ public final class CheckedRun implements AutoCloseable {
     for (LogPosition start : startPositions) {
       List<SeenEvent> events = fullStream.getEvents(start.shard());
       floors.add(events.isEmpty() ? start : events.get(events.size() / 2).position());
-      control.callPrimary(start.shard(), new ControlRequest.Prune(floors.getLast()));
+      control.callLeader(start.shard(), new ControlRequest.Prune(floors.getLast()));
     }
     history.addReaderSession(readToEnd("at-prune-floor", floors));
     try {

@@ -231,7 +231,7 @@ public final class FaultInjector {
   private void promote(NodeName replica) {
     try {
       run.getControl()
-          .callPrimary(replica.shard(), new ControlRequest.TransferLeadership(replica.member()));
+          .callLeader(replica.shard(), new ControlRequest.TransferLeadership(replica.member()));
     } catch (SqlException refusal) {
       // A transfer may time out, and then the primary stays.
       if (!refusal.error().isRetryable()) {

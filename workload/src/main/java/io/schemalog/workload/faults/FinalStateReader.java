@@ -46,7 +46,7 @@ final class FinalStateReader {
   List<LogPosition> readPositions() {
     return IntStream.range(0, run.getDataset().getShardCount())
         .mapToObj(shard ->
-            control.callPrimary(
+            control.callLeader(
                 shard, new ControlRequest.DescribeTables(List.of()), ControlResponse.Tables.class))
         .map(tables -> NodeName.serversOf(tables.position().shard()))
         .map(servers ->
@@ -99,7 +99,7 @@ final class FinalStateReader {
     ControlRequest request = new ControlRequest.GetDefinition(item.table(), item.position());
     TableVersion version =
         control
-            .callPrimary(item.position().shard(), request, ControlResponse.Tables.class)
+            .callLeader(item.position().shard(), request, ControlResponse.Tables.class)
             .tables()
             .get(item.table());
     return requireNonNull(version).definition().columns().stream()

@@ -87,7 +87,7 @@ final class MysqlPrimaries {
       try {
         SourceStatus status =
             control
-                .callPrimary(
+                .callLeader(
                     shard, new ControlRequest.GetSourceStatus(), ControlResponse.Source.class)
                 .status();
         if (status.state() == SourceStatus.State.FOLLOWING

@@ -8,7 +8,7 @@ import io.schemalog.tracker.ConfirmedTable;
 /** How one shard's part of a statement ended: as a statement can, or in a way still to resolve. */
 public sealed interface CallOutcome
     permits Outcome, CallOutcome.Unplannable, CallOutcome.Misrouted {
-  /** Planning failed on a view that the shard's primary has confirmed. */
+  /** Planning failed on a view that the shard's leader has confirmed. */
   record Unplannable(Query query, SqlException error, ConfirmedTable table) implements CallOutcome {
     /** Returns whether the query names a table or column that the shard's history never had. */
     public boolean isNameNew() {

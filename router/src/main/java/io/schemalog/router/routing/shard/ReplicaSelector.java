@@ -11,9 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Chooses among one shard's replicas by their heartbeats and the state of their links.
  *
  * <p>A router prefers the replica in its own zone. Otherwise every router sends its cheap requests
- * to the member after the primary, unless that is slow. The replica then answers several of them
- * per wake-up, and a request more often carries the TCP acknowledgement of the previous response.
- * Each {@code excludedMembers} is a set of {@link ServerLink#getMemberBit}s.
+ * to the member after the leader, unless that is slow. The replica then answers several of them per
+ * wake-up, and a request more often carries the TCP acknowledgement of the previous response. Each
+ * {@code excludedMembers} is a set of {@link ServerLink#getMemberBit}s.
  */
 public final class ReplicaSelector {
   /** A replica with no more lag than this is as good as any other. */
@@ -27,7 +27,7 @@ public final class ReplicaSelector {
   private final List<ServerLink> links;
   private final long maxLagMillis;
   private final int localMember;
-  private int primaryMember;
+  private int leaderMember;
   private @Nullable ServerLink slowLink;
   private long slowUntilNanos;
   private @Nullable ServerLink coldLink;
@@ -42,7 +42,7 @@ public final class ReplicaSelector {
   }
 
   void setPrimaryMember(int member) {
-    primaryMember = member;
+    leaderMember = member;
   }
 
   /** Gives the server of {@code link}, which has probably restarted, a growing share of reads. */
@@ -64,7 +64,7 @@ public final class ReplicaSelector {
   public @Nullable ServerLink chooseReader(int excludedMembers, boolean isPointLookup) {
     int lastMember = getLastChoiceMember();
     if (!isPointLookup && !hasLocalReplica()) {
-      lastMember = primaryMember + ThreadLocalRandom.current().nextInt(links.size() - 1);
+      lastMember = leaderMember + ThreadLocalRandom.current().nextInt(links.size() - 1);
     }
     return chooseReplica(lastMember, excludedMembers, CURRENT_LAG_MILLIS, maxLagMillis);
   }
@@ -72,7 +72,7 @@ public final class ReplicaSelector {
   /** Returns a current replica, since a hedge must not trade freshness for latency. */
   public @Nullable ServerLink chooseHedgeReader(int excludedMembers) {
     return chooseReplica(
-        primaryMember,
+        leaderMember,
         excludedMembers,
         CURRENT_LAG_MILLIS,
         Math.min(CURRENT_LAG_MILLIS, maxLagMillis));
@@ -93,20 +93,20 @@ public final class ReplicaSelector {
     if (hasLocalReplica()) {
       return localMember + links.size() - 1;
     }
-    return coldLink == null ? primaryMember : drawLastChoiceMember(coldLink.getMember());
+    return coldLink == null ? leaderMember : drawLastChoiceMember(coldLink.getMember());
   }
 
   private boolean hasLocalReplica() {
-    return localMember >= 0 && localMember != primaryMember;
+    return localMember >= 0 && localMember != leaderMember;
   }
 
   private int drawLastChoiceMember(int coldMember) {
     long elapsedNanos = context.loop().nanoTime() - warmUpStartNanos;
-    if (elapsedNanos >= WARM_UP_DURATION.toNanos() || coldMember == primaryMember) {
+    if (elapsedNanos >= WARM_UP_DURATION.toNanos() || coldMember == leaderMember) {
       coldLink = null;
-      return primaryMember;
+      return leaderMember;
     }
-    // It also warms a server that would get no reads as a replica, before it becomes the primary.
+    // It also warms a server that would get no reads as a replica, before it becomes the leader.
     boolean chosen =
         ThreadLocalRandom.current().nextLong(WARM_UP_DURATION.toNanos()) < elapsedNanos;
     return chosen ? coldMember + links.size() - 1 : coldMember;

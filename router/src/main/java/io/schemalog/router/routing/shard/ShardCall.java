@@ -338,17 +338,17 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
     return correlationId;
   }
 
-  /** Returns the primary if it can take a request now. Otherwise the call is held or has failed. */
-  protected final @Nullable ServerLink findWritablePrimary() {
-    ServerLink primary = shard.findPrimary();
-    if (primary == null) {
-      holdForPrimary();
+  /** Returns the leader if it can take a request now. Otherwise the call is held or has failed. */
+  protected final @Nullable ServerLink findWritableLeader() {
+    ServerLink leader = shard.findPrimary();
+    if (leader == null) {
+      holdForLeader();
       return null;
     }
-    return primary.isWritable() ? primary : null;
+    return leader.isWritable() ? leader : null;
   }
 
-  protected final void holdForPrimary() {
+  protected final void holdForLeader() {
     if (!shard.markUnavailable() && !isOutcomeUnknown()) {
       fail(RoutingErrors.createNoPrimary(shard.getNumber()));
     }
@@ -373,7 +373,7 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
         }
       }
       case QueryResponse.NotPrimary redirect -> followRedirect(redirect);
-      case QueryResponse.ServerBehind _ -> holdForPrimary();
+      case QueryResponse.ServerBehind _ -> holdForLeader();
       case QueryResponse.Overloaded _ -> {
         if (!isOutcomeUnknown()) {
           failAsOverloaded("its server shed the statement");
@@ -413,7 +413,7 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
     } else if (shard.getTerm() > attemptTerm) {
       attempt();
     } else {
-      holdForPrimary();
+      holdForLeader();
     }
   }
 }

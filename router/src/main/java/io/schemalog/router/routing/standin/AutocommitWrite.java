@@ -21,7 +21,7 @@ final class AutocommitWrite extends PlannedCall {
     // Replanning can fail, and that error would deny an effect that an earlier attempt may have
     // had.
     if (isOutcomeUnknown() || updatePlan()) {
-      ServerLink primary = findWritablePrimary();
+      ServerLink primary = findWritableLeader();
       if (primary != null) {
         RequestId requestId = createRequestId(primary);
         sendToPrimary(

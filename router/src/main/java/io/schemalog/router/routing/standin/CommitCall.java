@@ -35,7 +35,7 @@ public final class CommitCall extends ShardCall {
       fail(RoutingErrors.createTransactionLost(shard.getNumber()));
       return;
     }
-    ServerLink primary = findWritablePrimary();
+    ServerLink primary = findWritableLeader();
     if (primary != null) {
       RequestId requestId = createRequestId(primary);
       primary.send(new QueryRequest.Commit(beginAttempt(primary), branch.id, requestId));

@@ -64,7 +64,7 @@ abstract class PlannedCall extends ShardCall {
   final boolean updatePlan() {
     ShardView view = shard.getContext().view().getShardView(shard.getNumber());
     if (view == null) {
-      holdForPrimary();
+      holdForLeader();
       return false;
     }
     Query query = part.query();

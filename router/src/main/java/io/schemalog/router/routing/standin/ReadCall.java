@@ -207,7 +207,8 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
       Hedge hedge = addHedge(mode == ReadMode.REPLICA ? requireNonNull(other) : server, first);
       sendDatagram(requireNonNull(other), hedge.link, createRead(hedge.correlationId, mode));
     }
-    return (mode != ReadMode.REPLICA && startQuorumRead(/* bestEffort= */ true)) || bypassesFirstHop;
+    return (mode != ReadMode.REPLICA && startQuorumRead(/* bestEffort= */ true))
+        || bypassesFirstHop;
   }
 
   /** A locking read waits for locks on the primary, so it is sent once, on the connection. */
@@ -222,7 +223,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
         return null;
       }
     }
-    return findWritablePrimary();
+    return findWritableLeader();
   }
 
   private @Nullable ServerLink takeReplica() {
@@ -236,7 +237,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
       if (shed) {
         failAsOverloaded("its servers shed the statement");
       } else {
-        holdForPrimary();
+        holdForLeader();
       }
     } else if (server.isWritable()) {
       triedMembers |= server.getMemberBit();

@@ -37,7 +37,7 @@ final class TransactionStatement extends PlannedCall {
       failAsLost();
       return;
     }
-    ServerLink primary = updatePlan() ? findWritablePrimary() : null;
+    ServerLink primary = updatePlan() ? findWritableLeader() : null;
     if (primary != null) {
       primary.extendKeepAlive();
       long id = (branch == null ? transaction.beginBranch(shard, primary) : branch).id;

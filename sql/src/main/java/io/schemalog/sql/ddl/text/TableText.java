@@ -20,7 +20,6 @@ import io.schemalog.sql.ddl.syntax.TableClause;
 import io.schemalog.sql.parser.Token;
 import io.schemalog.sql.parser.TokenCursor;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -112,7 +111,6 @@ public final class TableText {
   public String getStorageOptions() {
     return storageOptions;
   }
-
 
   /** Also finds a generated constraint name that MySQL has renamed with its table. */
   public @Nullable TextPart findPart(String name) {

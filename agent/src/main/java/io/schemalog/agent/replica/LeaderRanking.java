@@ -5,9 +5,9 @@ import io.schemalog.protocol.cluster.NodeName;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Which of a shard's servers should be its primary. Every server computes the same ranking. */
-public final class PrimaryRanking {
-  private PrimaryRanking() {}
+/** Which of a shard's servers should be its leader. Every server computes the same ranking. */
+public final class LeaderRanking {
+  private LeaderRanking() {}
 
   /**
    * Returns the members, best first, or none if two share a host and so have no load to spread. The

@@ -8,8 +8,8 @@ import io.schemalog.replication.raft.RaftNode;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
-/** The pending reads and leadership transfers of a primary. Event loop only. */
-final class PrimaryRequests {
+/** The pending reads and leadership transfers of a leader. Event loop only. */
+final class LeaderRequests {
   private record Read(
       @Nullable Leader leader, long round, long commitIndex, ReplicatedLog.Completion completion) {}
 
@@ -20,7 +20,7 @@ final class PrimaryRequests {
   private final ArrayDeque<Read> reads = new ArrayDeque<>();
   private final ArrayDeque<Transfer> transfers = new ArrayDeque<>();
 
-  PrimaryRequests(MemberRuntime runtime) {
+  LeaderRequests(MemberRuntime runtime) {
     this.runtime = runtime;
   }
 

@@ -6,8 +6,8 @@ import io.schemalog.tracker.ClusterView;
 import io.schemalog.tracker.ServerStatus;
 import io.schemalog.tracker.ShardStatus;
 
-/** Asks for other routes to a shard whose primary does not confirm the view, but may be running. */
-record PrimarySearch(EventLoop loop, ClusterView view, TunnelSelector tunnels) {
+/** Asks for other routes to a shard whose leader does not confirm the view, but may be running. */
+record LeaderSearch(EventLoop loop, ClusterView view, TunnelSelector tunnels) {
   void scheduleCheck() {
     loop.schedule(
         TunnelSelector.REPORT_INTERVAL,
@@ -22,10 +22,10 @@ record PrimarySearch(EventLoop loop, ClusterView view, TunnelSelector tunnels) {
   }
 
   private void reportCandidates(ShardStatus status) {
-    ServerStatus primary = status.primary();
-    if (primary != null) {
+    ServerStatus leader = status.primary();
+    if (leader != null) {
       // Its heartbeats arrive, but requests may not.
-      tunnels.reportSilence(primary.node());
+      tunnels.reportSilence(leader.node());
     } else if (status.servers().stream().anyMatch(ServerStatus::isServing)) {
       status.servers().stream()
           .filter(server -> !server.reachable())

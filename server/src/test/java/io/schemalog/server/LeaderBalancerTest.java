@@ -2,8 +2,8 @@ package io.schemalog.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.agent.replica.PrimaryBalancer;
-import io.schemalog.agent.replica.PrimaryRanking;
+import io.schemalog.agent.replica.LeaderBalancer;
+import io.schemalog.agent.replica.LeaderRanking;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.NodeConfig;
@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The server under test is a replica of member 1. */
-final class PrimaryBalancerTest {
+final class LeaderBalancerTest {
   private static final Duration DELAY = Duration.ofSeconds(30);
 
   private final ServerFixture server = ServerFixture.startPrimary();
@@ -89,9 +89,9 @@ final class PrimaryBalancerTest {
     ClusterConfig config = createConfig(6);
     assertThat(
             IntStream.of(1, 7, 13, 19)
-                .map(shard -> PrimaryRanking.rankMembers(config, shard).get(1)))
+                .map(shard -> LeaderRanking.rankMembers(config, shard).get(1)))
         .containsExactly(1, 2, 1, 2);
-    assertThat(PrimaryRanking.rankMembers(createConfig(1), 0)).isEmpty();
+    assertThat(LeaderRanking.rankMembers(createConfig(1), 0)).isEmpty();
   }
 
   private static ClusterConfig createConfig(int hostCount) {
@@ -111,13 +111,13 @@ final class PrimaryBalancerTest {
       server.log.entries.add(server.log.entries.getFirst());
     }
     server.log.becomeReplica();
-    new PrimaryBalancer(
+    new LeaderBalancer(
             server.loop,
             server.log,
             NodeName.server(0, member),
             ranking,
             DELAY,
-            server.machine::mayRequestPrimaryRole,
+            server.machine::mayRequestLeaderRole,
             (peer, request) -> answerRequest(member, peer, request))
         .start();
   }

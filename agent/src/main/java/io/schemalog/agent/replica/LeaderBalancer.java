@@ -15,21 +15,21 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Asks for the primary's role if this replica is the best running server of its {@link
- * PrimaryRanking} and has long been current, and so is warm. Owned by the event loop.
+ * Asks for the leader's role if this replica is the best running server of its {@link
+ * LeaderRanking} and has long been current, and so is warm. Owned by the event loop.
  */
-public final class PrimaryBalancer {
-  private static final Logger LOG = LoggerFactory.getLogger(PrimaryBalancer.class);
+public final class LeaderBalancer {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderBalancer.class);
   private static final Duration CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final long MAX_LAG_MILLIS = 500;
 
-  /** The primary of so short a log is no warmer than this server. */
+  /** The leader of so short a log is no warmer than this server. */
   private static final long NEW_LOG_ENTRY_COUNT = 8;
 
   /** Repeated requests double the delay, so that a failing machine rarely disturbs its shards. */
   private static final int MAX_BACKOFF_EXPONENT = 4;
 
-  /** Shards wait between one and two delays, so that a machine gains its primaries gradually. */
+  /** Shards wait between one and two delays, so that a machine gains its leaders gradually. */
   private static final double GOLDEN_RATIO_FRACTION = 0.618;
 
   private final EventLoop loop;
@@ -50,7 +50,7 @@ public final class PrimaryBalancer {
    * @param mayLead false while an operator's choice or a cut link keeps this server a replica
    * @param peers calls a peer, and fails if that does not answer
    */
-  public PrimaryBalancer(
+  public LeaderBalancer(
       EventLoop loop,
       ReplicatedLog log,
       NodeName name,
@@ -90,7 +90,7 @@ public final class PrimaryBalancer {
       requestRole();
       return;
     }
-    // A first choice that runs will ask itself, unless an operator has chosen this primary.
+    // A first choice that runs will ask itself, unless an operator has chosen this leader.
     var _ =
         peers
             .apply(
