@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * What a router has heard from one shard's servers. A routing hint, never a proof of leadership.
  *
  * @param servers in member order
- * @param leader the reachable leader, unless a reachable server reports a later term
+ * @param primary the reachable leader, unless a reachable server reports a later term
  */
 public record ShardStatus(List<ServerStatus> servers, @Nullable ServerStatus primary) {
   public static ShardStatus of(List<ServerStatus> servers) {

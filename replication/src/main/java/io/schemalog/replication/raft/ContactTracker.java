@@ -4,6 +4,7 @@ import static io.schemalog.replication.ReplicatedLog.NO_MEMBER;
 
 import io.schemalog.replication.message.PeerMessage.ContactProbe;
 import io.schemalog.replication.message.PeerMessage.ContactReply;
+import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,12 +12,14 @@ import org.jspecify.annotations.Nullable;
  * for any time, so only the reply to this member's own probe counts, from when that was sent.
  *
  * <p>A reply also renews the <em>lease</em> for quorum reads: this member has every entry that was
- * proposed before the lease began and can still commit.
+ * proposed before the lease began and can still commit. Until a peer has sent or answered its first
+ * probe, its messages count from their arrival.
  */
 public final class ContactTracker {
   private static final long NEVER = Long.MIN_VALUE;
 
   private final RaftContext context;
+  private final BitSet answeringPeers = new BitSet();
   private long confirmedMillis;
   private long leaseStartMillis = NEVER;
   private long revokedMillis = NEVER;
@@ -89,9 +92,17 @@ public final class ContactTracker {
         nowMillis
             + Math.min(context.settings.heartbeatMillis(), context.settings.leaseRenewalMillis());
     for (int peer : context.peers) {
-      if (isLeader || peer == leaderMember) {
+      if (isLeader || peer == leaderMember || !answeringPeers.get(peer)) {
         context.host.send(peer, new ContactProbe(nowMillis, revokesLease));
       }
+    }
+  }
+
+  /** Records an append from the leader, or a follower's reply to one. */
+  void onMessage(int peer) {
+    if (!answeringPeers.get(peer)) {
+      confirmedMillis = context.nowMillis();
+      leaseStartMillis = confirmedMillis;
     }
   }
 
@@ -102,6 +113,7 @@ public final class ContactTracker {
   }
 
   void onProbe(int peer, ContactProbe probe, long witnessTerm, boolean isLeader) {
+    answeringPeers.set(peer);
     if (probe.revokesLease()) {
       leaseStartMillis = NEVER;
       revokedMillis = context.nowMillis();
@@ -118,6 +130,7 @@ public final class ContactTracker {
 
   /** A leader and a follower in one term are a majority, so no later term had begun. */
   void onReply(int peer, ContactReply reply, int leaderMember) {
+    answeringPeers.set(peer);
     if (reply.recipientIncarnation() != context.incarnation
         || reply.term() != context.term
         || (leaderMember != peer && leaderMember != context.self)) {

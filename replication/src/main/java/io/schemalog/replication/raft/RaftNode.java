@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A disk cannot show that it is old, so every node starts as <em>recovering</em>. Probing
  * restores what it may have forgotten about terms and votes. It stays recovering until it holds
  * everything it may have acknowledged: see {@link Follower} and {@link Election}. Only a {@link
- * CleanStop} avoids that: one peer then attests the disk.
+ * CleanStop} avoids that: one peer then vouches for the disk.
  */
 public final class RaftNode {
 
@@ -178,7 +178,7 @@ public final class RaftNode {
 
   /**
    * Implements {@link ReplicatedLog#witnessTerm}. A term counts only once its leader was heard, so
-   * that a replaced member cannot attest a leader elected after it was fenced.
+   * that a replaced member cannot vouch for a leader elected after it was fenced.
    */
   public long witnessTerm() {
     return !context.recovering && (leader != null || follower != null) ? context.term : NO_TERM;
@@ -257,6 +257,7 @@ public final class RaftNode {
       case AppendAccepted reply -> {
         if (reply.term() == context.term && leader != null) {
           leader.onAccepted(sender, reply);
+          contacts.onMessage(sender);
         }
       }
       case AppendRejected reply -> {
@@ -323,8 +324,8 @@ public final class RaftNode {
 
   /**
    * Discards what the former generation of {@code peer} has said. That process may still run and
-   * answer clients, as a leader or as a witness, so this node neither leads nor attests a term on
-   * the strength of anything that happened before the fence.
+   * answer clients, as a primary or as a witness, so this node neither leads nor vouches for a term
+   * on the strength of anything that happened before the fence.
    */
   public void onPeerFenced(int peer) {
     probe.discardReply(peer);
@@ -468,6 +469,7 @@ public final class RaftNode {
     lastLeaderContactMillis = context.nowMillis();
     election.onLeaderContact();
     detector.onContact(lastLeaderContactMillis);
+    contacts.onMessage(sender);
 
     follower.onAppend(append);
   }
