@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.mysqlquery.pool.PinWarmer;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -50,6 +51,10 @@ public record ExecutorHost(
 
   ServerSet.Registry serverSets() {
     return sharedLoop.getAttachment(ServerSet.Registry.class, ServerSet.Registry::new);
+  }
+
+  PinWarmer getPinWarmer() {
+    return sharedLoop.getAttachment(PinWarmer.class, () -> new PinWarmer(sharedLoop));
   }
 
   boolean sharesZone(Address server) {

@@ -31,6 +31,7 @@ public final class MysqlExecutor implements StatementExecutor {
   private static final Duration LARGE_RESULT_MEMORY = Duration.ofMinutes(1);
   private static final Duration MISMATCH_MEMORY = Duration.ofMillis(500);
   private static final int MAX_SETTINGS_COUNT = 256;
+  private static final int REFRESHES_PER_WARMING = 10;
 
   private record Mismatch(String serverUuid, List<PlannedTable> tables) {}
 
@@ -52,6 +53,7 @@ public final class MysqlExecutor implements StatementExecutor {
   private final ClusterDirectory directory;
   private final NodeName firstServer;
   private final int addedVersion;
+  private int refreshCount;
   private boolean isStarted;
   private boolean isClosed;
   private boolean isReadingSavedSet;
@@ -161,6 +163,9 @@ public final class MysqlExecutor implements StatementExecutor {
       loop.schedule(nextDelay, () -> refresh(REFRESH_INTERVAL));
       servers.refresh();
       refreshDdlLog();
+      if (++refreshCount % REFRESHES_PER_WARMING == 0) {
+        servers.warmPins(ddlLog::hasRead);
+      }
       long now = loop.nanoTime();
       largeResultNanosByTable
           .values()

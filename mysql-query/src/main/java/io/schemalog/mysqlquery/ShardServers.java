@@ -1,5 +1,11 @@
 package io.schemalog.mysqlquery;
 
+import java.util.function.Predicate;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import io.schemalog.mysqlquery.pool.ExecutedSet;
+import io.schemalog.mysqlquery.pool.PinWarmer;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableDefinition;
@@ -18,6 +24,7 @@ final class ShardServers {
   final int shard;
   final ShardDatabase database;
   private final ExecutorHost host;
+  private final Map<ServerPool, PinWarmer.Target> warmingTargets = new HashMap<>();
 
   /** Null before the first {@link #refresh}. */
   private @Nullable ServerSet servers;
@@ -54,6 +61,20 @@ final class ShardServers {
     List<ShardMonitor.Server> replicas = getMonitor().listReplicas(shard, schemaIndex);
     replicas.sort(Comparator.comparing(replica -> !host.sharesZone(replica.address())));
     return replicas;
+  }
+
+  /** Lets the pools pin the tables that others have used. Called periodically. */
+  void warmPins(Predicate<ExecutedSet> isLogRead) {
+    Collection<ServerPool> pools = requireNonNull(servers).getPools();
+    ShardMonitor.Server primary = getMonitor().findPrimary();
+    ServerPool primaryPool = primary == null ? null : getPool(primary.address());
+    warmingTargets.keySet().retainAll(pools);
+    for (ServerPool pool : pools) {
+      host.getPinWarmer()
+          .requestTurns(
+              warmingTargets.computeIfAbsent(pool, _ -> new PinWarmer.Target(pool, database, isLogRead)),
+              pool.equals(primaryPool));
+    }
   }
 
   void close() {

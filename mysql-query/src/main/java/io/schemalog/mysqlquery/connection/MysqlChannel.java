@@ -43,6 +43,7 @@ public final class MysqlChannel extends ByteToMessageDecoder {
   private boolean continuesPacket;
   private int lastStatementId;
   private boolean hasFlushed;
+  private boolean defersFlush;
   private long observationNanos = System.nanoTime();
   private long silenceNanos = observationNanos;
 
@@ -146,11 +147,22 @@ public final class MysqlChannel extends ByteToMessageDecoder {
     Channel target = requireNonNull(channel);
     if (!isOpen()) {
       writer.clear();
-    } else if (writer.size() > 0) {
+    } else if (writer.size() > 0 && !defersFlush) {
       hasFlushed = true;
       // A failed write closes the channel, which fails the replies in a later task.
       target.writeAndFlush(writer.drain(target.alloc()), target.voidPromise());
     }
+  }
+
+  /** Runs {@code sender}, and sends all that it has flushed in one packet. */
+  public void runWithOneFlush(Runnable sender) {
+    defersFlush = true;
+    try {
+      sender.run();
+    } finally {
+      defersFlush = false;
+    }
+    flush();
   }
 
   /** Stops or resumes reading, so that MySQL waits for a slow client. */

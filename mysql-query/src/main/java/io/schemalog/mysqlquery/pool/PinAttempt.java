@@ -170,6 +170,7 @@ final class PinAttempt {
                 null,
                 effects,
                 ruleVersion));
+        UsedTables.INSTANCE.recordPin(connection.getSettings(), key);
         listener.onPinned(table.definition());
       }
     }

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery.pool;
 
+import java.util.Comparator;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
@@ -296,6 +297,45 @@ public final class ServerPool {
     scheduleDispatch();
   }
 
+  /** Returns whether a connection with {@code settings} has the pin {@code key}. */
+  boolean hasPin(ShardDatabase database, ConnectionSettings settings, Pin.Key key) {
+    for (PooledConnection connection : connections) {
+      if (connection.statements.hasPin(database, key)
+          && connection.isReusable()
+          && connection.getSettings().equals(settings)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /**
+   * Returns an idle connection for pins that no statement needs yet, or null unless half of the
+   * connections and prepared statements are free. The oldest few share such pins, so that a table's
+   * connection is rarely busy, and the others can still be closed as idle.
+   */
+  @Nullable PooledConnection findSpareConnection(ShardDatabase database, ConnectionSettings settings) {
+    if (!statements.isHalfFree() || countFreeConnections() <= maxConnectionCount / 2) {
+      return null;
+    }
+    return idleConnections.stream()
+        .filter(
+            connection ->
+                connection.getDatabase().equals(database)
+                    && connection.isReusable()
+                    && connection.hasWorkingSentinels()
+                    && connection.getSettings().equals(settings))
+        .sorted(Comparator.comparingLong(connection -> connection.getChannel().getConnectionId()))
+        .limit(MIN_CONNECTION_COUNT)
+        .min(Comparator.comparingInt(connection -> connection.statements.size()))
+        .orElse(null);
+  }
+
+  /** Lends the result of {@link #findSpareConnection} until it is released. */
+  void takeSpareConnection(PooledConnection connection) {
+    idleConnections.remove(connection);
+  }
+
   ThreadKiller getKiller() {
     return killer;
   }
@@ -495,7 +535,7 @@ public final class ServerPool {
         otherDatabaseIndex = fits ? index : otherDatabaseIndex;
         continue;
       }
-      boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.pinKey);
+      boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.key.database(), queue.pinKey);
       if ((isPinned || bestIndex < 0)
           && connection.isReusable()
           && connection.getSettings().equals(queue.key.settings())) {

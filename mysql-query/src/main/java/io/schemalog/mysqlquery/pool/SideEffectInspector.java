@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
+import static java.util.stream.Collectors.groupingBy;
+import java.util.stream.Gatherers;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.toCollection;
 
@@ -42,10 +44,10 @@ final class SideEffectInspector {
   private static final String PRESENCE_QUERY =
       """
       SELECT 1 FROM information_schema.triggers
-      WHERE event_object_schema = ? AND event_object_table = ?
+      WHERE event_object_schema = ? AND event_object_table IN (%1$s)
       UNION ALL SELECT 1 FROM information_schema.referential_constraints
-      WHERE unique_constraint_schema = ? AND referenced_table_name = ? LIMIT 1\
-      """;
+      WHERE unique_constraint_schema = ? AND referenced_table_name IN (%1$s) LIMIT 1\
+      """.formatted("?" + ", ?".repeat(PinWarmer.BATCH_SIZE - 1));
 
   /** A follower's history can trail the view with which the statement was routed. */
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(2);
@@ -66,6 +68,10 @@ final class SideEffectInspector {
   private final EventLoop loop;
   private final MysqlDialer dialer;
   private final List<Request> waitingRequests = new ArrayList<>();
+
+  /** Those of one loop iteration share a query, whose cost hardly depends on their number. */
+  private final List<Check> waitingChecks = new ArrayList<>();
+
   private @Nullable MysqlChannel channel;
   private @Nullable Integer presenceStatementId;
   private List<String> grantLines = List.of();
@@ -162,7 +168,10 @@ final class SideEffectInspector {
   }
 
   private void start(Check check) {
-    submitRequest(new Request(open -> send(open, check), check.onFailure));
+    waitingChecks.add(check);
+    if (waitingChecks.size() == 1) {
+      loop.execute(this::sendWaitingChecks);
+    }
   }
 
   private void submitRequest(Request request) {
@@ -197,34 +206,67 @@ final class SideEffectInspector {
     return taken;
   }
 
-  private void send(MysqlChannel open, Check check) {
+  private void sendWaitingChecks() {
+    List<Check> checks = List.copyOf(waitingChecks);
+    waitingChecks.clear();
+    submitRequest(
+        new Request(
+            open -> {
+              for (List<Check> group : checks.stream().collect(groupingBy(Check::database)).values()) {
+                group.stream()
+                    .gather(Gatherers.windowFixed(PinWarmer.BATCH_SIZE))
+                    .forEach(batch -> send(open, batch));
+              }
+            },
+            failure -> checks.forEach(check -> check.onFailure.accept(failure))));
+  }
+
+  /** All {@code checks} are for one database. */
+  private void send(MysqlChannel open, List<Check> checks) {
     Reply grants = open.sendQuery("SHOW GRANTS", _ -> {});
+    Consumer<Boolean> onPresence =
+        mayHaveEffects -> {
+          for (Check check : checks) {
+            if (!mayHaveEffects) {
+              check.onChecked.accept(SideEffects.NONE);
+            } else if (checks.size() > 1) {
+              send(open, List.of(check));
+            } else {
+              startWalk(open, check, grants);
+            }
+          }
+        };
+    Placement placement = dialer.getConfig().getPlacement();
     if (presenceStatementId == null
-        || dialer.getConfig().getPlacement().findRule(check.table)
-            instanceof PlacementRule.Reference) {
-      startWalk(open, check, grants);
+        || checks.stream()
+            .anyMatch(check -> placement.findRule(check.table) instanceof PlacementRule.Reference)) {
+      onPresence.accept(true);
       return;
     }
-    List<String> names =
-        List.of(check.database.name, check.table, check.database.name, check.table);
-    // No argument is NULL, and their types follow.
-    PacketWriter arguments = new PacketWriter().writeInt1(0).writeInt1(1);
-    names.forEach(_ -> arguments.writeInt2(FieldType.VAR_STRING));
-    names.forEach(name -> arguments.writeLengthEncodedBytes(name.getBytes(UTF_8)));
     open.sendExecute(
         presenceStatementId,
-        arguments.toByteArray(),
-        presence -> {
-          if (presence.findFailure() == null
-              && !presence.hasRows()
-              && grants.findFailure() == null
-              && hasGrants(grants, "TRIGGER")) {
-            check.onChecked.accept(SideEffects.NONE);
-          } else {
-            startWalk(open, check, grants);
-          }
-        });
+        encodePresenceArguments(checks),
+        presence ->
+            onPresence.accept(
+                presence.findFailure() != null
+                    || presence.hasRows()
+                    || grants.findFailure() != null
+                    || !hasGrants(grants, "TRIGGER")));
     open.flush();
+  }
+
+  private static byte[] encodePresenceArguments(List<Check> checks) {
+    List<String> names = new ArrayList<>(List.of(checks.getFirst().database.name));
+    for (int index = 0; index < PinWarmer.BATCH_SIZE; index++) {
+      names.add(checks.get(index % checks.size()).table);
+    }
+    names.addAll(List.copyOf(names));
+    // No argument is NULL, and their types follow.
+    PacketWriter arguments =
+        new PacketWriter().writeBytes(new byte[Math.ceilDiv(names.size(), 8)]).writeInt1(1);
+    names.forEach(_ -> arguments.writeInt2(FieldType.VAR_STRING));
+    names.forEach(name -> arguments.writeLengthEncodedBytes(name.getBytes(UTF_8)));
+    return arguments.toByteArray();
   }
 
   private void startWalk(MysqlChannel open, Check check, Reply grants) {

@@ -30,6 +30,10 @@ final class StatementBudget {
     count += difference;
   }
 
+  boolean isHalfFree() {
+    return count < limit / 2;
+  }
+
   long createUseNumber() {
     return ++useCount;
   }

@@ -53,8 +53,8 @@ final class StatementCache {
     this.channel = channel;
   }
 
-  boolean hasPin(Pin.Key key) {
-    return entries.containsKey(new Key(database, key));
+  boolean hasPin(ShardDatabase pinDatabase, Pin.Key key) {
+    return entries.containsKey(new Key(pinDatabase, key));
   }
 
   @Nullable Pin findPin(Pin.Key key) {
