@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Commits one transaction, releases its connection, and waits until a failover would keep it.
  *
- * @param isAwaited whether the router has certainly not reported an unknown outcome yet
+ * @param isAwaited false once the router has cancelled the request
  * @param onFinished gets null after a success, a retryable error if the transaction was rolled
  *     back, and otherwise error 9005
  */
 record CommitRun(
     ShardMonitor monitor,
     Transaction transaction,
+    CommitPermit permit,
     BooleanSupplier isAwaited,
     Consumer<@Nullable SqlException> onFinished) {
   /** Commits only on a server that is still the primary, where the outcome can become known. */
@@ -42,12 +43,16 @@ record CommitRun(
   }
 
   void commit() {
+    permit.announceConnection(transaction.connection, this::commitIfAllowed);
+  }
+
+  private void commitIfAllowed(boolean isAnnounced) {
     MysqlChannel channel = transaction.connection.getChannel();
     if (!channel.isOpen()) {
       reportRollback("its connection to MySQL has ended");
       return;
     }
-    if (!isAwaited.getAsBoolean()) {
+    if (!isAnnounced || !permit.hasLease() || !isAwaited.getAsBoolean()) {
       transaction.rollBackAndRelease();
       reportRollback("its router no longer waits for the commit");
       return;

@@ -1,10 +1,10 @@
 package io.schemalog.mysqlquery;
 
-import io.schemalog.mysqlquery.pool.PinWarmer;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.mysqlquery.connection.MysqlDialer;
+import io.schemalog.mysqlquery.pool.PinWarmer;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.cluster.Address;

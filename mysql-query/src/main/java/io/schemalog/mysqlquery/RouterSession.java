@@ -4,6 +4,7 @@ import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import java.util.HashMap;
@@ -29,13 +30,14 @@ final class RouterSession implements StatementExecutor.Session {
   /** The correlation ids of the commits that have neither an outcome nor been cancelled. */
   private final Set<Long> awaitedCommits = new HashSet<>();
 
-  private long leaseEndNanos = Long.MIN_VALUE;
+  private final CommitPermit commitPermit;
   private final Map<Long, Reservation> reservations = new HashMap<>();
 
   RouterSession(MysqlExecutor executor, RouterChannel channel, Consumer<RouterSession> onClose) {
     this.executor = executor;
     this.channel = channel;
     this.onClose = onClose;
+    this.commitPermit = new CommitPermit(executor.loop, channel);
   }
 
   @Override
@@ -53,9 +55,8 @@ final class RouterSession implements StatementExecutor.Session {
         (response, open) -> finishStatement(request, response, open);
     RequestRun run =
         request.session().length == 0
-            ? new StatementRun(executor, channel, request, this::hasCommitLease, onFinished)
-            : new SessionRun(
-                executor, channel, request, reservations, this::hasCommitLease, onFinished);
+            ? new StatementRun(executor, channel, request, commitPermit, onFinished)
+            : new SessionRun(executor, channel, request, reservations, commitPermit, onFinished);
     if (run.isAutocommitWrite() && tryRefuseWithoutLease(request.correlationId())) {
       if (transaction != null) {
         idleTransactions.put(transactionId, transaction);
@@ -84,7 +85,8 @@ final class RouterSession implements StatementExecutor.Session {
     new CommitRun(
             executor.servers.getMonitor(),
             transaction,
-            () -> awaitedCommits.contains(correlationId) && hasCommitLease(),
+            commitPermit,
+            () -> awaitedCommits.contains(correlationId),
             failure -> {
               awaitedCommits.remove(correlationId);
               channel.respond(
@@ -143,12 +145,25 @@ final class RouterSession implements StatementExecutor.Session {
     awaitedCommits.clear();
     rollBackAll();
     List.copyOf(runs.values()).forEach(RequestRun::cancel);
+    commitPermit.close();
   }
 
   @Override
   public boolean handleOther(QueryRequest request) {
     if (request instanceof QueryRequest.CommitLease(long endNanos)) {
-      leaseEndNanos = endNanos;
+      commitPermit.setLeaseEnd(endNanos);
+      return true;
+    }
+    if (request instanceof QueryRequest.AllowCommits) {
+      commitPermit.onAcknowledgement();
+      return true;
+    }
+    if (request instanceof QueryRequest.CheckConnections(long id, MysqlConnections connections)) {
+      channel.recordRequest();
+      executor.startIfNeeded();
+      executor.servers.checkConnections(
+          connections,
+          haveEnded -> channel.respond(new QueryResponse.ConnectionsChecked(id, haveEnded)));
       return true;
     }
     if (request
@@ -185,13 +200,9 @@ final class RouterSession implements StatementExecutor.Session {
         .forEach(this::rollBack);
   }
 
-  private boolean hasCommitLease() {
-    return executor.loop.getDeadlineClockNanos() < leaseEndNanos;
-  }
-
   /** The refusal is a new reading of the clock, with which the router can renew the lease. */
   private boolean tryRefuseWithoutLease(long correlationId) {
-    if (hasCommitLease()) {
+    if (commitPermit.hasLease()) {
       return false;
     }
     channel.respond(new QueryResponse.Clock(correlationId, executor.loop.getDeadlineClockNanos()));

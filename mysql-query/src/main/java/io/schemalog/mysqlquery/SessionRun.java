@@ -25,7 +25,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +47,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
   private final SessionExchange exchange;
   private final Map<Long, Reservation> reservations;
   private final BiConsumer<QueryResponse, @Nullable Transaction> onFinished;
-  private final BooleanSupplier hasCommitLease;
+  private final CommitPermit commitPermit;
   private final List<String> tableNames;
   private final boolean isAutocommit;
   private final boolean isDirect;
@@ -72,7 +71,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       RouterChannel router,
       QueryRequest.Execute request,
       Map<Long, Reservation> reservations,
-      BooleanSupplier hasCommitLease,
+      CommitPermit commitPermit,
       BiConsumer<QueryResponse, @Nullable Transaction> onFinished) {
     this.executor = executor;
     this.monitor = executor.servers.getMonitor();
@@ -80,7 +79,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
     this.request = request;
     this.exchange = SessionExchange.decode(request.session());
     this.reservations = reservations;
-    this.hasCommitLease = hasCommitLease;
+    this.commitPermit = commitPermit;
     this.onFinished = onFinished;
     this.tableNames = request.tables().stream().map(PlannedTable::name).toList();
     this.isAutocommit = request.transactionId() == QueryRequest.AUTOCOMMIT;
@@ -240,7 +239,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       respond(new QueryResponse.Failed(getId(), createInterruption()), true);
       return;
     }
-    if (isDirect && !hasCommitLease.getAsBoolean()) {
+    if (isDirect && !commitPermit.hasLease()) {
       respond(new QueryResponse.Clock(getId(), executor.loop.getDeadlineClockNanos()), true);
       return;
     }
@@ -274,7 +273,7 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
             request.plan(),
             request.parameters(),
             request.reservedKeys());
-    run = new StatementRun(executor, router, inner, hasCommitLease, this::onStatementFinished);
+    run = new StatementRun(executor, router, inner, commitPermit, this::onStatementFinished);
     run.start(open);
   }
 
@@ -345,7 +344,8 @@ final class SessionRun implements RequestRun, ServerPool.Borrower {
       new CommitRun(
               monitor,
               open,
-              hasCommitLease,
+              commitPermit,
+              () -> !isCancelled,
               failure ->
                   respond(
                       failure == null ? last : new QueryResponse.Failed(getId(), failure), false))

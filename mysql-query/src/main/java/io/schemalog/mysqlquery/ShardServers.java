@@ -1,22 +1,24 @@
 package io.schemalog.mysqlquery;
 
-import java.util.function.Predicate;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import io.schemalog.mysqlquery.pool.ExecutedSet;
-import io.schemalog.mysqlquery.pool.PinWarmer;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.TableDefinition;
+import io.schemalog.mysqlquery.pool.ExecutedSet;
+import io.schemalog.mysqlquery.pool.PinWarmer;
 import io.schemalog.mysqlquery.pool.ServerPool;
 import io.schemalog.mysqlquery.pool.ShardDatabase;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.query.MysqlConnections;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One shard's database and its MySQL servers. Owned by the event loop. */
@@ -63,6 +65,16 @@ final class ShardServers {
     return replicas;
   }
 
+  /** See {@link ServerPool#checkConnections}. */
+  void checkConnections(MysqlConnections connections, Consumer<Boolean> listener) {
+    ShardMonitor.Server primary = getMonitor().findPrimary();
+    if (primary == null) {
+      listener.accept(false);
+    } else {
+      getPool(primary.address()).checkConnections(connections, listener);
+    }
+  }
+
   /** Lets the pools pin the tables that others have used. Called periodically. */
   void warmPins(Predicate<ExecutedSet> isLogRead) {
     Collection<ServerPool> pools = requireNonNull(servers).getPools();
@@ -72,7 +84,8 @@ final class ShardServers {
     for (ServerPool pool : pools) {
       host.getPinWarmer()
           .requestTurns(
-              warmingTargets.computeIfAbsent(pool, _ -> new PinWarmer.Target(pool, database, isLogRead)),
+              warmingTargets.computeIfAbsent(
+                  pool, _ -> new PinWarmer.Target(pool, database, isLogRead)),
               pool.equals(primaryPool));
     }
   }

@@ -29,7 +29,6 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +50,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
   private final ShardMonitor monitor;
   private final RouterChannel router;
   private final QueryRequest.Execute request;
-  private final BooleanSupplier hasCommitLease;
+  private final CommitPermit commitPermit;
   private final ConnectionSettings settings;
   private final StatementPayload statement;
   private final List<String> tableNames;
@@ -80,13 +79,13 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       MysqlExecutor executor,
       RouterChannel router,
       QueryRequest.Execute request,
-      BooleanSupplier hasCommitLease,
+      CommitPermit commitPermit,
       BiConsumer<QueryResponse, @Nullable Transaction> onFinished) {
     this.executor = executor;
     this.monitor = executor.servers.getMonitor();
     this.router = router;
     this.request = request;
-    this.hasCommitLease = hasCommitLease;
+    this.commitPermit = commitPermit;
     this.settings = executor.decodeSettings(request.plan());
     this.statement = StatementPayload.decode(request.parameters());
     List<PlannedTable> tables = request.tables();
@@ -360,7 +359,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
       new CommitRun(
               monitor,
               requireNonNull(transaction),
-              hasCommitLease,
+              commitPermit,
+              () -> !isCancelled,
               failure ->
                   onFinished.accept(
                       failure == null

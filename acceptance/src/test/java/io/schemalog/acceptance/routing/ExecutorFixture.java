@@ -20,6 +20,7 @@ import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.cluster.Settings;
 import io.schemalog.protocol.cluster.Zones;
 import io.schemalog.protocol.datagram.DatagramEndpoint;
+import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
@@ -113,6 +114,8 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
 
   final ReplicaSet mysql;
   volatile boolean grantsCredit = true;
+  volatile CompletableFuture<?> commitApproval = CompletableFuture.completedFuture(null);
+  volatile CompletableFuture<MysqlConnections> announcedConnections = new CompletableFuture<>();
   private final LocalCluster nodes;
   private final NettyEventLoop loop;
   private final AtomicLong ids = new AtomicLong();
@@ -227,6 +230,14 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
     return call(id, new QueryRequest.Commit(id, transactionId, null)).await().response();
   }
 
+  boolean haveEnded(MysqlConnections connections) {
+    long id = createId();
+    return call(id, new QueryRequest.CheckConnections(id, connections))
+        .await()
+        .response()
+        .equals(new QueryResponse.ConnectionsChecked(id, true));
+  }
+
   void setPaused(boolean isPaused) {
     if (isPaused) {
       nodes.pause(EXECUTOR);
@@ -246,6 +257,11 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
   @Override
   public void onMessage(Connection<QueryMessage> source, QueryMessage message) {
     QueryResponse response = (QueryResponse) message;
+    if (response instanceof QueryResponse.CommitConnections announcement) {
+      var _ = commitApproval.thenRunAsync(() -> source.send(new QueryRequest.AllowCommits()), loop);
+      announcedConnections.complete(announcement.connections());
+      return;
+    }
     Call call = calls.get(response.correlationId());
     if (response instanceof QueryResponse.Chunk chunk) {
       call.content.writeBytes(chunk.content());

@@ -13,6 +13,7 @@ import io.schemalog.mysql.query.ConnectionSettings;
 import io.schemalog.mysql.wire.FieldType;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.cluster.Settings;
+import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -25,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -435,6 +437,83 @@ final class MysqlExecutorTest {
     assertThat(fixture.commit(id)).isNotInstanceOf(QueryResponse.Written.class);
     assertThat(fixture.execute(new Request("SELECT name FROM paused", table)).getValues())
         .containsExactly("direct");
+  }
+
+  @Test
+  void commitWaitsUntilTheRouterKnowsItsConnection() throws Exception {
+    PlannedTable table = fixture.createTable("announced", COLUMNS);
+    CompletableFuture<?> approval = new CompletableFuture<>();
+    fixture.announcedConnections = new CompletableFuture<>();
+    fixture.commitApproval = approval;
+    ExecutorFixture.Call call;
+    try {
+      call =
+          fixture.send(
+              new Request("INSERT INTO announced VALUES (1, CONNECTION_ID())", table)
+                  .withSettings(setMode("NO_DIR_IN_CREATE")));
+      assertThat(fixture.haveEnded(fixture.announcedConnections.get())).isFalse();
+      fixture.sendMessage(new QueryRequest.Cancel(call.id()));
+    } finally {
+      approval.complete(null);
+    }
+    assertThat(call.await().response()).isInstanceOf(QueryResponse.Unavailable.class);
+    assertThat(queryPrimary("SELECT COUNT(*) FROM orders.announced FOR SHARE")).isEqualTo("0");
+  }
+
+  @Test
+  void connectionsHaveEndedOnlyIfTheirOwnServerHasNone() throws Exception {
+    MysqlConnections connections;
+    try (MysqlSession other = new MysqlSession(fixture.mysql.getPrimary())) {
+      connections =
+          new MysqlConnections(
+              other.queryValue("SELECT @@server_uuid"),
+              List.of(1L << 31, Long.valueOf(other.queryValue("SELECT CONNECTION_ID()"))));
+      assertThat(fixture.haveEnded(connections)).isFalse();
+    }
+    waitUntil(
+        "SELECT COUNT(*) = 0 FROM information_schema.processlist WHERE id = "
+            + connections.ids().getLast());
+    assertThat(fixture.haveEnded(connections)).isTrue();
+    assertThat(fixture.haveEnded(new MysqlConnections("other", connections.ids()))).isFalse();
+  }
+
+  @Test
+  void tablesOfThePrimaryArePinnedOnAReplicaAndStillGuarded() throws Exception {
+    ConnectionSettings settings = setMode("NO_ZERO_DATE");
+    List<Request> reads = new ArrayList<>();
+    for (int index = 0; index < 16; index++) {
+      PlannedTable table = fixture.createTable("warmed" + index, COLUMNS);
+      reads.add(new Request("SELECT COUNT(*) FROM " + table.name(), table).withSettings(settings));
+    }
+    fixture.mysql.waitForReplicas();
+    reads.forEach(MysqlExecutorTest::assertSucceeds);
+    List<LocalMysql> replicas = fixture.mysql.getReplicas();
+    try {
+      for (LocalMysql replica : replicas) {
+        replica.execute("SET GLOBAL log_output = 'TABLE', GLOBAL general_log = ON");
+      }
+      Deadline deadline = Deadline.after(Duration.ofMinutes(1));
+      for (LocalMysql replica : replicas) {
+        try (MysqlSession session = new MysqlSession(replica)) {
+          while (session
+              .queryRows(
+                  "SELECT 1 FROM mysql.general_log WHERE argument = 'SHOW CREATE TABLE `warmed15`'")
+              .isEmpty()) {
+            assertThat(deadline.hasPassed()).as("a background pin of warmed15").isFalse();
+            assertSucceeds(new Request("SELECT 1").withSettings(settings).onReplica());
+            Futures.sleep(Duration.ofMillis(50));
+          }
+        }
+      }
+    } finally {
+      for (LocalMysql replica : replicas) {
+        replica.execute("SET GLOBAL general_log = OFF");
+      }
+    }
+    fixture.executeDirectly("ALTER TABLE warmed15 ADD n INT");
+    fixture.mysql.waitForReplicas();
+    assertThat(fixture.execute(reads.getLast().onReplica()).response())
+        .isInstanceOf(QueryResponse.DefinitionDiffers.class);
   }
 
   private static ConnectionSettings setMode(String mode, String... syntaxModes) {

@@ -93,6 +93,13 @@ public final class RouterChannel {
     return !reply.isPaused;
   }
 
+  /** Sends a message that answers no request. */
+  public void announce(QueryResponse announcement) {
+    if (!closed) {
+      connection.send(announcement);
+    }
+  }
+
   /** Finishes a request. Each gets exactly one call, also after the connection has closed. */
   public void respond(QueryResponse response) {
     respond(response, /* bestEffort= */ false);

@@ -8,6 +8,7 @@ import io.schemalog.mysql.query.VariableSql;
 import io.schemalog.mysqlquery.connection.MysqlChannel;
 import io.schemalog.mysqlquery.connection.MysqlException;
 import io.schemalog.mysqlquery.connection.Reply;
+import io.schemalog.protocol.query.MysqlConnections;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -73,6 +74,11 @@ public final class PooledConnection {
 
   public String getServerUuid() {
     return facts.serverUuid();
+  }
+
+  /** Returns this connection and the others of its pool to the same server. */
+  public MysqlConnections listPoolConnections() {
+    return pool.listConnections(getServerUuid());
   }
 
   ShardDatabase getDatabase() {
@@ -321,6 +327,7 @@ public final class PooledConnection {
   /** Returns whether MySQL had no prepared statement left, and {@code retry} will be called. */
   boolean tryMakeRoomAfter(Reply preparation, int keptPinCount, Runnable retry) {
     return preparation.hasError(MysqlException.TOO_MANY_PREPARED_STATEMENTS)
+        && !pool.isSpare(this)
         && pool.statements.tryShrink(statements, keptPinCount, retry);
   }
 

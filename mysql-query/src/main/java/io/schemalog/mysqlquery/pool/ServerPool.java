@@ -1,6 +1,5 @@
 package io.schemalog.mysqlquery.pool;
 
-import java.util.Comparator;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.query.ConnectionSettings;
@@ -14,12 +13,14 @@ import io.schemalog.mysqlquery.connection.Reply;
 import io.schemalog.mysqlquery.pool.StatementQueue.Ticket;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.QueryRequest.CommitLease;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.sql.ddl.render.SqlText;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -31,6 +32,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,6 +105,9 @@ public final class ServerPool {
 
   /** The most recently used last. */
   private final List<PooledConnection> idleConnections = new ArrayList<>();
+
+  /** Those that {@link PinWarmer} has taken, which needs none of their prepared statements. */
+  private final List<PooledConnection> spareConnections = new ArrayList<>();
 
   private final ThreadKiller killer = new ThreadKiller(this);
   private final Map<StatementQueue.Key, StatementQueue> queues = new HashMap<>();
@@ -272,6 +277,7 @@ public final class ServerPool {
   }
 
   void release(PooledConnection connection) {
+    spareConnections.remove(connection);
     if (connection.isReusable()) {
       connection.statements.trimTexts();
       connection.getChannel().flush();
@@ -314,17 +320,17 @@ public final class ServerPool {
    * connections and prepared statements are free. The oldest few share such pins, so that a table's
    * connection is rarely busy, and the others can still be closed as idle.
    */
-  @Nullable PooledConnection findSpareConnection(ShardDatabase database, ConnectionSettings settings) {
+  @Nullable PooledConnection findSpareConnection(
+      ShardDatabase database, ConnectionSettings settings) {
     if (!statements.isHalfFree() || countFreeConnections() <= maxConnectionCount / 2) {
       return null;
     }
     return idleConnections.stream()
-        .filter(
-            connection ->
-                connection.getDatabase().equals(database)
-                    && connection.isReusable()
-                    && connection.hasWorkingSentinels()
-                    && connection.getSettings().equals(settings))
+        .filter(connection ->
+            connection.getDatabase().equals(database)
+                && connection.isReusable()
+                && connection.hasWorkingSentinels()
+                && connection.getSettings().equals(settings))
         .sorted(Comparator.comparingLong(connection -> connection.getChannel().getConnectionId()))
         .limit(MIN_CONNECTION_COUNT)
         .min(Comparator.comparingInt(connection -> connection.statements.size()))
@@ -334,6 +340,36 @@ public final class ServerPool {
   /** Lends the result of {@link #findSpareConnection} until it is released. */
   void takeSpareConnection(PooledConnection connection) {
     idleConnections.remove(connection);
+    spareConnections.add(connection);
+  }
+
+  boolean isSpare(PooledConnection connection) {
+    return spareConnections.contains(connection);
+  }
+
+  MysqlConnections listConnections(String serverUuid) {
+    return new MysqlConnections(
+        serverUuid,
+        connections.stream()
+            .filter(connection -> connection.getServerUuid().equals(serverUuid))
+            .map(connection -> connection.getChannel().getConnectionId())
+            .toList());
+  }
+
+  /** Tells {@code listener} whether this is the server of {@code others}, and has none of them. */
+  public void checkConnections(MysqlConnections others, Consumer<Boolean> listener) {
+    // Without PROCESS, MySQL would hide other accounts' threads. It then refuses INNODB_CMP.
+    sideEffects.readObjects(
+        """
+        SELECT @@server_uuid AS uuid FROM information_schema.innodb_cmp
+        WHERE NOT EXISTS (SELECT 1 FROM information_schema.processlist WHERE id IN (%s)) LIMIT 1\
+        """
+            .formatted(
+                others.ids().stream().map(String::valueOf).collect(Collectors.joining(", "))),
+        rows ->
+            listener.accept(
+                !rows.isEmpty() && others.serverUuid().equals(rows.getFirst().get("uuid"))),
+        _ -> listener.accept(false));
   }
 
   ThreadKiller getKiller() {
@@ -362,7 +398,9 @@ public final class ServerPool {
   }
 
   private List<StatementCache> listIdleCaches() {
-    return idleConnections.stream().map(connection -> connection.statements).toList();
+    return Stream.concat(idleConnections.stream(), spareConnections.stream())
+        .map(connection -> connection.statements)
+        .toList();
   }
 
   private void scheduleDispatch() {
@@ -535,7 +573,8 @@ public final class ServerPool {
         otherDatabaseIndex = fits ? index : otherDatabaseIndex;
         continue;
       }
-      boolean isPinned = queue.pinKey == null || connection.statements.hasPin(queue.key.database(), queue.pinKey);
+      boolean isPinned =
+          queue.pinKey == null || connection.statements.hasPin(queue.key.database(), queue.pinKey);
       if ((isPinned || bestIndex < 0)
           && connection.isReusable()
           && connection.getSettings().equals(queue.key.settings())) {

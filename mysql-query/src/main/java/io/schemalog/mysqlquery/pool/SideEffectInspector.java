@@ -1,8 +1,7 @@
 package io.schemalog.mysqlquery.pool;
 
-import static java.util.stream.Collectors.groupingBy;
-import java.util.stream.Gatherers;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toCollection;
 
 import io.schemalog.catalog.SqlError;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +47,8 @@ final class SideEffectInspector {
       WHERE event_object_schema = ? AND event_object_table IN (%1$s)
       UNION ALL SELECT 1 FROM information_schema.referential_constraints
       WHERE unique_constraint_schema = ? AND referenced_table_name IN (%1$s) LIMIT 1\
-      """.formatted("?" + ", ?".repeat(PinWarmer.BATCH_SIZE - 1));
+      """
+          .formatted("?" + ", ?".repeat(PinWarmer.BATCH_SIZE - 1));
 
   /** A follower's history can trail the view with which the statement was routed. */
   private static final Duration HISTORY_TIMEOUT = Duration.ofSeconds(2);
@@ -212,7 +213,8 @@ final class SideEffectInspector {
     submitRequest(
         new Request(
             open -> {
-              for (List<Check> group : checks.stream().collect(groupingBy(Check::database)).values()) {
+              for (List<Check> group :
+                  checks.stream().collect(groupingBy(Check::database)).values()) {
                 group.stream()
                     .gather(Gatherers.windowFixed(PinWarmer.BATCH_SIZE))
                     .forEach(batch -> send(open, batch));
@@ -239,7 +241,8 @@ final class SideEffectInspector {
     Placement placement = dialer.getConfig().getPlacement();
     if (presenceStatementId == null
         || checks.stream()
-            .anyMatch(check -> placement.findRule(check.table) instanceof PlacementRule.Reference)) {
+            .anyMatch(
+                check -> placement.findRule(check.table) instanceof PlacementRule.Reference)) {
       onPresence.accept(true);
       return;
     }

@@ -80,6 +80,26 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryRequest.OfferSavedSet.class,
               QueryRequest.OfferSavedSet::encode,
               QueryRequest.OfferSavedSet::decode)
+          .add(
+              27,
+              QueryRequest.AllowCommits.class,
+              (_, _) -> {},
+              _ -> new QueryRequest.AllowCommits())
+          .add(
+              28,
+              QueryResponse.CommitConnections.class,
+              QueryResponse.CommitConnections::encode,
+              QueryResponse.CommitConnections::decode)
+          .add(
+              29,
+              QueryRequest.CheckConnections.class,
+              QueryRequest.CheckConnections::encode,
+              QueryRequest.CheckConnections::decode)
+          .add(
+              30,
+              QueryResponse.ConnectionsChecked.class,
+              QueryResponse.ConnectionsChecked::encode,
+              QueryResponse.ConnectionsChecked::decode)
           .add(32, Rows.class, Rows::encode, Rows::decode)
           .add(33, Written.class, Written::encode, Written::decode)
           .add(34, Failed.class, Failed::encode, Failed::decode)

@@ -296,6 +296,22 @@ public sealed interface QueryRequest extends QueryMessage {
     }
   }
 
+  /** Acknowledges one {@link QueryResponse.CommitConnections}. It has no response. */
+  record AllowCommits() implements QueryRequest {}
+
+  /** Asks whether the shard's primary has none of another executor's {@code connections} left. */
+  record CheckConnections(long correlationId, MysqlConnections connections)
+      implements QueryRequest {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      connections.encode(writer);
+    }
+
+    static CheckConnections decode(ByteReader reader) {
+      return new CheckConnections(reader.readVarLong(), MysqlConnections.decode(reader));
+    }
+  }
+
   /** Tells a replica that a statement is waiting for the leader. It has no response. */
   record CheckPrimary() implements QueryRequest {}
 

@@ -322,6 +322,35 @@ public sealed interface QueryResponse extends QueryMessage {
     }
   }
 
+  /**
+   * Lists the connections on which an executor will commit, once the router has answered with
+   * {@link QueryRequest.AllowCommits}. It answers no request, and replaces the previous list. See
+   * journal/late-writes.md.
+   */
+  record CommitConnections(long correlationId, MysqlConnections connections)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      connections.encode(writer);
+    }
+
+    static CommitConnections decode(ByteReader reader) {
+      return new CommitConnections(reader.readVarLong(), MysqlConnections.decode(reader));
+    }
+  }
+
+  /** Answers {@link QueryRequest.CheckConnections}, with false if MySQL could not be asked. */
+  record ConnectionsChecked(long correlationId, boolean haveEnded) implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeBoolean(haveEnded);
+    }
+
+    static ConnectionsChecked decode(ByteReader reader) {
+      return new ConnectionsChecked(reader.readVarLong(), reader.readBoolean());
+    }
+  }
+
   /** Answers {@link QueryRequest.GetSavedSet}, with null if nothing is saved yet. */
   record Saved(long correlationId, @Nullable SavedSet set) implements QueryResponse {
     void encode(ByteWriter writer) {

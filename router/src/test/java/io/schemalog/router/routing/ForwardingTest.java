@@ -15,6 +15,7 @@ import io.schemalog.mysql.query.StatementPayload;
 import io.schemalog.mysql.server.CharacterSet;
 import io.schemalog.mysql.wire.Marker;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.PlannedTable;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
@@ -79,6 +80,27 @@ class ForwardingTest {
     assertThat(reply.failure).isNull();
     fixture.loop.runFor(Duration.ofSeconds(1));
     assertThat(reply.getError()).isEqualTo(SqlError.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void lostWriteIsReportedOnceMysqlHasEndedItsExecutorsConnections() {
+    Reply reply = forward(WRITE);
+    executor.takeExecute();
+    for (long id : List.of(7L, 8L)) {
+      executor.respond(
+          new QueryResponse.CommitConnections(0, new MysqlConnections("a", List.of(id))));
+      executor.takeRequest(QueryRequest.AllowCommits.class);
+    }
+    executor.closeQueryConnection();
+    var check = nextExecutor.takeRequest(QueryRequest.CheckConnections.class);
+    assertThat(check.connections().ids()).containsExactlyInAnyOrder(7L, 8L);
+    nextExecutor.respond(new QueryResponse.ConnectionsChecked(check.correlationId(), false));
+    assertThat(reply.failure).isNull();
+    ScriptedQueryServer lastExecutor = fixture.getServer(1, 0);
+    check = lastExecutor.takeRequest(QueryRequest.CheckConnections.class);
+    lastExecutor.respond(new QueryResponse.ConnectionsChecked(check.correlationId(), true));
+    assertThat(reply.getError()).isEqualTo(SqlError.OUTCOME_UNKNOWN);
+    assertThat(countExecutes()).isZero();
   }
 
   @Test

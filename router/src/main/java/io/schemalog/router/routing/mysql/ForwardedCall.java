@@ -390,6 +390,11 @@ final class ForwardedCall extends ShardCall {
   }
 
   @Override
+  protected boolean isCommittedByExecutor() {
+    return isAutocommitWrite() && !isDirect();
+  }
+
+  @Override
   protected SqlException createTimeoutError() {
     return obstacle != null
         ? obstacle

@@ -1,6 +1,7 @@
 package io.schemalog.router.routing.shard;
 
 import io.schemalog.mysqlquery.VersionResolver;
+import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ResolvedVersion;
@@ -12,7 +13,7 @@ import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Asks any server of a shard about its history, for an executor that has none. */
+/** Asks any server of a shard about its history, for an executor that has none, or about MySQL. */
 public final class HistoryCall<T> extends ShardCall {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
@@ -44,6 +45,21 @@ public final class HistoryCall<T> extends ShardCall {
   private final Function<QueryResponse, @Nullable T> decoder;
   private final Consumer<@Nullable T> listener;
   private int triedMembers;
+
+  /** See {@link QueryRequest.CheckConnections}. Without an answer, {@code listener} gets false. */
+  static void checkConnections(
+      ShardClient shard, MysqlConnections connections, Consumer<Boolean> listener) {
+    new HistoryCall<Boolean>(
+            shard,
+            id -> new QueryRequest.CheckConnections(id, connections),
+            response ->
+                (response instanceof QueryResponse.ConnectionsChecked checked
+                        && checked.haveEnded())
+                    ? true
+                    : null,
+            haveEnded -> listener.accept(haveEnded != null))
+        .start();
+  }
 
   private HistoryCall(
       ShardClient shard,

@@ -87,6 +87,7 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
   private long keepAliveEndNanos;
   private long leaseRenewalNanos;
   private long fenceNanos;
+  private CommitConnections commitConnections;
   private boolean isKeepAliveScheduled;
 
   /** The value of {@link #silentTicks} when the unanswered ping was sent; 0 if there is none. */
@@ -106,6 +107,7 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
     this.pingDelay = pingDelay;
     this.avoidanceEndNanos = shard.getContext().loop().nanoTime();
     this.fenceNanos = avoidanceEndNanos;
+    this.commitConnections = new CommitConnections(shard);
   }
 
   /**
@@ -249,6 +251,11 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
     return fenceNanos;
   }
 
+  /** Returns those of the open connection, or else of the latest. */
+  CommitConnections getCommitConnections() {
+    return commitConnections;
+  }
+
   /** Returns {@code routerNanos} as a {@link RequestId#deadlineNanos} for this server. */
   long convertDeadline(long routerNanos) {
 
@@ -341,6 +348,7 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
   public void onOpen(Connection<QueryMessage> opened) {
     state = State.OPEN;
     connectionCount++;
+    commitConnections = new CommitConnections(shard);
     ticksSinceMessage = 0;
     silentTicks = 0;
     pingTick = 0;
@@ -399,6 +407,11 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
     if (!(message instanceof QueryResponse response)) {
       throw new MalformedDataException(node + " sent a request to a router");
     }
+    if (response instanceof QueryResponse.CommitConnections announcement) {
+      commitConnections.replaceConnections(announcement.connections());
+      source.send(new QueryRequest.AllowCommits());
+      return;
+    }
     if (response instanceof QueryResponse.Clock reading) {
       long nowNanos = shard.getContext().loop().nanoTime();
       requireNonNull(clock).recordReading(reading.nanos(), nowNanos);
@@ -436,6 +449,7 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
   @Override
   public void onClose(Connection<QueryMessage> closed, @Nullable Throwable cause) {
     state = State.BACKING_OFF;
+    commitConnections.markFinal();
     shard
         .getContext()
         .loop()

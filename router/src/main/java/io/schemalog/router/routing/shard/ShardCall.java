@@ -45,6 +45,9 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
   private int tickCount;
   private long fenceNanos;
 
+  /** Null unless the latest attempt commits only on these. */
+  private @Nullable CommitConnections commitConnections;
+
   protected ShardCall(ShardClient shard, long deadlineNanos, Consumer<CallOutcome> listener) {
     this.shard = shard;
     this.deadlineNanos = deadlineNanos;
@@ -82,6 +85,11 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
    */
   protected boolean needsCommitLease() {
     return false;
+  }
+
+  /** Returns whether only a {@code COMMIT} of the executor can give the request an effect. */
+  protected boolean isCommittedByExecutor() {
+    return needsCommitLease();
   }
 
   /** Returns the lease of the placement rules by which the request has come to this shard. */
@@ -237,7 +245,8 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
   private boolean awaitsFence() {
     return needsCommitLease()
         && (state == State.IN_FLIGHT || isOutcomeUnknown())
-        && shard.getContext().loop().nanoTime() - fenceNanos < 0;
+        && shard.getContext().loop().nanoTime() - fenceNanos < 0
+        && (commitConnections == null || !commitConnections.verifyEnded());
   }
 
   private boolean outlastsDeadline() {
@@ -318,6 +327,7 @@ public abstract class ShardCall extends CallList.Node implements ServerLink.Rece
     state = State.IN_FLIGHT;
     link = target;
     attemptTerm = shard.getTerm();
+    commitConnections = isCommittedByExecutor() ? target.getCommitConnections() : null;
     renewCommitLease();
     correlationId = target.addReceiver(this);
     return correlationId;
