@@ -60,3 +60,23 @@ names of unusual ones. If the first report came after the swap, nothing was chec
 
 **Wrong guess:** that an executor in a server can always start at its own member's saved set. In a fault run all three members restarted without a leader, and 18
 requests on unchanged tables got 9001. Routers now keep a recent saved set, and offer it to an executor that doubts a table's names.
+
+## A swap on a replica alone
+
+The tail never gets a replica's own transactions, so it ignored them. A replica that had swapped two columns then answered under the wrong names.
+
+| Option | Result |
+|---|---|
+| No reads from a replica with transactions of its own | Not built. One `FLUSH LOGS` would end its reads for good. |
+| Each executor reads those transactions from the replica | Not built. After their purge and a restart it could not tell. |
+| **Ignore only those that the leader's comparison has accepted** | Chosen. That result is in the shard's log. Until an executor has it, a new pin on that replica sends its statement to the next server. |
+
+The same answer of the leader names the replicas that have skipped a change or changed values, which then serve no read.
+
+## A swap that a server has not logged
+
+No check can tell it from a harmless statement. Under `sql_log_bin = 0`, take `ALTER TABLE t CHANGE b a INT AFTER id, CHANGE a b INT, FORCE` and
+`ALTER TABLE t FORCE`, which is what `OPTIMIZE LOCAL TABLE` runs. Both invalidate the sentinels and give a new InnoDB table id, and both leave the same definition, GTID set and binary log.
+Only the rows differ, exactly as after an unlogged `UPDATE` that exchanges the two values, which renames nothing. So a check would need a trusted copy of the rows.
+Refusing after every such invalidation would refuse each table after `FLUSH TABLES` or an eviction from the table cache, and would still miss a swap from before the first pin.
+`acceptance/known-issues/replicas/unlogged_swap_is_not_noticed.py` compares the two states.

@@ -19,6 +19,9 @@ public interface DdlLog {
 
   void recordSaved(SavedSet saved);
 
+  /** Replaces the replicas' own transactions that need not be read, since they change no value. */
+  void recordVerified(String gtids);
+
   /** Returns whether {@link #getMinimumViewIndex} accounts for all of {@code executed}. */
   boolean hasRead(ExecutedSet executed);
 

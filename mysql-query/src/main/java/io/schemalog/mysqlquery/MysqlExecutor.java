@@ -7,6 +7,7 @@ import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.mysql.query.ConnectionSettings;
+import io.schemalog.mysqlquery.topology.ReplicaComparisons;
 import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
@@ -40,6 +41,7 @@ public final class MysqlExecutor implements StatementExecutor {
   final ShardServers servers;
   final VersionResolver versions;
   final DdlLog ddlLog;
+  final ReplicaComparisons comparisons;
   private final ExecutorHost host;
   private final Set<RouterSession> sessions = new HashSet<>();
 
@@ -74,6 +76,7 @@ public final class MysqlExecutor implements StatementExecutor {
     this.firstServer = NodeName.server(shard, 0);
     this.addedVersion = directory.config().getAddedVersion(firstServer);
     this.ddlLog = ddlLog;
+    this.comparisons = new ReplicaComparisons(host.loop(), shard, ddlLog::recordVerified);
     this.host = host;
     this.loop = host.loop();
     this.memory = host.memory();

@@ -113,7 +113,9 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
           executor.loop.schedule(REPLICA_POLL_DELAY, () -> start(null));
           return;
         }
-        replicas.removeIf(replica -> executor.expectsMismatch(replica.uuid(), request.tables()));
+        replicas.removeIf(replica ->
+            executor.comparisons.hasOtherValues(replica)
+                || executor.expectsMismatch(replica.uuid(), request.tables()));
       }
       tryNextServer();
       return;
@@ -327,6 +329,8 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
               new QueryResponse.DefinitionDiffers(
                   getId(), mismatch.table(), mismatch.definition(), mismatch.provenance()),
               !beganHere);
+      // The replica may have DDL of its own, and the primary then needs no version.
+      case Unversioned _ when beganHere && !isOnPrimary -> retry();
       case Unversioned(String table) ->
           respond(new QueryResponse.VersionRequired(getId(), table), !beganHere);
       case Failed(SqlException error) -> {

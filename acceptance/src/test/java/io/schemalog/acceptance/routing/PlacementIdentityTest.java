@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -122,6 +123,33 @@ class PlacementIdentityTest {
       for (LocalMysql replica : replicas) {
         replica.execute("START REPLICA SQL_THREAD");
       }
+    }
+  }
+
+  @Test
+  void replicaWithASwapOfItsOwnServesNoRead() throws Exception {
+    fleet.migrate(
+        "CREATE TABLE pair (seller_id INT, a INT, b INT)", "INSERT INTO pair VALUES (1, 2, 3)");
+    LocalMysql flushed = fleet.shards.getLast().getReplicas().getFirst();
+    LocalMysql swapped = fleet.shards.getLast().getReplicas().getLast();
+    flushed.execute("FLUSH SLOW LOGS");
+    try (Connection connection = fleet.connect("orders@replica")) {
+      Callable<Integer> read =
+          () -> {
+            String row =
+                queryRows(connection, "SELECT a, @@port FROM pair WHERE seller_id = 1").getFirst();
+            assertThat(row).startsWith("2|");
+            return Integer.valueOf(row.substring(2));
+          };
+      SqlAssertions.waitUntil(() -> read.call() == flushed.getPort());
+      SqlAssertions.waitUntil(() -> read.call() == swapped.getPort());
+      swapped.execute(
+          "SET GLOBAL super_read_only = OFF",
+          "ALTER TABLE orders.pair CHANGE b a INT AFTER seller_id, CHANGE a b INT");
+      for (int count = 0; count < 20; count++) {
+        assertThat(read.call()).isNotEqualTo(swapped.getPort());
+      }
+      SqlAssertions.waitUntil(() -> read.call() == flushed.getPort());
     }
   }
 

@@ -52,6 +52,7 @@ final class ServerAuditor {
   private volatile GtidSet deferred = GtidSet.EMPTY;
 
   private volatile @Nullable String problem;
+  private volatile boolean hasErrantRows;
   private int failureCount;
 
   ServerAuditor(TailerContext context, int server) {
@@ -81,6 +82,11 @@ final class ServerAuditor {
   /** Returns why the comparison, for which saving waits, keeps failing, or null. */
   @Nullable String findProblem() {
     return problem;
+  }
+
+  /** Returns whether a transaction that only the server has may change a tracked value. */
+  boolean hasErrantRows() {
+    return hasErrantRows;
   }
 
   /** Runs {@code audit} in each scope until the thread is interrupted, and logs its failures. */
@@ -193,7 +199,7 @@ final class ServerAuditor {
   private void compareDeferred(Scope scope)
       throws IOException, SQLException, UnfollowableException, InterruptedException {
     int source = scope.source().server();
-    boolean hasErrantRows = false;
+    hasErrantRows = false;
     int recheckCount = 0;
     Deadline recheckDue = Deadline.after(Duration.ZERO);
     for (; isCurrent(scope); Thread.sleep(CHECK_INTERVAL)) {

@@ -185,7 +185,10 @@ public final class Tailer implements AutoCloseable {
         primary == null ? "" : primary.executed().subtract(applied.getSavedSet()).toString(),
         TimeUnit.NANOSECONDS.toMillis(pendingNanos),
         pending == null ? null : pending.ddl(),
-        topology.describeServers(source, server -> getAuditor(server).findProblem()));
+        topology.describeServers(
+            source,
+            server -> getAuditor(server).findProblem(),
+            server -> getAuditor(server).hasErrantRows()));
   }
 
   /** The tailer keeps reading a demoted primary, whose transactions its successor has too. */

@@ -64,6 +64,7 @@ public final class DdlTail implements DdlLog {
 
   private volatile @Nullable Address primary;
   private volatile @Nullable Source source;
+  private volatile GtidSet verified = GtidSet.EMPTY;
   private volatile boolean needsNewStart = true;
   private volatile boolean isClosed;
 
@@ -107,25 +108,39 @@ public final class DdlTail implements DdlLog {
   }
 
   @Override
+  public void recordVerified(String gtids) {
+    verified = GtidSet.parse(gtids);
+  }
+
+  @Override
   public boolean hasRead(ExecutedSet executed) {
     ReadDdl current = state;
     if (current == null) {
       return false;
     }
     GtidSet unread = GtidSet.parse(executed.gtids()).subtract(current.read());
+    return unread.isEmpty()
+        || verified.intersect(selectErrant(unread, executed)).containsAll(unread);
+  }
+
+  /** Returns the part of {@code unread} that neither this log nor the history will ever get. */
+  private GtidSet selectErrant(GtidSet unread, ExecutedSet executed) {
     Source followed = source;
     String uuid = executed.readOnlyUuid();
-    // Neither this log nor the history ever gets a replica's errant transactions.
-    return unread.isEmpty()
-        || (uuid != null
-            && followed != null
-            && !followed.uuid.equals(uuid)
-            && unread.selectOrigin(uuid).subtract(followed.executed).containsAll(unread));
+    return uuid == null || followed == null || followed.uuid.equals(uuid)
+        ? GtidSet.EMPTY
+        : unread.selectOrigin(uuid).subtract(followed.executed);
+  }
+
+  /** Returns whether reading on would not change {@link #hasRead}. */
+  private boolean isSettled(ExecutedSet executed) {
+    GtidSet unread = GtidSet.parse(executed.gtids()).subtract(requireNonNull(state).read());
+    return selectErrant(unread, executed).containsAll(unread);
   }
 
   @Override
   public synchronized CompletableFuture<?> awaitRead(ExecutedSet executed) {
-    if (source == null || hasRead(executed)) {
+    if (source == null || isSettled(executed)) {
       return CompletableFuture.completedFuture(null);
     }
     waiters.removeIf(waiter -> waiter.result.isDone());
@@ -270,6 +285,6 @@ public final class DdlTail implements DdlLog {
             ? current.withReadSet(current.read().add(gtid))
             : current.addStatement(statement);
     waiters.removeIf(waiter ->
-        waiter.result.isDone() || (hasRead(waiter.executed) && waiter.result.complete(null)));
+        waiter.result.isDone() || (isSettled(waiter.executed) && waiter.result.complete(null)));
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -365,9 +366,12 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
     return stopReason != null && stopReason.startsWith(SECOND_PRIMARY_PREFIX);
   }
 
-  /** {@code comparisonProblems} gives, by server, why its binary log cannot be compared. */
+  /**
+   * {@code comparisonProblems} gives, by server, why its binary log cannot be compared, and {@code
+   * hasErrantRows} whether a transaction that only it has may change values.
+   */
   public List<SourceStatus.Server> describeServers(
-      int primary, IntFunction<@Nullable String> comparisonProblems) {
+      int primary, IntFunction<@Nullable String> comparisonProblems, IntPredicate hasErrantRows) {
     List<SourceStatus.Server> descriptions = new ArrayList<>();
     ServerState primaryState = findState(primary);
     for (int server = 0; server < servers.size(); server++) {
@@ -379,6 +383,9 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
       String role = "down";
       String problem = state != null || isMember(server) ? observation.problem() : null;
       long missingCount = 0;
+      GtidSet verified = GtidSet.EMPTY;
+      boolean hasOtherValues =
+          hasErrantRows.test(server) || !observation.record().getDifferentSet().isEmpty();
       if (state != null) {
         role = server == primary ? "primary" : state.isReceiving() ? "replica" : "detached";
         GtidSet diverged = findDivergedSet(server, primary);
@@ -396,7 +403,14 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
                   : observation.record().findProblem(state);
           problem = problem != null ? problem : comparisonProblems.apply(server);
         }
+        verified = observation.record().getVerifiedSet().selectOrigin(state.uuid());
         if (primaryState != null) {
+          // What it has purged before a comparison can no longer be verified.
+          hasOtherValues |=
+              observation.record().logMark() != null
+                  && !verified
+                      .addAll(primaryState.executed())
+                      .containsAll(state.purged().selectOrigin(state.uuid()));
           missingCount = primaryState.executed().subtract(state.executed()).countTransactions();
         }
       }
@@ -408,7 +422,9 @@ public record Topology(List<Observation> servers, int confirmationCount, String 
               missingCount,
               state == null ? -1 : state.lagSeconds(),
               problem,
-              observation.discoveredUuid()));
+              observation.discoveredUuid(),
+              verified.toString(),
+              hasOtherValues));
     }
     return descriptions;
   }

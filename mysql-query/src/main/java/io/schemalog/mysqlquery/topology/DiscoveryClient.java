@@ -7,26 +7,27 @@ import io.schemalog.protocol.control.SourceStatus;
 import io.schemalog.protocol.rpc.RpcClient;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * Asks a shard's leader for the MySQL servers that it has discovered. Only the leader can tell that
- * a server has the shard's saved transactions. Owned by the event loop.
+ * Asks a shard's leader about its MySQL servers, also those that it has discovered. Only the leader
+ * can tell that a server has the shard's saved transactions. Owned by the event loop.
  */
 final class DiscoveryClient {
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(1);
 
   private final EventLoop loop;
   private final RpcClient<ControlRequest, ControlResponse> members;
-  private final Consumer<SourceStatus.Server> onDiscovered;
+  private final Consumer<List<SourceStatus.Server>> listener;
   private int member;
   private boolean isCalling;
   private long responseNanos;
 
-  DiscoveryClient(EventLoop loop, Consumer<SourceStatus.Server> onDiscovered) {
+  DiscoveryClient(EventLoop loop, Consumer<List<SourceStatus.Server>> listener) {
     this.loop = loop;
     this.members = new RpcClient<>(loop, ControlRequest.PROTOCOL);
-    this.onDiscovered = onDiscovered;
+    this.listener = listener;
     this.responseNanos = loop.nanoTime() - Duration.ofDays(1).toNanos();
   }
 
@@ -45,9 +46,7 @@ final class DiscoveryClient {
                   isCalling = false;
                   if (response instanceof ControlResponse.Source(SourceStatus status)) {
                     responseNanos = loop.nanoTime();
-                    status.servers().stream()
-                        .filter(server -> !server.isListed())
-                        .forEach(onDiscovered);
+                    listener.accept(status.servers());
                   } else {
                     member = (member + 1) % NodeName.MEMBER_COUNT;
                   }

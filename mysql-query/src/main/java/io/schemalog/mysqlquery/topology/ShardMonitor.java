@@ -89,7 +89,13 @@ public final class ShardMonitor {
     this.changeNanos = loop.nanoTime();
     this.maxReplicaLag = maxReplicaLag;
     this.onServerSilent = onServerSilent;
-    this.discovery = new DiscoveryClient(loop, this::addDiscoveredServer);
+    this.discovery =
+        new DiscoveryClient(
+            loop,
+            servers ->
+                servers.stream()
+                    .filter(server -> !server.isListed())
+                    .forEach(this::addDiscoveredServer));
     this.confirmations = new Confirmations(loop, timeout);
   }
 

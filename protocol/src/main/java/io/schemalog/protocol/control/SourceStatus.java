@@ -46,6 +46,8 @@ public record SourceStatus(
    * @param missingCount the primary's transactions that it has not executed
    * @param lagSeconds the larger of its lag and its delay, or -1 if it does not replicate
    * @param discoveredUuid the {@code server_uuid} of a server that is not listed, or else null
+   * @param verifiedOwnGtids its own transactions that the primary has too, or that change no value
+   * @param hasOtherValues whether its tables may differ from the primary's by more than its lag
    */
   public record Server(
       String address,
@@ -54,7 +56,9 @@ public record SourceStatus(
       long missingCount,
       long lagSeconds,
       @Nullable String problem,
-      @Nullable String discoveredUuid) {
+      @Nullable String discoveredUuid,
+      String verifiedOwnGtids,
+      boolean hasOtherValues) {
     /** Returns whether it may confirm transactions and serve replica reads. */
     public boolean isListed() {
       return discoveredUuid == null;
@@ -68,6 +72,8 @@ public record SourceStatus(
       writer.writeLong(lagSeconds);
       writer.writeNullableString(problem);
       writer.writeNullableString(discoveredUuid);
+      writer.writeString(verifiedOwnGtids);
+      writer.writeBoolean(hasOtherValues);
     }
 
     private static Server decode(ByteReader reader) {
@@ -78,7 +84,9 @@ public record SourceStatus(
           reader.readVarLong(),
           reader.readLong(),
           reader.readNullableString(),
-          reader.readNullableString());
+          reader.readNullableString(),
+          reader.readString(),
+          reader.readBoolean());
     }
   }
 

@@ -12,22 +12,27 @@ import org.junit.jupiter.api.Test;
 
 final class SourceProblemsTest {
   private static final SourceStatus.Server PRIMARY =
-      new SourceStatus.Server("a:1", "primary", "", 0, -1, null, null);
+      new SourceStatus.Server("a:1", "primary", "", 0, -1, null, null, "", false);
   private static final ShardMonitor.Shard SHARD =
       new ShardMonitor.Shard(0, true, new Since(0, true), List.of(), null);
 
   @Test
   void replicaWithStoppedApplierIsAProblem() {
-    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, 0, null, null)))
+    assertThat(
+            findProblems(
+                new SourceStatus.Server("b:1", "replica", "", 0, 0, null, null, "", false)))
         .isEmpty();
-    assertThat(findProblems(new SourceStatus.Server("b:1", "replica", "", 0, -1, null, null)))
+    assertThat(
+            findProblems(
+                new SourceStatus.Server("b:1", "replica", "", 0, -1, null, null, "", false)))
         .flatMap(Problem::details)
         .containsExactly("b:1: it does not replicate");
   }
 
   @Test
   void stoppedShardServesOnlyWhileMysqlAnswers() {
-    SourceStatus.Server down = new SourceStatus.Server("a:1", "down", "", 0, -1, "refused", null);
+    SourceStatus.Server down =
+        new SourceStatus.Server("a:1", "down", "", 0, -1, "refused", null, "", false);
     assertThat(SHARD.applySource(createStatus(SourceStatus.State.STOPPED, PRIMARY)).hasPrimary())
         .isTrue();
     assertThat(SHARD.applySource(createStatus(SourceStatus.State.STOPPED, down)).hasPrimary())
