@@ -44,4 +44,14 @@ The longest time without a write, for each router and shard, in `bench faults` r
 An earlier run on stand-ins had 4.5 s when one cut directly followed another.
 
 The first MySQL runs had gaps over 10 s, and one reported no progress. The lost zone had held the only current replica of the shard whose other replica the harness delays by 4 s, so each write waited for that.
-The same faults with `sync_relay_log = 1` and `relay_log_recovery = OFF` gave at most 1.7 s for `KILL_ZONE`. The harness therefore keeps the delay only if the servers have those settings. Without them it suspends the delay during a zone's fault, and so does not test that slow case.
+The same faults with `sync_relay_log = 1` and `relay_log_recovery = OFF` gave at most 1.7 s for `KILL_ZONE`.
+
+The harness first answered that by suspending the delay, which left the slow case untested. The fault was in its client. It allows a shard 24 connections, so at 4 s a write they serve 6 of 100 writes a second.
+Its queue was first in, first out: each request got a connection just before its 10 s ended, and was abandoned 2 s later. The cluster cannot answer sooner, since a replica with `relay_log_recovery` discards what it has not executed.
+
+| `--mysql --shards 3 --duration 100s --kinds KILL_ZONE --concurrent-faults 1 --seed 1`, with the delay; one run each | Longest time without a write | Violations |
+|---|---|---|
+| Oldest request first | 10.1 s | 2 of `NO_PROGRESS` |
+| Newest first, on that shard during the fault | 5.5 s | 0 |
+
+The delay is back, and the checker is unchanged.

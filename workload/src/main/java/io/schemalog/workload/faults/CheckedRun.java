@@ -158,6 +158,11 @@ public final class CheckedRun implements AutoCloseable {
     return generator.getSellerNames();
   }
 
+  /** See {@link LoadGenerator#setSlowShard}. */
+  void setSlowShard(int shard) {
+    generator.setSlowShard(shard);
+  }
+
   /** Returns the violations found so far. Those that need the whole history come at the end. */
   public Violations getViolations() {
     return generator.getViolations();

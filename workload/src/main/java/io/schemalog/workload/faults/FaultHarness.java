@@ -255,11 +255,11 @@ public final class FaultHarness {
               zone >= 0 ? "of zone " + zone : (onRouter ? "of router " : "on shard ") + number;
           progress.accept(kind + " " + subject + " for " + duration.toMillis() + " ms");
           if (kind.strikesZone()) {
-            if (fleet != null) {
-              new MysqlFaultInjector(fleet, run, progress).removeBlockingDelay(DELAYED_SHARD);
-            }
+            // If the delayed replica is the only one in reach, each write waits for its delay.
+            run.setSlowShard(fleet == null ? -1 : DELAYED_SHARD);
             new ZoneFaultInjector(cluster, requireNonNull(network), fleet, run, progress)
                 .inject(kind, zone, duration, random);
+            run.setSlowShard(-1);
             keepMysqlReplicaDelayed(run, DELAYED_SHARD);
           } else if (kind.strikesMysql()) {
             new MysqlFaultInjector(requireNonNull(fleet), run, progress)

@@ -51,25 +51,6 @@ final class MysqlFaultInjector {
     });
   }
 
-  /**
-   * Removes the delay of a replica that confirms only what it has executed. As the only replica in
-   * reach, it would make each write wait for its delay; see docs/mysql-queries.md. One that keeps
-   * its relay log stays delayed.
-   */
-  void removeBlockingDelay(int shard) {
-    MysqlAction.run(() -> {
-      LocalMysql delayed = fleet.getShard(shard).getReplicas().getLast();
-      try (MysqlSession session = new MysqlSession(delayed)) {
-        if (session
-            .queryValue("SELECT @@sync_relay_log <> 1 OR @@relay_log_recovery")
-            .equals("1")) {
-          progress.accept("removing the replica delay of shard " + shard + " during this fault");
-          ReplicaSet.setDelay(delayed, 0);
-        }
-      }
-    });
-  }
-
   /** Applies the fault for about {@code duration} and returns once it is repaired. */
   void inject(FaultKind kind, int shard, Duration duration, SplittableRandom random) {
     if (!kind.losesCommits()) {

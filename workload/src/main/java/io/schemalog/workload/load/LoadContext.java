@@ -3,12 +3,14 @@ package io.schemalog.workload.load;
 import io.schemalog.workload.dataset.Dataset;
 import io.schemalog.workload.result.Violations;
 import io.schemalog.workload.route.LoadTarget;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * What the threads of one generator share.
  *
  * @param committedRevisions for each row index, a revision that is known to be committed
+ * @param slowShard see {@link LoadGenerator#setSlowShard}
  */
 record LoadContext(
     LoadTarget target,
@@ -16,4 +18,5 @@ record LoadContext(
     LoadSettings settings,
     AtomicIntegerArray committedRevisions,
     Violations violations,
-    SellerNames sellerNames) {}
+    SellerNames sellerNames,
+    AtomicInteger slowShard) {}

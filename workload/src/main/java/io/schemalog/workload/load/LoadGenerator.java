@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
@@ -38,6 +39,7 @@ public final class LoadGenerator implements AutoCloseable {
   private final List<ViewPoller> pollers = new ArrayList<>();
   private final ShardTimeline timeline;
   private final SellerNames sellerNames;
+  private final AtomicInteger slowShard = new AtomicInteger(-1);
   private @Nullable TableAudit audit;
   private Instant measurementStart = Instant.EPOCH;
   private double surgeFactor = 1;
@@ -63,7 +65,8 @@ public final class LoadGenerator implements AutoCloseable {
             settings,
             new AtomicIntegerArray(dataset.getTotalRowCount()),
             measurements.getViolations(),
-            sellerNames);
+            sellerNames,
+            slowShard);
     SplittableRandom random =
         new SplittableRandom(settings.seed() * 1_000_003 + settings.generatorIndex());
     for (int index = 0; index < settings.threadCount(); index++) {
@@ -139,6 +142,15 @@ public final class LoadGenerator implements AutoCloseable {
 
   public SellerNames getSellerNames() {
     return sellerNames;
+  }
+
+  /**
+   * Sends the newest of the requests that wait for a connection to {@code shard} first; -1 means no
+   * shard. The oldest has only 2 s left before it is abandoned, so no write that takes longer would
+   * ever succeed. Thread-safe.
+   */
+  public void setSlowShard(int shard) {
+    slowShard.set(shard);
   }
 
   /** Ends the arrivals early. Thread-safe. */

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ final class RequestTracker {
   private final ClientSettings clients;
   private final Workload workload;
   private final SellerNames sellerNames;
+  private final AtomicInteger slowShard;
 
   /** For each table, without and then with the alias. */
   private final @Nullable TableStatements[] statements;
@@ -91,6 +93,7 @@ final class RequestTracker {
     this.workload = settings.workload();
     this.statements = new TableStatements[2 * getTableCount()];
     this.sellerNames = context.sellerNames();
+    this.slowShard = context.slowShard();
     boolean singleShard = !workload.spreadsOverShards() || dataset.getShardCount() == 1;
     this.maxAdmittedPerShard =
         singleShard || settings.clients().poolSize() != ClientSettings.CAPPED_POOL
@@ -249,7 +252,8 @@ final class RequestTracker {
     reportOutcome(operation, outcome);
     unfinishedCount--;
     int queueIndex = getAdmissionQueueIndex(operation);
-    Operation next = admissionQueues.get(queueIndex).poll();
+    ArrayDeque<Operation> queue = admissionQueues.get(queueIndex);
+    Operation next = queueIndex == slowShard.get() ? queue.pollLast() : queue.pollFirst();
     if (next == null) {
       admittedCounts[queueIndex]--;
     } else {
