@@ -12,8 +12,7 @@ import org.jspecify.annotations.Nullable;
  * for any time, so only the reply to this member's own probe counts, from when that was sent.
  *
  * <p>A reply also renews the <em>lease</em> for quorum reads: this member has every entry that was
- * proposed before the lease began and can still commit. Until a peer has sent or answered its first
- * probe, its messages count from their arrival.
+ * proposed before the lease began and can still commit.
  */
 public final class ContactTracker {
   private static final long NEVER = Long.MIN_VALUE;
@@ -95,14 +94,6 @@ public final class ContactTracker {
       if (isLeader || peer == leaderMember || !answeringPeers.get(peer)) {
         context.host.send(peer, new ContactProbe(nowMillis, revokesLease));
       }
-    }
-  }
-
-  /** Records an append from the leader, or a follower's reply to one. */
-  void onMessage(int peer) {
-    if (!answeringPeers.get(peer)) {
-      confirmedMillis = context.nowMillis();
-      leaseStartMillis = confirmedMillis;
     }
   }
 

@@ -257,7 +257,6 @@ public final class RaftNode {
       case AppendAccepted reply -> {
         if (reply.term() == context.term && leader != null) {
           leader.onAccepted(sender, reply);
-          contacts.onMessage(sender);
         }
       }
       case AppendRejected reply -> {
@@ -469,7 +468,6 @@ public final class RaftNode {
     lastLeaderContactMillis = context.nowMillis();
     election.onLeaderContact();
     detector.onContact(lastLeaderContactMillis);
-    contacts.onMessage(sender);
 
     follower.onAppend(append);
   }
