@@ -89,11 +89,14 @@ record TableGuard(
 
   /** Returns whether {@link #pinAndProve} applies. */
   boolean lacksOnlyPin() {
-    return tables.size() == 1
-        && connection.hasWorkingSentinels()
-        // That request is always refused.
-        && !PlannedTable.ABSENT.equals(tables.getFirst().version())
-        && connection.findPin(getKey(tables.getFirst())) == null;
+    if (tables.size() != 1 || !connection.hasWorkingSentinels()) {
+      return false;
+    }
+    PlannedTable table = tables.getFirst();
+    Pin pin = connection.findPin(getKey(table));
+    // That request is always refused. Only a new pin can get a version.
+    return !PlannedTable.ABSENT.equals(table.version())
+        && (pin == null || (table.version() != null && pin.version() == null));
   }
 
   /**
