@@ -90,6 +90,7 @@ def start_haproxy(stack, directory, ports, port_offset, thread_count):
 def start_shardingsphere(stack, directory, port, ports_by_database, tables, user, password):
     """Returns the id of a proxy whose databases each shard `tables` by id over their ports."""
     directory.mkdir()
+    shutil.copy(HOME / "benchmarks/shardingsphere/logback.xml", directory)
     # JSON is valid YAML.
     authority = {"users": [{"user": f"{user}@%", "password": password}], "privilege": {"type": "ALL_PERMITTED"}}
     (directory / "global.yaml").write_text(json.dumps({"authority": authority}))

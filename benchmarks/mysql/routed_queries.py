@@ -48,6 +48,10 @@ BUSIEST_TABLE = "orders_0000"
 SUBJECTS = ["direct", "haproxy", "shardingsphere", "schemalog"]
 SCENARIOS = ["rollout", "cpu", "lock", "faults"]
 LATENCY_ROWS = {"reads": "reads", "writes": "writes", "merged": "reads, multi-shard, outside failovers"}
+POINT_SELECT_OPTIONS = {
+    protocol: [*options, "--workload=point_selects", "--no-audit", "--table-range", 0, 63]
+    for protocol, options in (("text", ["--no-prepare"]), ("prepared", []))
+}
 LOCK_SECONDS = 3
 LOCK_PERIOD_SECONDS = 8
 FAULT_DELAY_SECONDS = 5
@@ -271,8 +275,7 @@ def measure_rollout(stack, testbed, subject, rate=None):
 
 
 def measure_cpu(stack, testbed, subject):
-    for protocol, options in (("text", ["--no-prepare"]), ("prepared", [])):
-        options += ["--workload=point_selects", "--no-audit", "--table-range", 0, 63]
+    for protocol, options in POINT_SELECT_OPTIONS.items():
         yield protocol, Load(stack, testbed, subject, options, testbed.arguments.point_select_rate).finish()
 
 
@@ -340,12 +343,15 @@ def list_subjects(testbed, scenario):
 def warm_up_subjects(testbed):
     """Raises the rate in steps, so that a cold JVM builds no backlog."""
     arguments = testbed.arguments
-    rate = arguments.point_select_rate if arguments.scenarios == ["cpu"] else arguments.rate
+    steps = [(["--no-audit"], arguments.rate * share) for share in (0.25, 1)]
+    if arguments.scenarios == ["cpu"]:
+        text, prepared = POINT_SELECT_OPTIONS.values()
+        rate = arguments.point_select_rate
+        steps = [(text, rate / 4), (prepared, rate), (text, rate)]
     for subject in list_subjects(testbed, "cpu"):
-        for share in (0.25, 1) if subject in ("schemalog", "shardingsphere") else ():
+        for options, rate in steps if subject in ("schemalog", "shardingsphere") else ():
             with contextlib.ExitStack() as stack:
-                seconds = max(1, arguments.jit_seconds // 2)
-                Load(stack, testbed, subject, ["--no-audit"], rate * share, seconds).finish()
+                Load(stack, testbed, subject, options, rate, max(1, arguments.jit_seconds // len(steps))).finish()
 
 
 def run_scenarios(testbed):

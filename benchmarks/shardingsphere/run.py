@@ -139,6 +139,7 @@ def start_proxy(stack, directory, arguments):
     write_proxy_configuration(directory, mysql_port, password)
     java = Path(run_command(HOME / "bin/find-jdk").strip()) / "bin/java"
     command = ["taskset", "-c", arguments.subject_cpus, java, "-Xms2g", "-Xmx2g"]
+    command += [f"-Dlogback.configurationFile={pom.with_name('logback.xml')}"]
     command += ["-cp", f"{directory}:{directory}/lib/*"]
     command += ["org.apache.shardingsphere.proxy.Bootstrap", port, directory, "127.0.0.1"]
     log_file = directory / "proxy.log"
