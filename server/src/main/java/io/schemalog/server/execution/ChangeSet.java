@@ -28,7 +28,7 @@ final class ChangeSet {
   private final WorkMeter meter;
   private long highestAutoIncrement;
   private long highestStoredKey;
-  private Map<Integer, Long> foreignKeys = Map.of();
+  private Map<Integer, Long> autoIncrementLimitsByShard = Map.of();
   private @Nullable SqlException misplacement;
 
   ChangeSet(TableReader table, TableKeys keys, Placement placement, Evaluator evaluator) {
@@ -108,7 +108,7 @@ final class ChangeSet {
         lastInsertId,
         highestAutoIncrement,
         highestStoredKey,
-        new ShardKeyLimits(foreignKeys),
+        new ShardKeyLimits(autoIncrementLimitsByShard),
         locks.getKeys());
   }
 
@@ -140,8 +140,9 @@ final class ChangeSet {
     if (Long.compareUnsigned(value, table.reservedAutoIncrement()) > 0) {
       misplacement = placement.findForeignAutoIncrement(value, column);
     } else if (generatingShard != placement.shard()) {
-      foreignKeys = foreignKeys.isEmpty() ? new TreeMap<>() : foreignKeys;
-      foreignKeys.merge(generatingShard, value, Values::maxUnsigned);
+      autoIncrementLimitsByShard =
+          autoIncrementLimitsByShard.isEmpty() ? new TreeMap<>() : autoIncrementLimitsByShard;
+      autoIncrementLimitsByShard.merge(generatingShard, value, Values::maxUnsigned);
     }
   }
 

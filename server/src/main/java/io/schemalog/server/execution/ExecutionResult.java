@@ -20,7 +20,7 @@ public sealed interface ExecutionResult {
    * @param lastInsertId for an UPDATE, 1 plus the count of matched rows that did not change
    * @param highestAutoIncrement the table's counter after the changes
    * @param highestStoredKey the highest unsigned AUTO_INCREMENT value that they add
-   * @param foreignKeys the highest such value that hashes to each other shard
+   * @param autoIncrementLimitsByShard the highest such value that hashes to each other shard
    * @param lockedKeys of every row that was matched or written, whether or not it changed
    */
   record Changes(
@@ -29,7 +29,7 @@ public sealed interface ExecutionResult {
       long lastInsertId,
       long highestAutoIncrement,
       long highestStoredKey,
-      ShardKeyLimits foreignKeys,
+      ShardKeyLimits autoIncrementLimitsByShard,
       List<byte[]> lockedKeys)
       implements ExecutionResult {}
 }

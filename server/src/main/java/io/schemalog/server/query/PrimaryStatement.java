@@ -277,10 +277,11 @@ final class PrimaryStatement extends StatementRun implements Runnable {
     if (conflict != null) {
       waitForLock(conflict);
     } else if (result instanceof ExecutionResult.Changes changes
-        && !request.reservedKeys().covers(changes.foreignKeys())) {
+        && !request.reservedKeys().covers(changes.autoIncrementLimitsByShard())) {
       path.respondWhenStable(
           connection,
-          new QueryResponse.UnconfirmedKeys(request.correlationId(), changes.foreignKeys()));
+          new QueryResponse.UnconfirmedKeys(
+              request.correlationId(), changes.autoIncrementLimitsByShard()));
     } else if (byteCount + (transaction == null ? 0 : transaction.sizeBytes()) > maxBytes) {
       onError(OpenTransaction.createTooLargeError(maxBytes));
     } else {
