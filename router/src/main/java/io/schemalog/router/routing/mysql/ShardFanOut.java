@@ -32,7 +32,6 @@ final class ShardFanOut {
   private long deadlineNanos;
   private final List<ForwardedCall> calls = new ArrayList<>();
   private final List<TablePlanner> planners = new ArrayList<>();
-  private boolean isCancelled;
 
   ShardFanOut(
       QueryRouter router, PlacementRouter placement, QueryOptions options, long deadlineNanos) {
@@ -44,7 +43,7 @@ final class ShardFanOut {
 
   /**
    * Runs {@code query} on {@code shard} under the guard. {@code receiver} may be called before this
-   * returns, and is never called after {@link #cancel}.
+   * returns.
    *
    * @param route null if the shard was chosen without the tables' definitions
    */
@@ -53,14 +52,12 @@ final class ShardFanOut {
       ForwardedQuery query,
       PlacementRouter.@Nullable Route route,
       ForwardedQuery.Receiver receiver) {
-    if (!isCancelled) {
       ShardClient client = router.getShardForCall(shard);
       TablePlanner planner =
           new TablePlanner(client, placement, query, query.sql().getTables(), route);
       planners.add(planner);
       calls.add(new ForwardedCall(client, query, planner, options, deadlineNanos, receiver));
       calls.getLast().start();
-    }
   }
 
   /**
@@ -112,9 +109,4 @@ final class ShardFanOut {
     }
   }
 
-  /** Abandons the unfinished calls. */
-  void cancel() {
-    isCancelled = true;
-    calls.forEach(ForwardedCall::cancel);
-  }
 }

@@ -95,9 +95,6 @@ final class ValueTransfer {
         .collect(joining(",", "/* ", " */"));
   }
 
-  boolean hasVariables() {
-    return !names.isEmpty();
-  }
 
   byte[] formatPrologue() {
     return ("SET " + String.join(", ", assignments)).getBytes(ISO_8859_1);
