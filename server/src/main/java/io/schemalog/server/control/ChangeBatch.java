@@ -9,7 +9,7 @@ import io.schemalog.codec.MalformedDataException;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.server.primary.ServerContext;
-import io.schemalog.server.storage.SliceScheduler;
+import io.schemalog.server.storage.tree.SliceScheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -6,7 +6,7 @@ import io.schemalog.agent.state.ShardState;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.ReplicatedLog;
 import io.schemalog.server.storage.RowStore;
-import io.schemalog.server.storage.SliceScheduler;
+import io.schemalog.server.storage.tree.SliceScheduler;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 

@@ -8,7 +8,7 @@ import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.server.storage.StorageBudget;
-import io.schemalog.server.storage.StoreSnapshot;
+import io.schemalog.server.storage.tree.StoreSnapshot;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

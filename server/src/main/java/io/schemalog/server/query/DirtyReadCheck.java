@@ -6,9 +6,9 @@ import io.schemalog.plan.WorkMeter;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.PlanExecutor;
-import io.schemalog.server.storage.SortedView;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.WriteSet;
+import io.schemalog.server.storage.tree.SortedView;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

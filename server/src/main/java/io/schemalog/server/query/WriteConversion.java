@@ -7,10 +7,10 @@ import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.row.RowConverter;
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.server.execution.RowChange;
-import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.StoredTable;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;
+import io.schemalog.server.storage.tree.SliceScheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -5,9 +5,9 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.server.execution.ExecutionResult;
 import io.schemalog.server.execution.RowChange;
-import io.schemalog.server.storage.SliceScheduler;
 import io.schemalog.server.storage.TableLayout;
 import io.schemalog.server.storage.WriteSet;
+import io.schemalog.server.storage.tree.SliceScheduler;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

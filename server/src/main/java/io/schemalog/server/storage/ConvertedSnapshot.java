@@ -1,6 +1,8 @@
 package io.schemalog.server.storage;
 
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.server.storage.tree.LookaheadIterator;
+import io.schemalog.server.storage.tree.SortedView;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;

@@ -2,6 +2,8 @@ package io.schemalog.server.storage;
 
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.codec.ByteWriter;
+import io.schemalog.server.storage.tree.Keyspace;
+import io.schemalog.server.storage.tree.OrderedMap;
 
 /**
  * Adds existing rows to indexes, and leaves no garbage for a short entry. Owned by the event loop.

@@ -4,6 +4,7 @@ import io.schemalog.agent.memory.Reservation;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.change.RowImages;
+import io.schemalog.server.storage.tree.OrderedMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -1,6 +1,8 @@
 package io.schemalog.server.storage;
 
 import io.schemalog.catalog.row.RowConverter;
+import io.schemalog.server.storage.tree.Keyspace;
+import io.schemalog.server.storage.tree.SortedView;
 import org.jspecify.annotations.Nullable;
 
 /**

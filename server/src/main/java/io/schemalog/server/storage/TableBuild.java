@@ -1,6 +1,9 @@
 package io.schemalog.server.storage;
 
 import io.schemalog.catalog.row.RowCursor;
+import io.schemalog.server.storage.tree.Keyspace;
+import io.schemalog.server.storage.tree.OrderedMap;
+import io.schemalog.server.storage.tree.SliceScheduler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;

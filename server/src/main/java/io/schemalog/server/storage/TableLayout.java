@@ -6,6 +6,8 @@ import io.schemalog.catalog.IndexDefinition;
 import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TableVersion;
 import io.schemalog.catalog.row.KeyCodec;
+import io.schemalog.server.storage.tree.KeyValueSink;
+import io.schemalog.server.storage.tree.Keyspace;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

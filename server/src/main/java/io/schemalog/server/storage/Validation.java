@@ -10,6 +10,8 @@ import io.schemalog.catalog.history.DataLoss;
 import io.schemalog.catalog.row.KeyCodec;
 import io.schemalog.catalog.row.RowCursor;
 import io.schemalog.server.execution.UniqueKeys;
+import io.schemalog.server.storage.tree.Keyspace;
+import io.schemalog.server.storage.tree.OrderedMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

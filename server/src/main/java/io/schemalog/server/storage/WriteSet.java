@@ -2,6 +2,11 @@ package io.schemalog.server.storage;
 
 import io.schemalog.plan.StatementMemory;
 import io.schemalog.server.execution.RowChange;
+import io.schemalog.server.storage.tree.KeyValueSink;
+import io.schemalog.server.storage.tree.Keyspace;
+import io.schemalog.server.storage.tree.LookaheadIterator;
+import io.schemalog.server.storage.tree.OrderedMap;
+import io.schemalog.server.storage.tree.SortedView;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.server.storage.tree.OrderedMap;
+import io.schemalog.server.storage.tree.SortedView;
+import io.schemalog.server.storage.tree.StoreSnapshot;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -52,12 +52,12 @@ final class ShardFanOut {
       ForwardedQuery query,
       PlacementRouter.@Nullable Route route,
       ForwardedQuery.Receiver receiver) {
-      ShardClient client = router.getShardForCall(shard);
-      TablePlanner planner =
-          new TablePlanner(client, placement, query, query.sql().getTables(), route);
-      planners.add(planner);
-      calls.add(new ForwardedCall(client, query, planner, options, deadlineNanos, receiver));
-      calls.getLast().start();
+    ShardClient client = router.getShardForCall(shard);
+    TablePlanner planner =
+        new TablePlanner(client, placement, query, query.sql().getTables(), route);
+    planners.add(planner);
+    calls.add(new ForwardedCall(client, query, planner, options, deadlineNanos, receiver));
+    calls.getLast().start();
   }
 
   /**
@@ -108,5 +108,4 @@ final class ShardFanOut {
       }
     }
   }
-
 }

@@ -95,7 +95,6 @@ final class ValueTransfer {
         .collect(joining(",", "/* ", " */"));
   }
 
-
   byte[] formatPrologue() {
     return ("SET " + String.join(", ", assignments)).getBytes(ISO_8859_1);
   }

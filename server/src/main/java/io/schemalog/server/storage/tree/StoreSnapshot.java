@@ -1,4 +1,4 @@
-package io.schemalog.server.storage;
+package io.schemalog.server.storage.tree;
 
 /**
  * Keeps a view readable across writes, by any thread, until it is closed. While a snapshot is open,
@@ -10,7 +10,7 @@ public final class StoreSnapshot implements AutoCloseable {
   private final Runnable onClosed;
   private boolean closed;
 
-  StoreSnapshot(SortedView view, Runnable onClosed) {
+  public StoreSnapshot(SortedView view, Runnable onClosed) {
     this.view = view;
     this.onClosed = onClosed;
   }

@@ -1,4 +1,4 @@
-package io.schemalog.server.storage;
+package io.schemalog.server.storage.tree;
 
 import io.schemalog.agent.memory.MemoryLimits;
 import java.lang.ref.WeakReference;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * copies a node only when a snapshot may share it. Owned by one thread; its snapshots take constant
  * time and may be read by any. See journal/row-store.md.
  */
-final class OrderedMap implements KeyValueSink {
+public final class OrderedMap implements KeyValueSink {
   /** The value's array header and padding, and the entry's share of a half-full leaf. */
   private static final int ENTRY_OVERHEAD_BYTES = 40;
 
@@ -29,11 +29,11 @@ final class OrderedMap implements KeyValueSink {
   private long historyBytes;
   private boolean discarded;
 
-  OrderedMap(MemoryLimits limits) {
+  public OrderedMap(MemoryLimits limits) {
     this.limits = limits;
   }
 
-  Keyspace createKeyspace() {
+  public Keyspace createKeyspace() {
     return new Keyspace(++lastKeyspaceId);
   }
 
@@ -43,7 +43,7 @@ final class OrderedMap implements KeyValueSink {
   }
 
   /** Writes like {@link #write} and returns the previous value, which the next write may reuse. */
-  byte @Nullable [] replace(byte[] key, byte @Nullable [] value) {
+  public byte @Nullable [] replace(byte[] key, byte @Nullable [] value) {
     expireCurrentView();
     ledger.removeClosedSnapshots();
     boolean shared = !expireSnapshotsIfClosed();
@@ -61,13 +61,13 @@ final class OrderedMap implements KeyValueSink {
   }
 
   /** Returns the heap of replaced rows and nodes that open snapshots retain. */
-  long getRetainedBytes() {
+  public long getRetainedBytes() {
     ledger.removeClosedSnapshots();
     return ledger.getRetainedBytes();
   }
 
   /** Returns whether a snapshot that cannot be aborted has outgrown the budget. */
-  boolean retainsTooMuch() {
+  public boolean retainsTooMuch() {
     return getRetainedBytes() > getMaxRetainedBytes();
   }
 
@@ -75,13 +75,13 @@ final class OrderedMap implements KeyValueSink {
    * Returns whether maintenance must wait for a checkpoint's end. It leaves half of the snapshots'
    * own budget to writes, all of which wait once {@link #retainsTooMuch} is true.
    */
-  boolean retainsTooMuchForMaintenance() {
+  public boolean retainsTooMuchForMaintenance() {
     return getRetainedBytes() > getMaxRetainedBytes() - limits.snapshotBytes() / 2
         && (ledger.hasUnabortableSnapshot() || retainsTooMuch());
   }
 
   /** Frees all entries for good. Every view then throws, and every sliced task finds its end. */
-  void discard() {
+  public void discard() {
     expireCurrentView();
     while (ledger.abortOldestSnapshot()) {
       // Each retains a tree.
@@ -91,7 +91,7 @@ final class OrderedMap implements KeyValueSink {
     sizeBytes = 0;
   }
 
-  boolean isDiscarded() {
+  public boolean isDiscarded() {
     return discarded;
   }
 
@@ -100,31 +100,32 @@ final class OrderedMap implements KeyValueSink {
    * must neither keep the key nor start another step. Returns where the next step starts, or null
    * at the end.
    */
-  byte @Nullable [] visitStep(Keyspace keyspace, byte[] from, BiConsumer<byte[], byte[]> visitor) {
+  public byte @Nullable [] visitStep(
+      Keyspace keyspace, byte[] from, BiConsumer<byte[], byte[]> visitor) {
     return discarded ? null : stepReader.visitStep(root, keyspace, from, visitor);
   }
 
   /** Returns a task that removes every key of {@code keyspace}. */
-  SliceScheduler.Task createReclamation(Keyspace keyspace) {
+  public SliceScheduler.Task createReclamation(Keyspace keyspace) {
     return () -> visitStep(keyspace, Keyspace.EMPTY, (key, _) -> write(key, null)) == null;
   }
 
   /** Returns an estimate of the heap that the entries occupy. */
-  long sizeBytes() {
+  public long sizeBytes() {
     return sizeBytes;
   }
 
   /** Returns the storage that is taken outside the map, and so is not free for snapshots. */
-  long getHistoryBytes() {
+  public long getHistoryBytes() {
     return historyBytes;
   }
 
-  void setHistoryBytes(long byteCount) {
+  public void setHistoryBytes(long byteCount) {
     historyBytes = byteCount;
   }
 
   /** Returns a view that expires at the next write, unless a snapshot is taken before that. */
-  SortedView getCurrentView() {
+  public SortedView getCurrentView() {
     if (currentView == null) {
       currentView = createView();
     }
@@ -132,13 +133,13 @@ final class OrderedMap implements KeyValueSink {
   }
 
   /** Returns a snapshot of the current view. */
-  StoreSnapshot takeSnapshot() {
+  public StoreSnapshot takeSnapshot() {
     TreeView view = (TreeView) getCurrentView();
     return openSnapshot(view, view::abort);
   }
 
   /** Returns a snapshot that is never aborted. Writers must heed {@link #retainsTooMuch}. */
-  StoreSnapshot takeUnabortableSnapshot() {
+  public StoreSnapshot takeUnabortableSnapshot() {
     return openSnapshot(createView(), null);
   }
 
@@ -187,7 +188,7 @@ final class OrderedMap implements KeyValueSink {
     return group == null || group.expired;
   }
 
-  static long estimateSize(byte[] key, byte @Nullable [] value) {
+  public static long estimateSize(byte[] key, byte @Nullable [] value) {
     // Insertions in random order leave a third of a leaf's key array unused.
     return value == null ? 0 : ENTRY_OVERHEAD_BYTES + key.length * 3L / 2 + value.length;
   }

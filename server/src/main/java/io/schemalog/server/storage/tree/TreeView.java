@@ -1,4 +1,4 @@
-package io.schemalog.server.storage;
+package io.schemalog.server.storage.tree;
 
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;

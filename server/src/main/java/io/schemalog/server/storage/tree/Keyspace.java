@@ -1,15 +1,15 @@
-package io.schemalog.server.storage;
+package io.schemalog.server.storage.tree;
 
 import java.util.Arrays;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** The keys with one four-byte prefix: a table's rows or an index. Ids are local to a process. */
-record Keyspace(int id) {
-  static final byte[] EMPTY = {};
-  static final int PREFIX_BYTES = Integer.BYTES;
+public record Keyspace(int id) {
+  public static final byte[] EMPTY = {};
+  public static final int PREFIX_BYTES = Integer.BYTES;
 
-  byte[] addPrefix(byte[] key) {
+  public byte[] addPrefix(byte[] key) {
     byte[] result = new byte[PREFIX_BYTES + key.length];
     for (int index = 0; index < PREFIX_BYTES; index++) {
       result[index] = (byte) (id >>> (Byte.SIZE * (PREFIX_BYTES - 1 - index)));
@@ -18,7 +18,7 @@ record Keyspace(int id) {
     return result;
   }
 
-  boolean containsKey(byte[] prefixedKey) {
+  public boolean containsKey(byte[] prefixedKey) {
     int prefix = 0;
     for (int index = 0; index < PREFIX_BYTES; index++) {
       prefix = (prefix << Byte.SIZE) | (prefixedKey[index] & 0xFF);
@@ -26,7 +26,7 @@ record Keyspace(int id) {
     return prefix == id;
   }
 
-  static byte[] removePrefix(byte[] prefixedKey) {
+  public static byte[] removePrefix(byte[] prefixedKey) {
     return Arrays.copyOfRange(prefixedKey, PREFIX_BYTES, prefixedKey.length);
   }
 
@@ -36,13 +36,13 @@ record Keyspace(int id) {
   }
 
   /** Scans from {@code from} to {@code to}, or to the end if that is null. Both have no prefix. */
-  Iterator<SortedView.Entry> scan(
+  public Iterator<SortedView.Entry> scan(
       SortedView view, byte[] from, byte @Nullable [] to, boolean descending) {
     byte[] end = to == null ? new Keyspace(id + 1).addPrefix(EMPTY) : addPrefix(to);
     return view.scan(addPrefix(from), end, descending);
   }
 
-  Iterator<SortedView.Entry> scanFrom(SortedView view, byte[] from) {
+  public Iterator<SortedView.Entry> scanFrom(SortedView view, byte[] from) {
     return scan(view, from, null, false);
   }
 }

@@ -1,4 +1,4 @@
-package io.schemalog.server.storage;
+package io.schemalog.server.storage.tree;
 
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -7,17 +7,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An iterator that is defined by one function, which returns null at the end. */
-final class LookaheadIterator<T> implements Iterator<T> {
+public final class LookaheadIterator<T> implements Iterator<T> {
   private final Supplier<@Nullable T> source;
   private @Nullable T next;
   private boolean finished;
 
-  LookaheadIterator(Supplier<@Nullable T> source) {
+  public LookaheadIterator(Supplier<@Nullable T> source) {
     this.source = source;
   }
 
   /** Returns the results of {@code mapper} for the elements of {@code input}, without the nulls. */
-  static <S, T> Iterator<T> mapNonNull(Iterator<S> input, Function<S, @Nullable T> mapper) {
+  public static <S, T> Iterator<T> mapNonNull(Iterator<S> input, Function<S, @Nullable T> mapper) {
     return new LookaheadIterator<T>(() -> {
       while (input.hasNext()) {
         T result = mapper.apply(input.next());
@@ -29,7 +29,7 @@ final class LookaheadIterator<T> implements Iterator<T> {
     });
   }
 
-  @Nullable T peek() {
+  public @Nullable T peek() {
     if (next == null && !finished) {
       next = source.get();
       finished = next == null;

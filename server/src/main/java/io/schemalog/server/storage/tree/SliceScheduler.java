@@ -1,4 +1,4 @@
-package io.schemalog.server.storage;
+package io.schemalog.server.storage.tree;
 
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
