@@ -47,7 +47,12 @@ ACCOUNT = "shop"
 BUSIEST_TABLE = "orders_0000"
 SUBJECTS = ["direct", "haproxy", "shardingsphere", "schemalog"]
 SCENARIOS = ["rollout", "cpu", "lock", "faults"]
-LATENCY_ROWS = {"reads": "reads", "writes": "writes", "merged": "reads, multi-shard, outside failovers"}
+LATENCY_ROWS = {
+    "reads": "reads",
+    "writes": "writes",
+    "merged": "reads, multi-shard, outside failovers",
+    "attempts": "attempts, without the wait for a connection",
+}
 POINT_SELECT_OPTIONS = {
     protocol: [*options, "--workload=point_selects", "--no-audit", "--table-range", 0, 63]
     for protocol, options in (("text", ["--no-prepare"]), ("prepared", []))
@@ -223,6 +228,7 @@ class Load:
         query_count = figures["rate"] * (last_time - first_time)
         figures["cpu_us"] = " ".join(f"{name}:{(last[name] - first[name]) / query_count * 1e6:.0f}" for name in groups)
         errors = [f"{name.split()[-1]}:{row[0]:.0f}" for name, row in report.items() if name.startswith("client errors")]
+        errors += [f"pool:{row[0]:.0f}" for name, row in report.items() if name == "pool timeouts" and row[0]]
         figures |= {"errors": " ".join(errors) or 0, "failed": int(report["failed requests"][0])}
         return figures | {"violations": int(report["violations"][0])}
 
@@ -316,12 +322,14 @@ def measure_lock(stack, testbed, subject):
 def measure_faults(stack, testbed, subject):
     """The largest latency, less the time of the promotion, bounds the time until the shard served again."""
     for fault in ("switchover", "failover", "killed server"):
-        load = Load(stack, testbed, subject, [], seconds=FAULT_DELAY_SECONDS + 15)
-        leader = next(node for node in testbed.read_status()["servers"] if node["role"] == "primary")
+        # Only with a pool timeout does the report have the time of the attempts that failed.
+        load = Load(stack, testbed, subject, ["--pool-timeout=9s"], seconds=FAULT_DELAY_SECONDS + 15)
+        # With executors in servers, routers prefer the first member of shard 0.
+        server = testbed.read_status()["servers"][0]
         sleep_until(load.measurement_start + FAULT_DELAY_SECONDS)
         figures = {}
         if fault == "killed server":
-            os.kill(leader["pid"], signal.SIGKILL)
+            os.kill(server["pid"], signal.SIGKILL)
         else:
             figures["promotion_ms"] = testbed.send_to_fleet(f"{fault} 0")
         figures |= load.finish()

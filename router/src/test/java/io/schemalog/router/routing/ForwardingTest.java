@@ -72,6 +72,8 @@ class ForwardingTest {
   void lostWriteIsReportedOnlyWhenMysqlCanNoLongerCommitIt() {
     Reply reply = forward(WRITE);
     executor.takeExecute();
+    executor.respond(
+        new QueryResponse.CommitConnections(0, new MysqlConnections("a", List.of(7L))));
     fixture.loop.runFor(Duration.ofSeconds(30));
     Duration remainingLease = Duration.ofNanos(executor.leaseEndNanos - executor.readClockNanos());
     assertThat(remainingLease).isPositive();

@@ -48,6 +48,7 @@ final class CommitConnections {
   /** Records that the connection to the executor has closed, so that no other can be allowed. */
   void markFinal() {
     isFinal = true;
+    haveEnded = current.ids().isEmpty() && expiryNanosByFormerId.isEmpty();
   }
 
   /**
