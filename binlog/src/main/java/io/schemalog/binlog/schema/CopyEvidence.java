@@ -15,13 +15,13 @@ import io.schemalog.sql.breaking.GeneratedValues;
 import io.schemalog.sql.ddl.syntax.TableClause;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Future;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -32,8 +32,6 @@ import org.jspecify.annotations.Nullable;
  * Any method may block, and throw {@link UncheckedIOException}. Confined to one thread.
  */
 public final class CopyEvidence {
-  private static final int LOCK_WAIT_TIMEOUT_ERROR = 1205;
-  private static final int MISSING_PRIVILEGE_ERROR = 1227;
   private static final int SHORT_LOCK_TIMEOUT_SECONDS = 1;
   private static final int LONG_LOCK_TIMEOUT_SECONDS = 20;
 
@@ -45,8 +43,8 @@ public final class CopyEvidence {
 
   private static final int MAX_TABLE_COUNT = 50_000;
 
-  /** One table or partition, whose {@code name} is in MySQL's encoding for file names. */
-  private record InnodbTable(String name, long id, int rowVersionCount) {}
+  /** With more tables, a reading would delay the shard's transactions by over a second. */
+  private static final int MAX_FOREGROUND_TABLE_COUNT = 1_000;
 
   private final String database;
   private final ServerFacts server;
@@ -59,6 +57,7 @@ public final class CopyEvidence {
   private final Set<String> emptyTables = new HashSet<>();
 
   private Deadline nextInspection = Deadline.after(Duration.ZERO);
+  private @Nullable Future<InnodbReading> backgroundReading;
   private boolean hasUnreadIds;
   private boolean lacksPrivilege;
   private boolean hasTooManyTables;
@@ -70,21 +69,36 @@ public final class CopyEvidence {
     this.server = server;
   }
 
-  /** Reads the tables' ids, which only statements after this reading can be compared with. */
+  /**
+   * Reads the tables' ids, which only statements after this reading can be compared with. On a
+   * large server, returns before the reading ends.
+   */
   public void inspectServer() {
+    if (!hasMoreTablesThan(MAX_FOREGROUND_TABLE_COUNT)) {
+      readTablesNow();
+    } else if (isAffordable()) {
+      recordInspection();
+      backgroundReading = InnodbReading.readInBackground(server, SHORT_LOCK_TIMEOUT_SECONDS);
+    }
+  }
+
+  private void readTablesNow() {
     if (isAffordable()) {
       var _ = server.query(session -> readTables(session, SHORT_LOCK_TIMEOUT_SECONDS));
     }
   }
 
+  private boolean hasMoreTablesThan(int tableCount) {
+    return hasTooManyTables
+        || !server
+            .queryRows("SELECT 1 FROM information_schema.tables LIMIT " + tableCount + ", 1")
+            .isEmpty();
+  }
+
   /** MySQL cannot read the ids of one database alone, and takes minutes for 300,000 tables. */
   private boolean isAffordable() {
     int maxTableCount = Math.min(MAX_TABLE_COUNT, MAX_SHARED_TABLE_COUNT / shardCount);
-    hasTooManyTables =
-        hasTooManyTables
-            || !server
-                .queryRows("SELECT 1 FROM information_schema.tables LIMIT " + maxTableCount + ", 1")
-                .isEmpty();
+    hasTooManyTables = hasMoreTablesThan(maxTableCount);
     return !hasTooManyTables;
   }
 
@@ -104,7 +118,10 @@ public final class CopyEvidence {
       needsIdNow = change.tables().stream().anyMatch(CopyEvidence::hasSessionDependentColumn);
     }
     filledTables.forEach(emptyTables::remove);
-    if (hasUnreadIds && (needsIdNow || nextInspection.hasPassed())) {
+    collectBackgroundReading();
+    if (needsIdNow) {
+      readTablesNow();
+    } else if (hasUnreadIds && backgroundReading == null && nextInspection.hasPassed()) {
       inspectServer();
     }
   }
@@ -147,7 +164,7 @@ public final class CopyEvidence {
     return isProven == null ? lookahead.isComplete() : isProven;
   }
 
-  private boolean precedes(InnodbTable table, Gtid gtid) {
+  private boolean precedes(InnodbReading.Table table, Gtid gtid) {
     return !requireNonNull(firstReadings.get(table.id())).contains(gtid);
   }
 
@@ -181,44 +198,66 @@ public final class CopyEvidence {
         .count();
   }
 
-  /** Omits the tables that a running statement is building. Returns none without access. */
-  private List<InnodbTable> readTables(MysqlSession session, int lockTimeoutSeconds)
+  /** Returns no tables if the reading is incomplete. */
+  private List<InnodbReading.Table> readTables(MysqlSession session, int lockTimeoutSeconds)
       throws SQLException {
-    List<InnodbTable> tables = new ArrayList<>();
+    recordInspection();
+    InnodbReading reading = InnodbReading.read(server, session, lockTimeoutSeconds);
+    collectBackgroundReading();
+    // An unfinished reading would prove no more than this one.
+    if (reading.outcome() == InnodbReading.Outcome.COMPLETE) {
+      cancelReading();
+    }
+    acceptReading(reading);
+    return reading.tables();
+  }
+
+  private void recordInspection() {
     nextInspection = Deadline.after(INSPECTION_INTERVAL);
     hasUnreadIds = false;
-    session.execute("SET lock_wait_timeout = " + lockTimeoutSeconds);
-    try {
-      for (List<String> row :
-          session.queryRows(
-              "SELECT name, table_id, total_row_versions FROM information_schema.innodb_tables WHERE name NOT LIKE '%/#sql%'")) {
-        tables.add(
-            new InnodbTable(row.get(0), Long.parseLong(row.get(1)), Integer.parseInt(row.get(2))));
+  }
+
+  private void collectBackgroundReading() {
+    if (backgroundReading != null && backgroundReading.isDone()) {
+      if (backgroundReading.state() == Future.State.SUCCESS) {
+        acceptReading(backgroundReading.resultNow());
+      } else {
+        hasUnreadIds = true;
       }
-    } catch (SQLException failure) {
-      lacksPrivilege = failure.getErrorCode() == MISSING_PRIVILEGE_ERROR;
-      if (!lacksPrivilege && failure.getErrorCode() != LOCK_WAIT_TIMEOUT_ERROR) {
-        throw failure;
-      }
-      hasUnreadIds = true;
-      return List.of();
+      backgroundReading = null;
     }
-    lacksPrivilege = false;
-    GtidSet executed = session.queryExecutedAndOwnedSet();
+  }
+
+  private void acceptReading(InnodbReading reading) {
+    lacksPrivilege = reading.outcome() == InnodbReading.Outcome.MISSING_PRIVILEGE;
+    hasTooManyTables |= reading.outcome() == InnodbReading.Outcome.TIMED_OUT;
+    if (reading.outcome() != InnodbReading.Outcome.COMPLETE) {
+      hasUnreadIds = true;
+      return;
+    }
     Map<Long, GtidSet> earlier = new HashMap<>(firstReadings);
     firstReadings.clear();
-    tables.forEach(
-        table -> firstReadings.put(table.id(), earlier.getOrDefault(table.id(), executed)));
-    return tables;
+    for (InnodbReading.Table table : reading.tables()) {
+      firstReadings.put(table.id(), earlier.getOrDefault(table.id(), reading.executed()));
+    }
+  }
+
+  /** Ends a background reading that still waits for its turn. */
+  public void cancelReading() {
+    if (backgroundReading != null) {
+      backgroundReading.cancel(true);
+      backgroundReading = null;
+    }
   }
 
   /** Returns the partitions of the table {@code name}, or none if its encoding is ambiguous. */
-  private List<InnodbTable> selectPartitions(List<InnodbTable> tables, String name) {
+  private List<InnodbReading.Table> selectPartitions(
+      List<InnodbReading.Table> tables, String name) {
     Pattern pattern =
         Pattern.compile(
             formatNamePattern(database) + "/" + formatNamePattern(name) + "(#p#.*)?",
             server.foldsNames() ? Pattern.CASE_INSENSITIVE : 0);
-    List<InnodbTable> partitions =
+    List<InnodbReading.Table> partitions =
         tables.stream().filter(table -> pattern.matcher(table.name()).matches()).toList();
     return partitions.stream().map(table -> table.name().split("#", 2)[0]).distinct().count() == 1
         ? partitions

@@ -1,7 +1,10 @@
 package io.schemalog.binlog.schema;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.binlog.source.Anchors;
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MultiStatementOption;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.ServerFacts;
@@ -22,15 +25,20 @@ import io.schemalog.sql.ddl.LoggedSession;
 import io.schemalog.sql.ddl.render.CreateTableText;
 import io.schemalog.sql.ddl.render.SqlText;
 import io.schemalog.sql.parser.SqlDialect;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
 
 /**
  * The tables of a MySQL database at one GTID set, from which tracking starts or starts again.
@@ -41,6 +49,7 @@ import java.util.TreeMap;
 public record FirstDefinitions(SchemaChange change, SourceState state) {
   private static final int LOCK_TIMEOUT_SECONDS = 30;
   private static final int MAX_XA_POLL_COUNT = 300;
+  private static final int BATCH_TABLE_COUNT = 100;
 
   /**
    * Reads the definitions while DDL is blocked. Writes continue.
@@ -102,39 +111,56 @@ public record FirstDefinitions(SchemaChange change, SourceState state) {
     return new LoggedDdl(database, foldsNames, Collation.SERVER_DEFAULT, settings);
   }
 
-  /** Takes no lock, so DDL may run between two tables. */
+  /**
+   * Takes no lock, so DDL may run between two tables. Enables multi-statements in {@code session}.
+   */
   public static Map<String, TableDefinition> readTables(
       MysqlSession session, String database, ServerFacts server)
       throws SQLException, UnfollowableException {
     LoggedDdl resolver = createResolver(session, database, server);
     Map<String, TableDefinition> tables = new TreeMap<>();
-    for (List<String> row :
-        session.queryRows(
-            "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND table_type = 'BASE TABLE'",
-            database)) {
-      String table = row.getFirst();
-      String sql =
-          session
-              .queryRows(
-                  "SHOW CREATE TABLE "
-                      + SqlText.quoteIdentifier(database)
-                      + "."
-                      + SqlText.quoteIdentifier(table))
-              .getFirst()
-              .get(1);
-      try {
-        tables.put(
-            table,
-            readFloatDefaults(
-                session,
-                SqlText.quoteIdentifier(database) + "." + SqlText.quoteIdentifier(table),
-                resolver.resolveShownTable(sql)));
-      } catch (SqlException failure) {
-        throw new UnfollowableException(
-            "the definition of table `" + table + "` is unreadable: " + failure.getMessage());
+    UnaryOperator<String> quoteTable = table -> SessionServer.quoteTable(database, table);
+    MultiStatementOption.enableOption(session);
+    for (List<String> batch :
+        session
+            .queryRows(
+                "SELECT table_name FROM information_schema.tables WHERE table_schema = ? AND table_type = 'BASE TABLE'",
+                database)
+            .stream()
+            .map(List::getFirst)
+            .gather(Gatherers.windowFixed(BATCH_TABLE_COUNT))
+            .toList()) {
+      Iterator<String> texts =
+          showTables(session, batch.stream().map(quoteTable).toList()).iterator();
+      for (String table : batch) {
+        try {
+          tables.put(
+              table,
+              readFloatDefaults(
+                  session, quoteTable.apply(table), resolver.resolveShownTable(texts.next())));
+        } catch (SqlException failure) {
+          throw new UnfollowableException(
+              "the definition of table `" + table + "` is unreadable: " + failure.getMessage());
+        }
       }
     }
     return tables;
+  }
+
+  /** Returns each result of {@code SHOW CREATE TABLE}, after one round trip. */
+  private static List<String> showTables(MysqlSession session, List<String> quotedTables)
+      throws SQLException {
+    List<String> texts = new ArrayList<>();
+    String sql = "SHOW CREATE TABLE " + String.join("; SHOW CREATE TABLE ", quotedTables);
+    try (PreparedStatement statement = session.getConnection().prepareStatement(sql)) {
+      statement.execute();
+      do {
+        ResultSet result = requireNonNull(statement.getResultSet());
+        result.next();
+        texts.add(result.getString(2));
+      } while (statement.getMoreResults());
+    }
+    return texts;
   }
 
   /** {@code SHOW CREATE TABLE} rounds the default of a FLOAT to six digits. */

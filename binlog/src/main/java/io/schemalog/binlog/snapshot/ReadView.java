@@ -3,6 +3,7 @@ package io.schemalog.binlog.snapshot;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 
 import io.schemalog.binlog.source.GtidSet;
+import io.schemalog.binlog.source.MultiStatementOption;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.catalog.TableDefinition;

@@ -12,7 +12,8 @@ import java.util.Set;
 
 /**
  * What a shard's servers know and the binary log does not say, fetched on first use. Any method may
- * block, and throw {@link UncheckedIOException}. Confined to one thread.
+ * block, and throw {@link UncheckedIOException}. Confined to one thread, except for {@link #query}
+ * and {@link #queryRows}.
  */
 public final class ServerFacts {
   /**

@@ -201,6 +201,7 @@ public final class BinlogTranslator implements Closeable {
 
   @Override
   public void close() throws IOException {
+    copyEvidence.cancelReading();
     discardGroup();
     for (PreparedRows prepared : preparedRows.values()) {
       prepared.rows().close();

@@ -6,6 +6,7 @@ import io.schemalog.binlog.source.MysqlSession;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -154,6 +155,73 @@ final class CopyEvidenceTest {
         "ALTER TABLE t ADD a INT, ALGORITHM = INSTANT", "ALTER TABLE t ADD b INT");
 
     assertThat(database.unloggedCauses).singleElement().asString().contains("GRANT PROCESS");
+  }
+
+  @Test
+  @Timeout(300)
+  void largeServerIsFollowedWhileItsTableIdsAreRead(FollowedDatabase database) throws Exception {
+    database.executeAndCheck("CREATE TABLE t" + COLUMNS, "INSERT t (id) VALUES (1)");
+    createViews(database);
+    Thread testThread = Thread.currentThread();
+    CompletableFuture<Thread> reader = new CompletableFuture<>();
+    CompletableFuture<Void> permission = new CompletableFuture<>();
+    database.connector =
+        () -> {
+          if (!Thread.currentThread().equals(testThread)) {
+            reader.complete(Thread.currentThread());
+            permission.join();
+          }
+          return database.mysql.connect();
+        };
+    database.resume();
+    database.executeAndCheck("INSERT t (id) VALUES (2)");
+    permission.complete(null);
+    reader.get().join();
+    database.executeAndCheck("ALTER TABLE t ADD KEY (third)");
+    assertThat(database.unloggedCauses).isEmpty();
+
+    database.executeAndCheck("SET old_alter_table = ON", "ALTER TABLE t ADD note INT");
+    assertThat(database.unloggedCauses).singleElement().asString().contains("column third");
+  }
+
+  @Test
+  @Timeout(300)
+  void readingThatTimesOutProvesNothingAndStopsNoShard(FollowedDatabase database) throws Exception {
+    database.executeAndCheck(
+        "CREATE TABLE t" + COLUMNS,
+        "INSERT t (id) VALUES (1)",
+        "CREATE TABLE other.locked (id INT)");
+    database.connector =
+        () ->
+            DriverManager.getConnection(
+                "jdbc:mariadb://127.0.0.1:" + database.mysql.getPort() + "/?socketTimeout=5000",
+                "root",
+                "");
+    database.resume();
+    database.execute("ALTER TABLE t ADD KEY (third)");
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        MysqlSession holder = new MysqlSession(database.mysql)) {
+      holder.execute("BEGIN");
+      holder.execute("SELECT * FROM other.locked");
+      var _ =
+          threads.submit(() -> {
+            database.mysql.execute("DROP TABLE other.locked");
+            return true;
+          });
+      waitForLockWait(holder, "info LIKE 'DROP%'");
+      database.follow(Integer.MAX_VALUE);
+    }
+
+    assertThat(database.unloggedCauses).singleElement().asString().contains("column third");
+  }
+
+  /** Views count towards the size of a server, and are quicker to create than tables. */
+  private static void createViews(FollowedDatabase database) throws SQLException {
+    database.execute("SET sql_log_bin = 0");
+    for (int index = 0; index < 1_000; index++) {
+      database.execute("CREATE VIEW other.v" + index + " AS SELECT 1");
+    }
+    database.execute("SET sql_log_bin = 1");
   }
 
   private static void waitForLockWait(MysqlSession session, String condition) throws SQLException {

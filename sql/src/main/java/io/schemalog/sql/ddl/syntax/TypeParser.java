@@ -47,6 +47,11 @@ final class TypeParser {
           entry("LONG", TypeName.MEDIUMTEXT),
           entry("GEOMETRYCOLLECTION", TypeName.GEOMCOLLECTION));
 
+  private static final List<Map.Entry<String[], TypeName>> SYNONYM_WORDS =
+      SYNONYMS.stream()
+          .map(synonym -> entry(synonym.getKey().split(" "), synonym.getValue()))
+          .toList();
+
   private TypeParser() {}
 
   static TypeSpec readType(TokenCursor cursor) {
@@ -100,8 +105,8 @@ final class TypeParser {
     if (cursor.getDialect().realAsFloat() && cursor.accept("REAL")) {
       return TypeName.FLOAT;
     }
-    for (Map.Entry<String, TypeName> synonym : SYNONYMS) {
-      if (cursor.accept(synonym.getKey().split(" "))) {
+    for (Map.Entry<String[], TypeName> synonym : SYNONYM_WORDS) {
+      if (cursor.accept(synonym.getKey())) {
         return synonym.getValue();
       }
     }

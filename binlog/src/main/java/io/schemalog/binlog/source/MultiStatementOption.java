@@ -1,7 +1,5 @@
-package io.schemalog.binlog.snapshot;
+package io.schemalog.binlog.source;
 
-import io.schemalog.binlog.source.MysqlSession;
-import io.schemalog.binlog.source.RawCommand;
 import java.io.IOException;
 import java.sql.SQLException;
 import org.mariadb.jdbc.Connection;
@@ -13,14 +11,14 @@ import org.mariadb.jdbc.client.socket.Writer;
  * {@code COM_SET_OPTION}, which allows several statements in one packet. It applies to one
  * connection, so those that carry users' SQL stay without it.
  */
-final class MultiStatementOption extends RawCommand {
+public final class MultiStatementOption extends RawCommand {
   private static final int COM_SET_OPTION = 0x1b;
   private static final short MULTI_STATEMENTS_ON = 0;
   private static final int ERROR_HEADER = 0xff;
 
   private MultiStatementOption() {}
 
-  static void enableOption(MysqlSession session) throws SQLException {
+  public static void enableOption(MysqlSession session) throws SQLException {
     Connection connection = session.getConnection().unwrap(Connection.class);
     connection.getClient().execute(new MultiStatementOption(), false);
   }
