@@ -300,3 +300,48 @@ Each value is a function of its table, key and column name. Each update adds 1 t
 | Lost or repeated write | Each table's `SUM(revision)` and `COUNT(*)`, before and after, against all generators' acknowledged and unknown writes. |
 | Lost, repeated or reordered event | Positions must increase, and an update must continue the row's previous event (for rows in a cache of 131,072). |
 | View that moves backward | The polled schema positions. |
+
+## Removed for 0.5.0
+
+These passages describe release 0.5.0.
+
+### From `docs/reads.md`
+
+The second and third rows apply to reads by key. The hedge delay converges to the 96th percentile of the responses, between 1 and 250 ms.
+Each read adds a tenth of a token to its query thread's budget, up to 100. A hedge takes a token. If it answers first, the
+replica that it bypassed is the last choice for 1 s. A router whose own loop lags, or whose reads on other shards are late too, does not hedge.
+`schemalog_router_retries_total{reason}` counts these requests. Reads in transactions and locking reads are sent once.
+
+A primary that has not yet applied every committed entry also uses the read index, since a replica may already have served those entries.
+
+A router waits between polls of its sockets if eight events would then share a wake-up, which needs a high load and a slow network. The interval is a tenth of
+the median latency of its reads by key, and at most 5 ms.
+
+Routers and packed servers also wait between polls while their machine is short of CPU time. The interval grows from 0 to 0.7 ms as the process's cores go from 50% to 75% busy,
+provided that the loop itself is over 35% to 60% busy. It saves up to a third of their CPU time, and adds about 2.5 intervals to a read.
+`router_poll_batching: never` turns both kinds of waiting off, on servers too.
+
+In a packed cluster, writes, statements for MySQL and replication join those datagrams too, if a message has at most about 1,300 bytes. They still arrive once and in order.
+A message that is not acknowledged within 40 to 60 ms is repeated over TCP, and its connection then uses TCP for 1 s. So does a connection with over 32 unacknowledged
+messages, or one whose loop has 128 KB unacknowledged to the same peer. `datagrams: never` turns all of this off.
+
+### From `docs/history-and-notification.md`
+
+Before a router reports a missing table or column, or answers `SHOW`, every primary confirms its view. The cost does not grow with the number of such statements:
+
+| Statements of one query thread | What they share |
+|---|---|
+| All that wait at one time | The next round of requests to the primaries. While statements wait, rounds are 0.4 ms apart for each shard: 0.1 s with 256. |
+| Those that use a table or column name which only some shards still have | A round for each table, four at a time. A statement that waits 1 s for its round gets 9001 instead of 1146 or 1054. |
+
+### From `docs/server.md`
+
+- A write is acknowledged when it is committed and applied. An error, or a write that changes nothing, is returned only after the writes
+  that it saw have committed and a majority has confirmed the primary. The `COMMIT` of a transaction that only locked rows needs that confirmation too.
+- A commit releases its locks when it is logged. The next owner's write is answered at once if the committed rows give the same result; otherwise it waits for
+  that commit. So do the transaction's later statements on the table, if it has written a row of that commit.
+- Each write has a request id, so a retry of an applied write gets its original result.
+- While a logged write is uncommitted past its deadline, reads of its tables on the primary wait.
+- Under `REPEATABLE READ`, writes and `FOR UPDATE` lock their condition in place of InnoDB's gap locks. A write that would take
+  over half a millisecond to check against those conditions waits as if it matched.
+- While the rows of a transaction with over 4,096 rows and index entries are being stored, further writes to its tables wait.

@@ -12,8 +12,9 @@ import java.util.Arrays;
 import java.util.Base64;
 
 /**
- * Values as the text that they have in a JSON event, and their conversions as docs/streams.md
- * states them. It uses no product code. Types are an event's {@code typeExpression}.
+ * Values as the text that they have in a JSON event, and their conversions as
+ * docs/stream-formats.md states them. It uses no product code. Types are an event's {@code
+ * typeExpression}.
  */
 final class EventValues {
   private EventValues() {}

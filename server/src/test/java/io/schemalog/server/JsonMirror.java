@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
-/** One shard's tables, built from JSON lines as docs/streams.md says, with no product code. */
+/**
+ * One shard's tables, built from JSON lines as docs/stream-formats.md says, with no product code.
+ */
 final class JsonMirror {
   private static final ObjectMapper MAPPER = new ObjectMapper();
 

@@ -28,7 +28,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The checkpoint file format, which docs/streams.md specifies. */
+/** The checkpoint file format, which docs/stream-formats.md specifies. */
 final class CheckpointJson {
   private static final int FORMAT_VERSION = 3;
   private static final int VERSION_WITHOUT_TABLES = 2;

@@ -51,7 +51,7 @@ final class JsonText {
     writeString(bytes, 0, bytes.length, output);
   }
 
-  /** Writes the cursor's field, in the form that docs/streams.md gives for {@code kind}. */
+  /** Writes the cursor's field, in the form that docs/stream-formats.md gives for {@code kind}. */
   static void writeField(RowCursor field, TypeKind kind, int scale, ByteWriter output) {
     if (field.isNull()) {
       output.writeRaw(NULL);
