@@ -118,16 +118,29 @@ final class OnlineCopyTest {
     assertCopyFails("ALTER TABLE price MODIFY amount TINYINT", "Out of range value");
     shard.fleet.executeDirectly("INSERT price VALUES (-1, 0.25, 'A7')");
     assertCopyFails(caseInsensitive, "a row would be lost");
-    assertCopyFails(rounding, "a value would be rounded");
+    assertCopyFails(rounding, "a value would be rounded, cut off or otherwise changed in column amount");
     shard.fleet.executeDirectly("DELETE FROM price WHERE id = -1");
 
     // After the verification, only the triggers can notice.
     assertLateWriteFailsCopy(caseInsensitive, "INSERT price VALUES (-2, 0, 'A7')", "Duplicate");
+    assertLateWriteFailsCopy(
+        "ALTER TABLE price MODIFY tag VARCHAR(6) COLLATE utf8mb4_bin",
+        "INSERT price VALUES (-3, 0, 'too long')",
+        "error 1265");
     assertLateWriteFailsCopy(rounding, "UPDATE price SET amount = 0.25 WHERE id = 5", "change");
     assertThat(
             shard.queryRows(
                 "SELECT COUNT(*) FROM price WHERE amount = 0.25 OR tag IN ('a7', 'A7')"))
         .containsExactly("3");
+  }
+
+  @Test
+  void reorderedSetKeepsItsMembers() throws Exception {
+    shard.fleet.migrate("CREATE TABLE tagged (id INT PRIMARY KEY, tags SET('x', 'y', 'z'))");
+    shard.fleet.executeDirectly("INSERT tagged SELECT n, n % 4 FROM number");
+    String id = shard.startRollout("ALTER TABLE tagged MODIFY tags SET('y', 'x')", CopyMode.ONLINE);
+    shard.waitForStatus(id, RolloutStatus.DONE);
+    assertThat(shard.queryRows("SELECT tags FROM tagged WHERE id IN (1, 2, 3)")).containsExactly("x", "y", "y,x");
   }
 
   @Test

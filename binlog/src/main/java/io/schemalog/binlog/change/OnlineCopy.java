@@ -140,11 +140,13 @@ final class OnlineCopy {
     Progress verified = new Progress(Phase.VERIFIED, 0, primary.getUuid());
     if (!progress.equals(verified)) {
       olderTransactions = null;
+      CopyVerifier verifier = new CopyVerifier(shadow, primary.getConnector(), control);
+      long rowCount = verifier.countRows();
       if (progress.phase() == Phase.COPYING) {
-        copyRows(primary, shadow, progress, control);
+        copyRows(primary, shadow, progress, rowCount, control);
         shadow.saveProgress(new Progress(Phase.VERIFYING, 0, ""));
       }
-      new CopyVerifier(shadow, primary.getConnector(), control).verifyRows();
+      verifier.verifyRows(rowCount);
       shadow.saveProgress(verified);
     }
     shadow.requireNoViolation();
@@ -264,9 +266,8 @@ final class OnlineCopy {
     shadow.saveProgress(new Progress(Phase.COPYING, 0, ""));
   }
 
-  private void copyRows(PrimarySession primary, ShadowTable shadow, Progress start, Control control)
+  private void copyRows(PrimarySession primary, ShadowTable shadow, Progress start, long estimatedCount, Control control)
       throws SQLException, InterruptedException {
-    long estimatedCount = shadow.estimateRowCount();
     tool.copyRows(
         shadow,
         new CopyTool.Server(primary.getAddress(), primary.getUuid(), shard.readLogin()),

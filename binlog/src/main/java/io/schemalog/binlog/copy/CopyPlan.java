@@ -1,5 +1,6 @@
 package io.schemalog.binlog.copy;
 
+import java.util.stream.IntStream;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -49,7 +50,22 @@ public record CopyPlan(
       } else if (isText(source) && isText(target)) {
         format = "CAST(CONVERT(%s USING utf8mb4) AS BINARY)";
       }
-      return format.formatted(before) + " <=> " + format.formatted(after);
+      String equality = format.formatted(before) + " <=> " + format.formatted(after);
+      return source.type().kind() == TypeKind.SET && target.type().kind() == TypeKind.SET && !source.type().equals(target.type())
+          ? "(%s OR %s)".formatted(equality, formatMemberEquality(before, after))
+          : equality;
+    }
+
+    /** The text of a SET has its members in the order of the type's labels. */
+    private String formatMemberEquality(String before, String after) {
+      List<String> labels = source.type().labels();
+      return IntStream.range(0, labels.size())
+          .mapToObj(index -> {
+            int newIndex = target.type().labels().indexOf(labels.get(index));
+            return "(%s >> %d & 1) = %s"
+                .formatted(before, index, newIndex < 0 ? "0" : "(%s >> %d & 1)".formatted(after, newIndex));
+          })
+          .collect(joining(" AND ", "(BIT_COUNT(%s) = BIT_COUNT(%s) AND ".formatted(before, after), ")"));
     }
 
     private boolean keepsEveryValue() {
@@ -124,8 +140,7 @@ public record CopyPlan(
    */
   public String formatMismatch(String shadow, String lockClause) {
     String equality =
-        streamPairs()
-            .filter(pair -> pair.target().generation() == null || isEquallyStored(pair))
+        listComparedColumns().stream()
             .map(pair -> pair.formatEquality("original", "copied"))
             .collect(joining(" AND "));
     return Stream.concat(
@@ -134,6 +149,21 @@ public record CopyPlan(
                     .formatted(equality, shadow, formatKeyMatch("original", "copied"), lockClause)),
             lossConditions.stream())
         .collect(joining(" OR ", "(", ")"));
+  }
+
+  /** Returns the columns whose values must be equal in the copy. */
+  List<ColumnPair> listComparedColumns() {
+    return streamPairs().filter(pair -> pair.target().generation() == null || isEquallyStored(pair)).toList();
+  }
+
+  /**
+   * Returns the expression for the first of {@link #listComparedColumns} that differs between the
+   * rows {@code original} and {@code copied}. It counts from 1, and is 0 if none does.
+   */
+  String formatChangedOrdinal() {
+    return listComparedColumns().stream()
+        .map(pair -> "(%s) IS TRUE".formatted(pair.formatEquality("original", "copied")))
+        .collect(joining(", ", "FIELD(FALSE, ", ")"));
   }
 
   /** Readers keep such a column's values, which the copy computes again in another session. */

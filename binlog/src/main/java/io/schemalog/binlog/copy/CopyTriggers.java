@@ -19,6 +19,9 @@ public record CopyTriggers(ShadowTable shadow) {
 
   private static final List<String> EVENTS = List.of("DELETE", "UPDATE", "INSERT");
 
+  /** It has the SQLSTATE of a warning, so SQLEXCEPTION does not include it. */
+  private static final int DATA_TRUNCATED_ERROR = 1265;
+
   /** Returns whether the trigger {@code name} belongs to an online copy. */
   public static boolean isOwn(String name) {
     return name.startsWith(NAME_PREFIX);
@@ -51,22 +54,23 @@ public record CopyTriggers(ShadowTable shadow) {
           .session()
           .execute(
               """
-                          CREATE TRIGGER %s.%s AFTER %s ON %s FOR EACH ROW BEGIN
-                            DECLARE EXIT HANDLER FOR SQLEXCEPTION BEGIN
-                              DECLARE error_number INT;
-                              DECLARE error_text TEXT CHARACTER SET utf8mb4;
-              DECLARE CONTINUE HANDLER FOR 1049, 1146 BEGIN END;
-                              GET STACKED DIAGNOSTICS CONDITION 1 error_number = MYSQL_ERRNO, error_text = MESSAGE_TEXT;
-                              INSERT IGNORE INTO %s VALUES (CONNECTION_ID(), error_number, error_text);
-                            END;
-                            %s
-                          END\
+              CREATE TRIGGER %s.%s AFTER %s ON %s FOR EACH ROW BEGIN
+                DECLARE EXIT HANDLER FOR SQLEXCEPTION, %d BEGIN
+                  DECLARE error_number INT;
+                  DECLARE error_text TEXT CHARACTER SET utf8mb4;
+                  DECLARE CONTINUE HANDLER FOR 1049, 1146 BEGIN END;
+                  GET STACKED DIAGNOSTICS CONDITION 1 error_number = MYSQL_ERRNO, error_text = MESSAGE_TEXT;
+                  INSERT IGNORE INTO %s VALUES (CONNECTION_ID(), error_number, error_text);
+                END;
+                %s
+              END\
               """
                   .formatted(
                       quoteIdentifier(shadow.database()),
                       formatName(event),
                       event,
                       shadow.formatSource(),
+                      DATA_TRUNCATED_ERROR,
                       shadow.formatViolations(),
                       formatBody(event)));
     }
@@ -95,7 +99,7 @@ public record CopyTriggers(ShadowTable shadow) {
     CopyPlan plan = shadow.plan();
     String insert = formatInsert("", "NEW");
     String delete =
-        formatInsert("IGNORE ", "OLD")
+        formatPlaceholder("OLD")
             + " DELETE FROM %s WHERE %s;"
                 .formatted(shadow.formatName(), plan.formatKeyMatch("OLD", shadow.formatName()));
     return switch (event) {
@@ -105,7 +109,7 @@ public record CopyTriggers(ShadowTable shadow) {
           "IF %s THEN %s UPDATE %s SET %s WHERE %s; ELSE %s %s END IF;%s"
               .formatted(
                   formatSameKey(),
-                  formatInsert("IGNORE ", "NEW"),
+                  formatPlaceholder("NEW"),
                   shadow.formatName(),
                   formatAssignments(),
                   plan.formatKeyMatch("NEW", shadow.formatName()),
@@ -113,6 +117,12 @@ public record CopyTriggers(ShadowTable shadow) {
                   insert,
                   formatValueCheck());
     };
+  }
+
+  /** The next statement overwrites or deletes this row, so its values need not fit. */
+  private String formatPlaceholder(String row) {
+    return "BEGIN DECLARE CONTINUE HANDLER FOR %d BEGIN END; %s END;"
+        .formatted(DATA_TRUNCATED_ERROR, formatInsert("IGNORE ", row));
   }
 
   private String formatInsert(String modifier, String row) {

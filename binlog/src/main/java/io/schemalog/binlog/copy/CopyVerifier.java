@@ -1,5 +1,6 @@
 package io.schemalog.binlog.copy;
 
+import io.schemalog.catalog.Column;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.binlog.source.MysqlConnector;
@@ -22,10 +23,17 @@ public record CopyVerifier(ShadowTable shadow, MysqlConnector connector, CopyCon
   private static final int FIRST_CHUNK_ROW_COUNT = 256;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
 
-  /** Throws an {@link io.schemalog.catalog.SqlException} if the tables differ. */
-  public void verifyRows() throws SQLException, InterruptedException {
+  /** Returns the table's row count, or 1 if it is empty. MySQL's statistics can be far too low. */
+  public long countRows() throws SQLException, InterruptedException {
+    return Math.max(1, queryCount("SELECT COUNT(*) FROM " + shadow.formatSource()));
+  }
+
+  /**
+   * Throws an {@link io.schemalog.catalog.SqlException} if the tables differ. {@code estimatedCount}
+   * is for the progress.
+   */
+  public void verifyRows(long estimatedCount) throws SQLException, InterruptedException {
     MysqlSession session = shadow.session();
-    long estimatedCount = shadow.estimateRowCount();
     List<String> key = shadow.plan().listSourceKey();
     String columns = String.join(", ", key);
     String table = shadow.formatSource() + " AS original FORCE INDEX (PRIMARY)";
@@ -68,8 +76,9 @@ public record CopyVerifier(ShadowTable shadow, MysqlConnector connector, CopyCon
 
   private void requireEqualRows(String table, String range) throws SQLException {
     String sql =
-        "SELECT EXISTS (SELECT 1 FROM %s AS copied WHERE %s) FROM %s WHERE %s AND %s LIMIT 1"
+        "SELECT IFNULL((SELECT %s FROM %s AS copied WHERE %s LIMIT 1), -1) FROM %s WHERE %s AND %s LIMIT 1"
             .formatted(
+                shadow.plan().formatChangedOrdinal(),
                 shadow.formatName(),
                 shadow.plan().formatKeyMatch("original", "copied"),
                 table,
@@ -77,31 +86,43 @@ public record CopyVerifier(ShadowTable shadow, MysqlConnector connector, CopyCon
                 shadow.plan().formatMismatch(shadow.formatName(), ""));
     for (List<String> row : shadow.session().queryRows(sql)) {
       throw shadow.createFailure(
-          row.getFirst().equals("1")
-              ? "a value would be rounded, cut off or otherwise changed"
+          !row.getFirst().equals("-1")
+              ? describeChange(Integer.parseInt(row.getFirst()))
               : "a row would be lost, as by a duplicate in a unique key, a check or a missing partition");
     }
   }
 
-  /** Finds extra rows, and two rows whose keys have become equal. It can take minutes. */
+  private String describeChange(int ordinal) {
+    if (ordinal == 0) {
+      return "a value would be rounded, cut off or otherwise changed";
+    }
+    Column column = shadow.plan().listComparedColumns().get(ordinal - 1).source();
+    return column.generation() == null
+        ? "a value would be rounded, cut off or otherwise changed in column " + column.name()
+        : "the stored column %s would get other values than the sessions that wrote its rows computed; put their settings, such as time_zone, before the statement"
+            .formatted(column.name());
+  }
+
+  /** Finds extra rows, and two rows whose keys have become equal. */
   private void requireEqualCounts() throws SQLException, InterruptedException {
     control.waitToContinue("verifying, 99%");
+    if (queryCount("SELECT (SELECT COUNT(*) FROM %s) - (SELECT COUNT(*) FROM %s)"
+                      .formatted(shadow.formatSource(), shadow.formatName())) != 0) {
+      throw shadow.createFailure("the row counts differ, as by a duplicate in the new primary key");
+    }
+  }
+
+  /** Runs {@code sql}, which can take minutes, for as long as the copy may continue. */
+  private long queryCount(String sql) throws SQLException, InterruptedException {
     try (MysqlSession counter = new MysqlSession(connector)) {
       String id = counter.queryValue("SELECT CONNECTION_ID()");
       counter.getConnection().setNetworkTimeout(Runnable::run, 0);
-      FutureTask<String> difference =
-          new FutureTask<>(() ->
-              counter.queryValue(
-                  "SELECT (SELECT COUNT(*) FROM %s) - (SELECT COUNT(*) FROM %s)"
-                      .formatted(shadow.formatSource(), shadow.formatName())));
-      Thread.startVirtualThread(difference);
+      FutureTask<String> count = new FutureTask<>(() -> counter.queryValue(sql));
+      Thread.startVirtualThread(count);
       try {
-        if (!waitForResult(difference).equals("0")) {
-          throw shadow.createFailure(
-              "the row counts differ, as by a duplicate in the new primary key");
-        }
+        return Long.parseLong(waitForResult(count));
       } finally {
-        if (!difference.isDone()) {
+        if (!count.isDone()) {
           try {
             shadow.session().execute("KILL CONNECTION " + id);
           } catch (SQLException _) {

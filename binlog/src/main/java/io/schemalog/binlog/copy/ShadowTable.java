@@ -159,11 +159,6 @@ public record ShadowTable(MysqlSession session, String database, CopyPlan plan, 
     }
   }
 
-  /** Returns MySQL's estimate, which is at least 1. */
-  public long estimateRowCount() throws SQLException {
-    return Math.max(
-        1, NonBlockingDdl.queryStatistic(session, database, plan.table(), "table_rows"));
-  }
 
   /** Keeps the copy from generating an id that was reserved, or whose row was deleted. */
   public void copyAutoIncrement() throws SQLException {
