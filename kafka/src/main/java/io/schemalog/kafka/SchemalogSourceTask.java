@@ -86,7 +86,7 @@ public final class SchemalogSourceTask extends SourceTask {
     Map<Integer, Map<String, Object>> offsets =
         readOffsets(IntStream.range(0, cluster.getJoinedShardCount()).boxed().toList());
     RecordOptions options = settings.createRecordOptions(cluster, parseOffsets(offsets));
-    recordFactory = new RecordFactory(options);
+    recordFactory = new RecordFactory(options, cluster.revision().shards().addedVersions());
     run =
         new TaskRun(
             loop, cluster, settings.createSourceSettings(options), shards, offsets, recordFactory);
@@ -181,7 +181,7 @@ public final class SchemalogSourceTask extends SourceTask {
     Map<Integer, Map<String, Object>> offsets = new HashMap<>();
     for (int shard : shards) {
       Map<String, Object> offset = stored.get(RecordFactory.createPartition(shard));
-      if (offset != null) {
+      if (offset != null && ShardListMonitor.findEnd(requireNonNull(loop).getDirectory().config(), shard, offset) == null) {
         offsets.put(shard, offset);
       }
     }

@@ -42,18 +42,29 @@ final class ShardListMonitor implements AutoCloseable {
   /** Returns why the topics may lack a retired shard's last events, or null if they do not. */
   static @Nullable String findUnfinishedShard(ClusterConfig cluster, OffsetStorageReader offsets) {
     for (ConfigRevision.Retirement end : cluster.revision().shards().listFinishedRetirements()) {
-      Map<String, Object> offset =
-          end.shard() < cluster.getJoinedShardCount()
-              ? null
-              : offsets.offset(RecordFactory.createPartition(end.shard()));
-      LogPosition position =
-          offset == null ? null : ShardOffset.parse(end.shard(), offset).findPosition();
-      if (offset != null && (position == null || position.index() < end.lastIndex())) {
+      Map<String, Object> offset = offsets.offset(RecordFactory.createPartition(end.shard()));
+      if (offset == null || !end.equals(findEnd(cluster, end.shard(), offset))) {
+        continue;
+      }
+      LogPosition position = ShardOffset.parse(end.shard(), offset).findPosition();
+      if (position == null || position.index() < end.lastIndex()) {
         return "shard %d was retired at index %d, but its offset is at %s"
             .formatted(end.shard(), end.lastIndex(), position);
       }
     }
     return null;
+  }
+
+  /**
+   * Returns the retirement of the shard that has written {@code offset}, or null if it is in use.
+   * Connect keeps that offset until a later shard with its number commits one.
+   */
+  static ConfigRevision.@Nullable Retirement findEnd(
+      ClusterConfig cluster, int shard, Map<String, Object> offset) {
+    return cluster.revision().shards().listFinishedRetirements().stream()
+        .filter(end -> end.shard() == shard && end.version() > RecordFactory.getAddedVersion(offset))
+        .findFirst()
+        .orElse(null);
   }
 
   private void pollCluster() {

@@ -17,7 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A running Kafka connector while a third shard is added and retired. */
+/** A running Kafka connector while a third shard is added, retired and added again. */
 @RequiresTool(ExternalTool.MYSQL_SERVER)
 class ShardListKafkaTest {
   private static final String RULES = "{tables: ['*'], column: id, function: range, bounds: [%s]}";
@@ -60,6 +60,11 @@ class ShardListKafkaTest {
         execute(client, "INSERT INTO invoice VALUES (23)");
         assertThat(connect.waitUntilMirrored(client, QUERY, sink, SINK_QUERY))
             .containsExactly("1", "11", "23");
+
+        // Connect still has the offset of the first shard with that number.
+        mysql.fleet().executeOnShard(2, "INSERT INTO invoice VALUES (31)");
+        mysql.applyFile(3, RULES.formatted("10, 30")).requireSuccess();
+        assertThat(connect.waitUntilMirrored(client, QUERY, sink, SINK_QUERY)).endsWith("31");
       }
     }
   }

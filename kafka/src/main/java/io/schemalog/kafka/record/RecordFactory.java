@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Converts the events of a task's shards to records, and collects them. Not thread-safe. */
 public final class RecordFactory implements RecordWriter {
+  private static final String ADDED_VERSION_KEY = "added_version";
+
   static final Schema SOURCE =
       SchemaBuilder.struct()
           .name("io.schemalog.kafka.Source")
@@ -77,9 +79,16 @@ public final class RecordFactory implements RecordWriter {
   private @Nullable ShardOffset lastOffset;
   private Map<String, Object> lastOffsetMap = Map.of();
 
+  private final Map<Integer, Integer> addedVersions;
   private final Map<Integer, EncodedTopics> topicsByShard = new HashMap<>();
 
   public RecordFactory(RecordOptions options) {
+    this(options, Map.of());
+  }
+
+  /** {@code addedVersions} has the version of the cluster file that listed each added shard. */
+  public RecordFactory(RecordOptions options, Map<Integer, Integer> addedVersions) {
+    this.addedVersions = addedVersions;
     this.options = options;
     topicPrefix = options.topicPrefix();
     database = options.database();
@@ -88,6 +97,11 @@ public final class RecordFactory implements RecordWriter {
   /** Returns the source partition under which Connect stores the offset of {@code shard}. */
   public static Map<String, String> createPartition(int shard) {
     return Map.of("shard", Integer.toString(shard));
+  }
+
+  /** Returns what tells the shard of a stored {@code offset} from others that have had its number. */
+  public static int getAddedVersion(Map<String, ?> offset) {
+    return offset.get(ADDED_VERSION_KEY) instanceof Number version ? version.intValue() : 0;
   }
 
   public int getRecordCount() {
@@ -212,6 +226,9 @@ public final class RecordFactory implements RecordWriter {
         topicsByShard.put(shard, topics);
       }
       lastOffsetMap = offset.toMap(topics.fields());
+      if (addedVersions.containsKey(shard)) {
+        lastOffsetMap.put(ADDED_VERSION_KEY, addedVersions.get(shard));
+      }
     }
     records.add(
         new SourceRecord(
