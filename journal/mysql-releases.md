@@ -22,7 +22,10 @@ The `binlog` tests and the acceptance tests of routing and following ran on 8.0.
 | 9.6 | `ENUM('0','1') DEFAULT 1` means the label | Streams gave existing rows the wrong value | The server's definition decides; the release only if later DDL has replaced it |
 | 9.6 | A converted constant is spelled `TIME'...'` | False drift | Both spellings are normalized |
 | 9.6 | A sorted `GROUP BY` of a `TIME` puts NULL rows into the next value's group, or each into its own | A merged `COUNT(DISTINCT t)` was 3 where one database gave 2 | Shards also group by `t IS NULL` |
-| 9.6 | A background thread ends with SIGSEGV in seed 2 of `SeededRevertTest` | Two cases fail | None; the cause is not known |
+| 9.6 | SIGSEGV in a thread of the parallel index build, when it reports a duplicate of a new unique or primary key and the row has a `TIME` | Any such rollout or revert crashed the primary; seed 2 of `SeededRevertTest` found it | Sessions on 9.x set `innodb_parallel_read_threads = 1` |
+
+That crash needs only `CREATE TABLE t (a INT, c TIME)`, two rows with one `a`, and `ADD UNIQUE (a)`. `innodb_ddl_threads = 1` does not prevent it. One reading thread did, also with 300,000 rows,
+several new keys and a rebuild. `ALGORITHM=COPY` does too, but blocks writes. The slower index build was not timed.
 
 Seven merged queries differed on 9.6. At first all looked like MySQL's own error, since the reference database had several NULL groups. One had a right reference and a wrong merge: the router adds the argument of `DISTINCT` to `GROUP BY`, and so met a defect that the client's query did not.
 

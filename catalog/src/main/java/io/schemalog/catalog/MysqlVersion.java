@@ -87,6 +87,14 @@ public record MysqlVersion(int id) {
     return id < 90600;
   }
 
+  /**
+   * Returns whether an index build may crash when one of its threads finds a duplicate in a table
+   * with a {@code TIME}. 9.6.0 does, and the first release that does is not known.
+   */
+  public boolean mayCrashInParallelIndexBuild() {
+    return id >= 90000;
+  }
+
   public boolean hasVectors() {
     return id >= 90000;
   }

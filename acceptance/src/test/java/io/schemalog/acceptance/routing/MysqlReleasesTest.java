@@ -90,6 +90,16 @@ final class MysqlReleasesTest {
 
   @Test
   @Order(2)
+  void duplicateInANewKeyDoesNotCrashMysql9() throws Exception {
+    fleet.executeDirectly("CREATE TABLE shift (seller_id INT, start TIME)");
+    fleet.executeOnShard(1, "INSERT INTO shift VALUES (1, '9:00'), (1, '10:00')");
+    try (Connection connection = fleet.connectAs("owner", "orders:1")) {
+      assertError(connection, "ALTER TABLE shift ADD UNIQUE (seller_id)", 1062, "Duplicate entry");
+    }
+  }
+
+  @Test
+  @Order(2)
   void rolloutAndRevertLeaveBothReleasesWithoutDrift() throws Exception {
     Path file =
         Files.writeString(
