@@ -46,6 +46,8 @@ A transaction whose snapshot precedes the complete copy would read the new table
 - **Throttling at 1 s of lag, as the tool does.** A routed write waits for a replica, so every write took as long as the lag. On 10 million rows, 8 writers at 400 writes/s fell 238 s behind in a copy of 430 s.
 - **The verification passed wrong values.** An independent tester (a model) found that `INSERT ... SELECT` stores the number 1 in `ENUM('3','2','1')` as `'3'`, where `ALTER TABLE` gives `'1'`, and `<=>` calls that equal.
   `FLOAT` to text differs too. Conversions are now an allow-list, and `CopyConversionTest` compares each with `ALTER TABLE`. Its first run found `ZEROFILL` to text.
+- **Wrong guess:** that a handler for `SQLEXCEPTION` gets every error. 1265 has a warning's SQLSTATE, so a value that was too long failed the application's write.
+- `table_rows` was 0 for 200,000 rows whose statistics had not been computed again, so the progress stood at 99%. The rows are now counted first, which is one more scan.
 - An `AUTO_INCREMENT` value that was raised during the copy was lost. It is now taken under the cut-over's lock.
 - **Wrong guess:** that `SET_ANY_DEFINER` lets an account create a trigger. With a binary log, 8.4 wants `SUPER` or `log_bin_trust_function_creators`.
 - Comparing the texts of `SHOW CREATE TABLE` refused a table with checks, since any `ALTER TABLE` adds `TABLESPACE innodb_system` to it.

@@ -181,7 +181,9 @@ public final class SchemalogSourceTask extends SourceTask {
     Map<Integer, Map<String, Object>> offsets = new HashMap<>();
     for (int shard : shards) {
       Map<String, Object> offset = stored.get(RecordFactory.createPartition(shard));
-      if (offset != null && ShardListMonitor.findEnd(requireNonNull(loop).getDirectory().config(), shard, offset) == null) {
+      if (offset != null
+          && ShardListMonitor.findEnd(requireNonNull(loop).getDirectory().config(), shard, offset)
+              == null) {
         offsets.put(shard, offset);
       }
     }

@@ -62,7 +62,8 @@ final class ShardListMonitor implements AutoCloseable {
   static ConfigRevision.@Nullable Retirement findEnd(
       ClusterConfig cluster, int shard, Map<String, Object> offset) {
     return cluster.revision().shards().listFinishedRetirements().stream()
-        .filter(end -> end.shard() == shard && end.version() > RecordFactory.getAddedVersion(offset))
+        .filter(
+            end -> end.shard() == shard && end.version() > RecordFactory.getAddedVersion(offset))
         .findFirst()
         .orElse(null);
   }

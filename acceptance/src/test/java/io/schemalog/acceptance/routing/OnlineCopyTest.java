@@ -118,7 +118,8 @@ final class OnlineCopyTest {
     assertCopyFails("ALTER TABLE price MODIFY amount TINYINT", "Out of range value");
     shard.fleet.executeDirectly("INSERT price VALUES (-1, 0.25, 'A7')");
     assertCopyFails(caseInsensitive, "a row would be lost");
-    assertCopyFails(rounding, "a value would be rounded, cut off or otherwise changed in column amount");
+    assertCopyFails(
+        rounding, "a value would be rounded, cut off or otherwise changed in column amount");
     shard.fleet.executeDirectly("DELETE FROM price WHERE id = -1");
 
     // After the verification, only the triggers can notice.
@@ -140,7 +141,8 @@ final class OnlineCopyTest {
     shard.fleet.executeDirectly("INSERT tagged SELECT n, n % 4 FROM number");
     String id = shard.startRollout("ALTER TABLE tagged MODIFY tags SET('y', 'x')", CopyMode.ONLINE);
     shard.waitForStatus(id, RolloutStatus.DONE);
-    assertThat(shard.queryRows("SELECT tags FROM tagged WHERE id IN (1, 2, 3)")).containsExactly("x", "y", "y,x");
+    assertThat(shard.queryRows("SELECT tags FROM tagged WHERE id IN (1, 2, 3)"))
+        .containsExactly("x", "y", "y,x");
   }
 
   @Test

@@ -135,6 +135,7 @@ class RoutedRenameTest {
                   "SET @n = (SELECT total AS customer FROM invoice ORDER BY customer + 0 LIMIT 1)",
                   "SET @n = (SELECT total AS buyer FROM invoice ORDER BY buyer + 0 LIMIT 1)",
                   "CREATE TEMPORARY TABLE copy LIKE invoice",
+                  "CREATE TABLE copy LIKE invoice",
                   "CREATE TEMPORARY TABLE copy SELECT d.* FROM (SELECT * FROM invoice) d",
                   "TABLE invoice"))
           .allSatisfy(

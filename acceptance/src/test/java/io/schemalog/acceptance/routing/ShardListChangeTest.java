@@ -48,6 +48,7 @@ class ShardListChangeTest {
         ChangingFleet.startMysql(
             directory,
             2,
+            "GRANT ALTER, CREATE, DROP, INDEX, INSERT, REFERENCES ON orders.* TO schemalog",
             "CREATE TABLE sale (seller_id INT PRIMARY KEY)",
             "CREATE TABLE currency (code CHAR(3) PRIMARY KEY)")) {
       mysql = started;
@@ -95,10 +96,22 @@ class ShardListChangeTest {
   }
 
   private void addShard(Connection client) throws Exception {
+    fleet
+        .runCommand(
+            "rollout",
+            "start",
+            "--sql=ALTER TABLE sale RENAME COLUMN note TO memo",
+            "--keep-old-names",
+            "--duration=0s",
+            "--wait")
+        .requireSuccess();
+    assertRefused(
+        mysql.applyFile(2, RULES), "sale.memo is also 'note' until 'rollout complete r2'");
+    fleet.runCommand("rollout", "complete", "r2", "--allow-breaking", "--wait").requireSuccess();
     assertRefused(mysql.applyFile(2, RULES), "table 'sale' differs");
     assertThat(queryRows(client, "SELECT seller_id FROM sale ORDER BY 1"))
         .containsExactly("1", "2");
-    fleet.executeOnShard(1, "ALTER TABLE sale ADD note INT");
+    fleet.executeOnShard(1, "ALTER TABLE sale ADD memo INT");
     assertRefused(
         mysql.applyFile(2, RULES),
         "seller_id = 1, which belong on shard 1",

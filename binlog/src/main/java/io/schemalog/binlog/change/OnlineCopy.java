@@ -266,7 +266,12 @@ final class OnlineCopy {
     shadow.saveProgress(new Progress(Phase.COPYING, 0, ""));
   }
 
-  private void copyRows(PrimarySession primary, ShadowTable shadow, Progress start, long estimatedCount, Control control)
+  private void copyRows(
+      PrimarySession primary,
+      ShadowTable shadow,
+      Progress start,
+      long estimatedCount,
+      Control control)
       throws SQLException, InterruptedException {
     tool.copyRows(
         shadow,

@@ -1,6 +1,5 @@
 package io.schemalog.binlog.copy;
 
-import java.util.stream.IntStream;
 import static io.schemalog.sql.ddl.render.SqlText.quoteIdentifier;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -11,6 +10,7 @@ import io.schemalog.catalog.TableDefinition;
 import io.schemalog.catalog.TypeKind;
 import io.schemalog.catalog.value.TypeConversion;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +51,9 @@ public record CopyPlan(
         format = "CAST(CONVERT(%s USING utf8mb4) AS BINARY)";
       }
       String equality = format.formatted(before) + " <=> " + format.formatted(after);
-      return source.type().kind() == TypeKind.SET && target.type().kind() == TypeKind.SET && !source.type().equals(target.type())
+      return source.type().kind() == TypeKind.SET
+              && target.type().kind() == TypeKind.SET
+              && !source.type().equals(target.type())
           ? "(%s OR %s)".formatted(equality, formatMemberEquality(before, after))
           : equality;
     }
@@ -63,9 +65,14 @@ public record CopyPlan(
           .mapToObj(index -> {
             int newIndex = target.type().labels().indexOf(labels.get(index));
             return "(%s >> %d & 1) = %s"
-                .formatted(before, index, newIndex < 0 ? "0" : "(%s >> %d & 1)".formatted(after, newIndex));
+                .formatted(
+                    before,
+                    index,
+                    newIndex < 0 ? "0" : "(%s >> %d & 1)".formatted(after, newIndex));
           })
-          .collect(joining(" AND ", "(BIT_COUNT(%s) = BIT_COUNT(%s) AND ".formatted(before, after), ")"));
+          .collect(
+              joining(
+                  " AND ", "(BIT_COUNT(%s) = BIT_COUNT(%s) AND ".formatted(before, after), ")"));
     }
 
     private boolean keepsEveryValue() {
@@ -153,7 +160,9 @@ public record CopyPlan(
 
   /** Returns the columns whose values must be equal in the copy. */
   List<ColumnPair> listComparedColumns() {
-    return streamPairs().filter(pair -> pair.target().generation() == null || isEquallyStored(pair)).toList();
+    return streamPairs()
+        .filter(pair -> pair.target().generation() == null || isEquallyStored(pair))
+        .toList();
   }
 
   /**

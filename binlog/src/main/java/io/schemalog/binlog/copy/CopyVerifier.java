@@ -1,10 +1,10 @@
 package io.schemalog.binlog.copy;
 
-import io.schemalog.catalog.Column;
 import static java.util.stream.Collectors.joining;
 
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.binlog.source.MysqlSession;
+import io.schemalog.catalog.Column;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
@@ -29,8 +29,8 @@ public record CopyVerifier(ShadowTable shadow, MysqlConnector connector, CopyCon
   }
 
   /**
-   * Throws an {@link io.schemalog.catalog.SqlException} if the tables differ. {@code estimatedCount}
-   * is for the progress.
+   * Throws an {@link io.schemalog.catalog.SqlException} if the tables differ. {@code
+   * estimatedCount} is for the progress.
    */
   public void verifyRows(long estimatedCount) throws SQLException, InterruptedException {
     MysqlSession session = shadow.session();
@@ -106,8 +106,10 @@ public record CopyVerifier(ShadowTable shadow, MysqlConnector connector, CopyCon
   /** Finds extra rows, and two rows whose keys have become equal. */
   private void requireEqualCounts() throws SQLException, InterruptedException {
     control.waitToContinue("verifying, 99%");
-    if (queryCount("SELECT (SELECT COUNT(*) FROM %s) - (SELECT COUNT(*) FROM %s)"
-                      .formatted(shadow.formatSource(), shadow.formatName())) != 0) {
+    if (queryCount(
+            "SELECT (SELECT COUNT(*) FROM %s) - (SELECT COUNT(*) FROM %s)"
+                .formatted(shadow.formatSource(), shadow.formatName()))
+        != 0) {
       throw shadow.createFailure("the row counts differ, as by a duplicate in the new primary key");
     }
   }

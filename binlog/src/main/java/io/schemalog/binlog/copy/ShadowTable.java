@@ -159,7 +159,6 @@ public record ShadowTable(MysqlSession session, String database, CopyPlan plan, 
     }
   }
 
-
   /** Keeps the copy from generating an id that was reserved, or whose row was deleted. */
   public void copyAutoIncrement() throws SQLException {
     long next = NonBlockingDdl.queryStatistic(session, database, plan.table(), "auto_increment");

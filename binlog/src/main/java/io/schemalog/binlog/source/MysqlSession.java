@@ -39,7 +39,11 @@ public final class MysqlSession implements AutoCloseable {
         throw new SQLException(refusal, "42000", NOT_SUPPORTED_YET);
       }
       version = MysqlVersion.parse(versionText);
-      execute(SETTINGS + (version.mayCrashInParallelIndexBuild() ? ", innodb_parallel_read_threads = 1" : ""));
+      execute(
+          SETTINGS
+              + (version.mayCrashInParallelIndexBuild()
+                  ? ", innodb_parallel_read_threads = 1"
+                  : ""));
     } catch (SQLException failure) {
       connection.close();
       throw failure;

@@ -16,6 +16,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The tables whose shards differ between two placements, as the shards' histories have them.
@@ -39,6 +41,10 @@ record TableCheck(
           "only %d of %d shards have listed their tables".formatted(tables.size(), shardCount));
     }
     TableCheck check = new TableCheck(source, target, tables);
+    ChangeContext.requireNoProblems(
+        "a column has two names, which MySQL cannot give a new shard",
+        target.shardCount() > source.shardCount() ? check.listAliases() : List.of(),
+        "Complete or revert those rollouts, and repeat the command.");
     ChangeContext.requireNoProblems(
         "the tables do not fit the new placement",
         check.findProblems(context),
@@ -67,6 +73,24 @@ record TableCheck(
       case PlacementRule.OnShard(int home) -> shard == home;
       default -> shard < placement.shardCount();
     };
+  }
+
+  private List<String> listAliases() {
+    Set<String> aliases = new TreeSet<>();
+    for (String table : listChangedTables()) {
+      tablesByShard.values().stream()
+          .flatMap(tables -> Stream.ofNullable(tables.get(table)))
+          .flatMap(definition -> definition.columns().stream())
+          .forEach(column -> {
+            if (column.alias() != null) {
+              aliases.add(
+                  "%s.%s is also '%s' until 'rollout complete %s'"
+                      .formatted(
+                          table, column.name(), column.alias().name(), column.alias().rolloutId()));
+            }
+          });
+    }
+    return List.copyOf(aliases);
   }
 
   private List<String> findProblems(ChangeContext context) {

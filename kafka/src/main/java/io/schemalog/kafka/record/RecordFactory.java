@@ -99,7 +99,9 @@ public final class RecordFactory implements RecordWriter {
     return Map.of("shard", Integer.toString(shard));
   }
 
-  /** Returns what tells the shard of a stored {@code offset} from others that have had its number. */
+  /**
+   * Returns what tells the shard of a stored {@code offset} from others that have had its number.
+   */
   public static int getAddedVersion(Map<String, ?> offset) {
     return offset.get(ADDED_VERSION_KEY) instanceof Number version ? version.intValue() : 0;
   }

@@ -339,7 +339,7 @@ public record ForwardingParser(
     return Stream.of("IN", "AND", "OR", "NOT", "WHERE").anyMatch(token::matches);
   }
 
-  String foldName(String name) {
+  public String foldName(String name) {
     return foldsTableNames ? TableName.foldCase(name) : name;
   }
 }

@@ -6,6 +6,7 @@ import io.schemalog.sql.script.MigrationScript;
 import io.schemalog.sql.script.ScriptStatement;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A statement that creates, changes or removes tables, which runs as a rollout.
@@ -45,6 +46,19 @@ public record TableDdl(String sql) implements ClientStatement {
     }
     var _ = cursor.readTableName();
     return cursor.acceptAny("DISABLE", "ENABLE") && cursor.accept("KEYS") && cursor.isAtEnd();
+  }
+
+  /** Returns the source of a {@code CREATE TABLE ... LIKE}, or null for another statement. */
+  public @Nullable String findCopiedTable() {
+    TokenCursor cursor = new TokenCursor(sql);
+    if (!cursor.accept("CREATE", "TABLE")) {
+      return null;
+    }
+    cursor.accept("IF", "NOT", "EXISTS");
+    var _ = cursor.readTableName();
+    return cursor.accept("LIKE") || cursor.accept("(", "LIKE")
+        ? cursor.readTableName().name()
+        : null;
   }
 
   private static List<String> listSyntaxModes(SqlDialect dialect) {

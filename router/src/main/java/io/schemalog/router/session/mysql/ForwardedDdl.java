@@ -8,6 +8,7 @@ import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.mysql.server.ClientConnection;
 import io.schemalog.mysql.wire.PacketWriter;
+import io.schemalog.router.forwarding.ColumnAliases;
 import io.schemalog.router.forwarding.TableDdl;
 import io.schemalog.router.routing.QueryRouter;
 import io.schemalog.router.routing.Target;
@@ -54,6 +55,12 @@ record ForwardedDdl(
 
   /** As in MySQL, it first commits the open transaction, unless it does not parse. */
   void execute(TableDdl ddl) {
+    String source = ddl.findCopiedTable();
+    if (source != null) {
+      ColumnAliases.checkCopy(
+          state.getSettings().getParser().foldName(source),
+          context.getRouter().getContext().tracker().view());
+    }
     boolean commits = state.isInTransaction();
     if (commits) {
       var _ = DdlResolver.parse(ddl.sql(), DdlRules.forMysql(Collation.SERVER_DEFAULT));
