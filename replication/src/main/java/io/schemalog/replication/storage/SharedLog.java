@@ -5,11 +5,8 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +59,7 @@ public final class SharedLog {
   // Owned by the commit thread.
   private ByteWriter idleBatch = new ByteWriter();
   private @Nullable LogFile activeFile;
+  private @Nullable Recycling recycling;
 
   /**
    * Creates a log in the empty directory {@code disk}. Its files are allocated in the background.
@@ -118,6 +116,9 @@ public final class SharedLog {
         file.sources.add(commit.getSource());
         commit.onDurable();
       }
+      if (recycling != null) {
+        recycling.advance(file.position);
+      }
     } else {
       commits.forEach(Commit::onDeclined);
     }
@@ -139,7 +140,7 @@ public final class SharedLog {
     if (previous == null) {
       backgroundExecutor.execute(this::allocateSpareFile);
     } else {
-      new Recycling(previous).start();
+      recycling = new Recycling(previous);
     }
     return activeFile;
   }
@@ -200,39 +201,55 @@ public final class SharedLog {
   /**
    * Syncs the segments with bytes in a full file, and then makes it the spare. If a sync fails, the
    * file is kept for that member's next start.
+   *
+   * <p>The syncs are spread over the first half of the active file. At once, they would occupy the
+   * disk for seconds, and every commit would wait behind them.
    */
   private final class Recycling {
     private final DiskFile handle;
-    private final Queue<Source> unsyncedSources;
-    private final AtomicInteger runningCount = new AtomicInteger(MAX_CONCURRENT_SEGMENT_SYNCS);
-    private volatile boolean isFileNeeded;
+    private final List<Source> sources;
+
+    // Guarded by this.
+    private int dueCount;
+    private int startedCount;
+    private int finishedCount;
+    private boolean isFileNeeded;
 
     Recycling(LogFile file) {
       handle = file.handle;
-      unsyncedSources = new ConcurrentLinkedQueue<>(file.sources);
+      sources = List.copyOf(file.sources);
     }
 
-    void start() {
-      for (int count = 0; count < MAX_CONCURRENT_SEGMENT_SYNCS; count++) {
-        syncNextSource();
+    /** Starts the syncs that are due once the active file holds {@code activeBytes}. */
+    void advance(int activeBytes) {
+      synchronized (this) {
+        dueCount =
+            (int) Math.min(sources.size(), 1 + 2L * sources.size() * activeBytes / fileBytes);
+      }
+      startDueSyncs();
+    }
+
+    private void startDueSyncs() {
+      for (Source source; (source = takeDueSource()) != null; ) {
+        // Closed sources answer at once, so a direct call could recurse without bound.
+        source.requestSync(succeeded -> backgroundExecutor.execute(() -> onSynced(succeeded)));
       }
     }
 
-    private void syncNextSource() {
-      Source source = unsyncedSources.poll();
-      if (source != null) {
-        source.requestSync(this::onSynced);
-      } else if (runningCount.decrementAndGet() == 0) {
-        finish();
-      }
+    private synchronized @Nullable Source takeDueSource() {
+      return startedCount < dueCount && startedCount - finishedCount < MAX_CONCURRENT_SEGMENT_SYNCS
+          ? sources.get(startedCount++)
+          : null;
     }
 
     private void onSynced(boolean succeeded) {
-      if (!succeeded) {
-        isFileNeeded = true;
+      synchronized (this) {
+        isFileNeeded |= !succeeded;
+        if (++finishedCount == sources.size()) {
+          finish();
+        }
       }
-      // Closed sources answer at once, so a direct call could recurse without bound.
-      backgroundExecutor.execute(this::syncNextSource);
+      startDueSyncs();
     }
 
     private void finish() {
