@@ -1,6 +1,6 @@
 package io.schemalog.agent;
 
-import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.monitoring.MetricRegistry;
 import io.schemalog.protocol.control.ReaderRecord;

@@ -2,8 +2,8 @@ package io.schemalog.agent;
 
 import io.netty.channel.Channel;
 import io.schemalog.agent.backend.ShardBackend;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.AgentOptions;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.AgentOptions;
 import io.schemalog.agent.replica.LeaderBalancer;
 import io.schemalog.agent.replica.LeaderRanking;
 import io.schemalog.agent.replica.ReplicaHost;

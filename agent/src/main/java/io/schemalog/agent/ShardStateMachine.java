@@ -7,9 +7,9 @@ import io.schemalog.agent.control.ReaderRecorder;
 import io.schemalog.agent.control.RegistryService;
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.LeaderClock;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderClock;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.ClockIntervals;
@@ -59,7 +59,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
   private final SchemaTimestamps acknowledgements =
       new SchemaTimestamps(TIMESTAMP_COUNT, InstantSource.system());
-  private @Nullable PrimaryTerm leaderTerm;
+  private @Nullable LeaderTerm leaderTerm;
 
   /** Of the current or the last term as the leader. */
   private @Nullable LeaderClock leaderClock;
@@ -187,11 +187,11 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
         state.getAppliedPosition());
     if (leaderTerm != null && (role != Role.PRIMARY || term != leaderTerm.number())) {
       leaderTerm.end();
-      setPrimaryTerm(null);
+      setLeaderTerm(null);
     }
     if (leaderTerm == null && role == Role.PRIMARY) {
       handedOver = false;
-      setPrimaryTerm(new PrimaryTerm(context, term));
+      setLeaderTerm(new LeaderTerm(context, term));
     }
     publisher.onRoleChanged();
   }
@@ -291,7 +291,7 @@ public final class ShardStateMachine implements StateMachine, ControlService.Hos
     return Objects.requireNonNull(leaderClock, "the server has never been the leader");
   }
 
-  private void setPrimaryTerm(@Nullable PrimaryTerm term) {
+  private void setLeaderTerm(@Nullable LeaderTerm term) {
     leaderTerm = term;
     if (term != null) {
       leaderClock = new LeaderClock(context, term);

@@ -1,6 +1,6 @@
 package io.schemalog.agent;
 
-import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.protocol.admin.ConfigRecords;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ConfigRevision.ShardHistory;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.EndCheck;
@@ -96,7 +96,7 @@ final class MysqlBackend implements ShardBackend {
   }
 
   @Override
-  public void setLeaderTerm(@Nullable PrimaryTerm term) {
+  public void setLeaderTerm(@Nullable LeaderTerm term) {
     if (tailer != null) {
       tailer.close();
       tailer = null;

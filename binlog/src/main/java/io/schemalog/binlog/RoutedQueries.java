@@ -3,7 +3,7 @@ package io.schemalog.binlog;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.schemalog.agent.AgentProcess;
-import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.query.QueryService;
 import io.schemalog.binlog.pending.DdlTail;
 import io.schemalog.binlog.pending.PendingVersions;

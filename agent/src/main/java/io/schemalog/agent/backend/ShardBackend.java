@@ -1,8 +1,8 @@
 package io.schemalog.agent.backend;
 
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.EndCheck;
@@ -72,7 +72,7 @@ public interface ShardBackend {
    * Starts a term in which this member leads, or ends it if {@code term} is null. At its start, all
    * entries of earlier terms are applied.
    */
-  void setLeaderTerm(@Nullable PrimaryTerm term);
+  void setLeaderTerm(@Nullable LeaderTerm term);
 
   /**
    * Runs the changes of {@code request}. Called only during a term. {@code onFinished} gets their

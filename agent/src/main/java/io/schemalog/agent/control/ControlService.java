@@ -3,8 +3,8 @@ package io.schemalog.agent.control;
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.SystemRecords;
@@ -58,7 +58,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   private final AgentContext context;
   private final Host host;
   private final ShardBackend backend;
-  private @Nullable PrimaryTerm leaderTerm;
+  private @Nullable LeaderTerm leaderTerm;
 
   public ControlService(AgentContext context, ShardBackend backend, Host host) {
     this.backend = backend;
@@ -67,7 +67,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   }
 
   /** Starts a term as the leader, or ends it if {@code term} is null. */
-  public void setLeaderTerm(@Nullable PrimaryTerm term) {
+  public void setLeaderTerm(@Nullable LeaderTerm term) {
     leaderTerm = term;
     if (term != null) {
       new RetentionPolicy(context, term).scheduleCheck();
@@ -240,8 +240,8 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   }
 
   /** Runs {@code action} as a linearizable read on the leader. */
-  private void read(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
-    PrimaryTerm primary = leaderTerm;
+  private void read(Consumer<ControlResponse> responder, Consumer<LeaderTerm> action) {
+    LeaderTerm primary = leaderTerm;
     if (primary == null) {
       responder.accept(createNotLeader());
       return;
@@ -270,7 +270,7 @@ public final class ControlService implements RpcProtocol.Handler<ControlRequest,
   }
 
   /** Runs {@code action} on a leader that accepts proposals. */
-  private void write(Consumer<ControlResponse> responder, Consumer<PrimaryTerm> action) {
+  private void write(Consumer<ControlResponse> responder, Consumer<LeaderTerm> action) {
     if (leaderTerm == null || !leaderTerm.isActive()) {
       responder.accept(createNotLeader());
     } else if (!leaderTerm.waitUnlessProposable(() -> write(responder, action))) {

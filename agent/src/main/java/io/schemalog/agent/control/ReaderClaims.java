@@ -1,6 +1,6 @@
 package io.schemalog.agent.control;
 
-import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.stream.NameClaims;
 import io.schemalog.codec.ByteReader;
 import io.schemalog.codec.ByteWriter;

@@ -1,6 +1,6 @@
 package io.schemalog.agent.control;
 
-import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.TimedChange;
 import io.schemalog.agent.state.Timeline;

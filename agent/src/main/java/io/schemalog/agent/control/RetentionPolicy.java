@@ -1,8 +1,8 @@
 package io.schemalog.agent.control;
 
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.replication.LogEntry;
@@ -24,7 +24,7 @@ final class RetentionPolicy {
   private static final int SLACK_DIVISOR = 24;
 
   private final AgentContext context;
-  private final PrimaryTerm term;
+  private final LeaderTerm term;
   private final Duration slack;
 
   /** The last floor entry of this term. Pruning it alone would only log another. */
@@ -34,7 +34,7 @@ final class RetentionPolicy {
   private long scannedUpperBound;
   private long scannedEventIndex;
 
-  RetentionPolicy(AgentContext context, PrimaryTerm term) {
+  RetentionPolicy(AgentContext context, LeaderTerm term) {
     this.context = context;
     this.term = term;
     this.slack = context.options().logRetention().dividedBy(SLACK_DIVISOR);

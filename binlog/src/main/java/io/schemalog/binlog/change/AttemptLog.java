@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.binlog.copy.CopyRecord;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.catalog.LogPosition;
@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Blocking access to the shard's log during one term. Thread-safe; never called on the event loop.
  * Once the term has ended, waiting ends only by an interrupt.
  */
-record AttemptLog(AgentContext context, PrimaryTerm term, Supplier<AppliedSource> applied) {
+record AttemptLog(AgentContext context, LeaderTerm term, Supplier<AppliedSource> applied) {
   SchemaHistory getHistory() throws InterruptedException {
     return callOnLoop(result -> result.accept(context.state().getHistory()));
   }

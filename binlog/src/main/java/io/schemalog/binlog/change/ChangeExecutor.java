@@ -3,8 +3,8 @@ package io.schemalog.binlog.change;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord.StatementAttempt;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.binlog.copy.CopyTool;
 import io.schemalog.binlog.copy.PtOnlineSchemaChange;
 import io.schemalog.binlog.follow.AppliedSource;
@@ -82,7 +82,7 @@ public final class ChangeExecutor implements AutoCloseable {
       MysqlShard shard,
       TopologyMonitor monitor,
       AgentContext context,
-      PrimaryTerm term,
+      LeaderTerm term,
       Supplier<AppliedSource> applied) {
     this.shard = shard;
     this.monitor = monitor;

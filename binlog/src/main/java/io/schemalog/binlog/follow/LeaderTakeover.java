@@ -1,6 +1,6 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.agent.primary.AgentContext;
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
 import io.schemalog.binlog.topology.ServerState;

@@ -1,7 +1,7 @@
 package io.schemalog.binlog.follow;
 
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.transport.EventLoop;
@@ -24,12 +24,12 @@ final class LogAppender {
   private static final int RECORD_OVERHEAD_BYTES = 256;
 
   private final EventLoop loop;
-  private final PrimaryTerm term;
+  private final LeaderTerm term;
   private final Semaphore capacity = new Semaphore(MAX_UNAPPLIED_BYTES);
   private final Queue<byte[]> payloads = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean isScheduled = new AtomicBoolean();
 
-  LogAppender(EventLoop loop, PrimaryTerm term) {
+  LogAppender(EventLoop loop, LeaderTerm term) {
     this.loop = loop;
     this.term = term;
   }

@@ -3,7 +3,7 @@ package io.schemalog.binlog.follow;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.schema.FirstDefinitions;
@@ -69,7 +69,7 @@ public final class Tailer implements AutoCloseable {
   public Tailer(
       MysqlShard shard,
       EventLoop loop,
-      PrimaryTerm term,
+      LeaderTerm term,
       Supplier<AppliedSource> applied,
       Supplier<SchemaHistory> history,
       Supplier<SystemRecords> records,

@@ -1,6 +1,6 @@
 package io.schemalog.binlog.topology;
 
-import io.schemalog.agent.primary.ClockReading;
+import io.schemalog.agent.leader.ClockReading;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.source.SessionLease;
 import io.schemalog.protocol.cluster.Address;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.query.QueryService;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
@@ -97,7 +97,7 @@ public final class StandInBackend implements ShardBackend {
   }
 
   @Override
-  public void setLeaderTerm(@Nullable PrimaryTerm term) {
+  public void setLeaderTerm(@Nullable LeaderTerm term) {
     queries.setPrimaryTerm(term);
     changer =
         term == null ? null : new SchemaChanger(context, term, queries::abortLosingTransactions);

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.fault.FaultHooks;
 import io.schemalog.agent.log.LogRecord;
-import io.schemalog.agent.primary.PrimaryTerm;
-import io.schemalog.agent.primary.TableGates;
+import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.leader.TableGates;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;
@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 final class PendingChange {
   private final SchemaChanger changer;
   private final ShardState state;
-  private final PrimaryTerm term;
+  private final LeaderTerm term;
   private final SchemaChange change;
   private final boolean validateOnly;
   private final boolean requiresExactValues;

@@ -1,7 +1,7 @@
 package io.schemalog.server.control;
 
-import io.schemalog.agent.primary.PrimaryTerm;
-import io.schemalog.agent.primary.TableGates;
+import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.leader.TableGates;
 import io.schemalog.catalog.SchemaChange;
 import io.schemalog.protocol.control.ChangeOutcome;
 import io.schemalog.protocol.control.ControlRequest;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** The schema changes that are in progress on the primary in one term. Owned by the event loop. */
 public final class SchemaChanger {
   private final ServerContext context;
-  private final PrimaryTerm term;
+  private final LeaderTerm term;
   private final Consumer<SchemaChange> transactionAborter;
   private final TableGates changeGates;
   private final Map<String, PendingChange> pendingById = new HashMap<>();
@@ -28,7 +28,7 @@ public final class SchemaChanger {
   private int reservedTableCount;
 
   public SchemaChanger(
-      ServerContext context, PrimaryTerm term, Consumer<SchemaChange> transactionAborter) {
+      ServerContext context, LeaderTerm term, Consumer<SchemaChange> transactionAborter) {
     this.transactionAborter = transactionAborter;
     this.context = context;
     this.term = term;
@@ -39,7 +39,7 @@ public final class SchemaChanger {
     return context;
   }
 
-  PrimaryTerm getTerm() {
+  LeaderTerm getTerm() {
     return term;
   }
 

@@ -2,7 +2,7 @@ package io.schemalog.server.query;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.agent.primary.TableGates;
+import io.schemalog.agent.leader.TableGates;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryRequest;

@@ -1,6 +1,6 @@
 package io.schemalog.server.query;
 
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.SchemaChange;
@@ -68,7 +68,7 @@ public final class StandInExecutor implements StatementExecutor {
   }
 
   /** Ends the previous term's transactions; {@code term} is null unless this is the primary. */
-  public void setPrimaryTerm(@Nullable PrimaryTerm term) {
+  public void setPrimaryTerm(@Nullable LeaderTerm term) {
     if (writePath != null) {
       writePath.getTransactions().abortAll();
     }

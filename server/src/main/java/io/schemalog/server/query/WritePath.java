@@ -2,7 +2,7 @@ package io.schemalog.server.query;
 
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.Reservation;
-import io.schemalog.agent.primary.PrimaryTerm;
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.RequestResults;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryResponse;
@@ -37,7 +37,7 @@ final class WritePath {
   private record UnappliedWrite(long deadlineNanos, List<RowBatch> batches) {}
 
   private final ServerContext context;
-  private final PrimaryTerm term;
+  private final LeaderTerm term;
   private final long leaseNanos;
   private final TransactionRegistry transactions;
   private final Map<WriteKey, UnappliedWrite> unappliedWrites = new LinkedHashMap<>();
@@ -47,14 +47,14 @@ final class WritePath {
   /** A lower bound on the deadlines of {@link #unappliedWrites}. */
   private long earliestDeadlineNanos = RequestId.NO_DEADLINE;
 
-  WritePath(ServerContext context, PrimaryTerm term) {
+  WritePath(ServerContext context, LeaderTerm term) {
     this.context = context;
     this.term = term;
     this.leaseNanos = context.options().getLeaseDuration().toNanos();
     this.transactions = new TransactionRegistry(context.loop(), context.memory());
   }
 
-  PrimaryTerm getTerm() {
+  LeaderTerm getTerm() {
     return term;
   }
 

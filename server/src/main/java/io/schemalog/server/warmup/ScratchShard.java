@@ -1,8 +1,8 @@
 package io.schemalog.server.warmup;
 
 import io.schemalog.agent.ShardStateMachine;
-import io.schemalog.agent.primary.AgentContext;
-import io.schemalog.agent.primary.AgentOptions;
+import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.leader.AgentOptions;
 import io.schemalog.agent.replica.ReplicaHost;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;

@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import java.util.ArrayDeque;
 import java.util.Iterator;

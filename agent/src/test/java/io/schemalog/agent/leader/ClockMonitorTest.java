@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import io.schemalog.agent.state.ClockIntervals;
 import java.time.Duration;
@@ -9,11 +9,11 @@ public final class LeaderClock {
   private static final Duration CHECK_INTERVAL = Duration.ofMillis(200);
 
   private final AgentContext context;
-  private final PrimaryTerm term;
+  private final LeaderTerm term;
   private final ClockMonitor monitor;
   private final RecentCommits commits = new RecentCommits();
 
-  public LeaderClock(AgentContext context, PrimaryTerm term) {
+  public LeaderClock(AgentContext context, LeaderTerm term) {
     this.context = context;
     this.term = term;
     monitor =

@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.state.ShardState;

@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import io.schemalog.agent.log.ClockInterval;
 import org.jspecify.annotations.Nullable;

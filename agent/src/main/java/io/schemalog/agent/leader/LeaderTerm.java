@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.log.LogRecord;
@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
  * One term in which this server is the primary. Every completion is called exactly once, with false
  * if the term ends first. Owned by the event loop.
  */
-public final class PrimaryTerm {
-  private static final Logger LOG = LoggerFactory.getLogger(PrimaryTerm.class);
+public final class LeaderTerm {
+  private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(2);
 
   /** Pruning the changes of this many tables takes the event loop about ten milliseconds. */
@@ -41,7 +41,7 @@ public final class PrimaryTerm {
 
   private boolean ended;
 
-  public PrimaryTerm(AgentContext context, long number) {
+  public LeaderTerm(AgentContext context, long number) {
     this.context = context;
     this.number = number;
     this.writeGates = new TableGates(context.loop());

@@ -1,4 +1,4 @@
-package io.schemalog.agent.primary;
+package io.schemalog.agent.leader;
 
 import static java.util.Objects.requireNonNull;
 
