@@ -1,9 +1,9 @@
 package io.schemalog.agent;
 
 import io.schemalog.agent.backend.ShardBackend;
-import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderClock;
+import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.TimeCoverage;

@@ -3,9 +3,9 @@ package io.schemalog.binlog;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.backend.ShardBackend;
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.EndCheck;

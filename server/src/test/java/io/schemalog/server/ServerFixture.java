@@ -3,9 +3,9 @@ package io.schemalog.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.agent.ShardStateMachine;
-import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.AgentOptions;
+import io.schemalog.agent.memory.MemoryLimits;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;

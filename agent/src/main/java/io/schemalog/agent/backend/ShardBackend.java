@@ -1,8 +1,8 @@
 package io.schemalog.agent.backend;
 
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.EndCheck;

@@ -1,10 +1,10 @@
 package io.schemalog.agent.control;
 
 import io.schemalog.agent.backend.ShardBackend;
-import io.schemalog.agent.log.ClockInterval;
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.ClockInterval;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.ClockIntervals;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.agent.state.SystemRecords;

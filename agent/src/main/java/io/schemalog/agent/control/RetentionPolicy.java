@@ -1,8 +1,8 @@
 package io.schemalog.agent.control;
 
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.replication.LogEntry;

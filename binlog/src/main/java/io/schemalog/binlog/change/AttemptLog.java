@@ -3,9 +3,9 @@ package io.schemalog.binlog.change;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toMap;
 
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.binlog.copy.CopyRecord;
 import io.schemalog.binlog.follow.AppliedSource;
 import io.schemalog.catalog.LogPosition;

@@ -2,9 +2,9 @@ package io.schemalog.binlog.change;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord.StatementAttempt;
 import io.schemalog.binlog.copy.CopyTool;
 import io.schemalog.binlog.copy.PtOnlineSchemaChange;
 import io.schemalog.binlog.follow.AppliedSource;

@@ -1,7 +1,7 @@
 package io.schemalog.binlog.follow;
 
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.binlog.source.UnfollowableException;
 import io.schemalog.protocol.change.SourceRecord;
 import io.schemalog.protocol.transport.EventLoop;

@@ -2,8 +2,8 @@ package io.schemalog.binlog.follow;
 
 import static java.util.Objects.requireNonNull;
 
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.LeaderTerm;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.EndCheck;
 import io.schemalog.agent.state.SystemRecords;
 import io.schemalog.binlog.schema.FirstDefinitions;

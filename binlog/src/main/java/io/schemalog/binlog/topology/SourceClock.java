@@ -1,7 +1,7 @@
 package io.schemalog.binlog.topology;
 
-import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.leader.ClockReading;
+import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.state.ClockIntervals;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

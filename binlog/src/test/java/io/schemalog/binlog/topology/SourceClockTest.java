@@ -2,8 +2,8 @@ package io.schemalog.binlog.topology;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.schemalog.agent.log.ClockInterval;
 import io.schemalog.agent.leader.ClockReading;
+import io.schemalog.agent.log.ClockInterval;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -3,9 +3,9 @@ package io.schemalog.server.control;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.fault.FaultHooks;
-import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.leader.TableGates;
+import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.catalog.LogPosition;
 import io.schemalog.catalog.SchemaChange;

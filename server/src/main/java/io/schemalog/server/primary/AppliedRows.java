@@ -2,9 +2,9 @@ package io.schemalog.server.primary;
 
 import static java.util.Objects.requireNonNull;
 
+import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.MemoryLimits;
-import io.schemalog.agent.leader.AgentContext;
 import io.schemalog.agent.state.CheckpointReader;
 import io.schemalog.agent.state.CheckpointWriter;
 import io.schemalog.agent.state.ShardState;

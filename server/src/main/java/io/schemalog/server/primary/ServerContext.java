@@ -1,7 +1,7 @@
 package io.schemalog.server.primary;
 
-import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.leader.AgentContext;
+import io.schemalog.agent.memory.MemoryBudget;
 import io.schemalog.agent.state.ShardState;
 import io.schemalog.protocol.transport.EventLoop;
 import io.schemalog.replication.ReplicatedLog;

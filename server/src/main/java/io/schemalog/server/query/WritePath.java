@@ -1,8 +1,8 @@
 package io.schemalog.server.query;
 
+import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.log.LogRecord;
 import io.schemalog.agent.memory.Reservation;
-import io.schemalog.agent.leader.LeaderTerm;
 import io.schemalog.agent.state.RequestResults;
 import io.schemalog.protocol.change.RowBatch;
 import io.schemalog.protocol.query.QueryResponse;
