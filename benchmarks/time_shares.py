@@ -41,6 +41,10 @@ def read_machine_counters():
                for name, value in zip(names[1:], values[1:])}
     for name in "Udp:OutDatagrams", "Udp:RcvbufErrors", "Tcp:OutSegs", "Tcp:RetransSegs":
         counters[f"network, per second: {name}"] = network[name]
+    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
+        interface, *fields = line.split()
+        counters[f"network, per second: {interface} packets received"] = int(fields[1])
+        counters[f"network, per second: {interface} packets sent"] = int(fields[9])
     for disk in Path("/sys/block").glob("[vsn][dv]*"):
         fields = [int(field) for field in (disk / "stat").read_text().split()]
         counters["disks: writes per second"] += fields[4]
