@@ -1,5 +1,8 @@
 package io.schemalog.acceptance.router;
 
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.sql.PreparedStatement;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
@@ -22,7 +25,7 @@ import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
-import java.sql.SQLException;
+
 import java.sql.Statement;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -531,6 +534,28 @@ class StatementReplyTest {
         """;
     try (TestCluster small = TestCluster.start(1, 1, "router_heap=64MB")) {
       assertThat(runPhpScript(small, source)).contains("1461 1461 1461");
+    }
+  }
+
+  /** Charged for each connection, the statements would need four times the router's limit. */
+  @Test
+  void connectionsShareTheMemoryOfEqualPreparedStatements() throws Exception {
+    try (TestCluster small = TestCluster.start(1, 1, "router_heap=64MB")) {
+      List<Connection> connections = new ArrayList<>();
+      for (int index = 0; index < 64; index++) {
+        Connection connection =
+            small.connect("orders", "useServerPrepStmts=true", "emulateUnsupportedPstmts=false");
+        connections.add(connection);
+        connection.createStatement().execute("CREATE TABLE IF NOT EXISTS item (id INT PRIMARY KEY)");
+        for (int length = 20_000; length < 20_003; length++) {
+          PreparedStatement statement =
+              connection.prepareStatement("SELECT COUNT(*) FROM item WHERE id = '" + "0".repeat(length) + "'");
+          assertThat(statement.executeQuery().next()).isTrue();
+        }
+      }
+      for (Connection connection : connections) {
+        connection.close();
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package io.schemalog.router.session;
 
+import java.util.Objects;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -13,17 +14,54 @@ import io.schemalog.sql.query.QueryPlan;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
-/** A prepared query, with the collation and the database that its session had at the prepare. */
-record QueryStatement(
-    SessionContext context,
-    PreparedQuery query,
-    int textLength,
-    Collation collation,
-    Target defaultTarget)
-    implements SessionHandler.Statement {
-  QueryStatement {
-    String table = query.tableName();
-    query = query.withDefinitions(() -> context.getRouter().listDefinitions(table, defaultTarget));
+/**
+ * A prepared query, with the collation and the database that its session had at the prepare. The
+ * connections of a loop share equal statements, which count once against the router's memory.
+ */
+final class QueryStatement implements SessionHandler.Statement {
+  private final SessionContext context;
+
+  /** Identifies the text, for as long as a statement refers to it. */
+  private final PreparedQuery parsed;
+
+  private final PreparedQuery query;
+  private final int textLength;
+  private final Collation collation;
+  private final Target defaultTarget;
+
+  QueryStatement(SessionContext context, PreparedQuery parsed, int textLength, Collation collation, Target defaultTarget) {
+    this.context = context;
+    this.parsed = parsed;
+    this.query = parsed.withDefinitions(() -> context.getRouter().listDefinitions(parsed.tableName(), defaultTarget));
+    this.textLength = textLength;
+    this.collation = collation;
+    this.defaultTarget = defaultTarget;
+  }
+
+  PreparedQuery getQuery() {
+    return query;
+  }
+
+  Collation getCollation() {
+    return collation;
+  }
+
+  Target getDefaultTarget() {
+    return defaultTarget;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object object) {
+    return object instanceof QueryStatement other
+        && context.equals(other.context)
+        && parsed.equals(other.parsed)
+        && collation.equals(other.collation)
+        && defaultTarget.equals(other.defaultTarget);
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hash(parsed, collation, defaultTarget);
   }
 
   @Override

@@ -136,13 +136,13 @@ final class Session implements SessionHandler {
   public void execute(Statement statement, @Nullable Object[] arguments) {
     trace.begin();
     if (statement instanceof QueryStatement prepared) {
-      PreparedQuery query = prepared.query();
+      PreparedQuery query = prepared.getQuery();
       trace.setDigest(query.getDigestId(), query.getDigest(), query.tableName());
       executeQuery(
           prepared
-              .query()
-              .bind(arguments, prepared.collation(), state.getVariables().allowsDivisionByZero()),
-          prepared.defaultTarget());
+              .getQuery()
+              .bind(arguments, prepared.getCollation(), state.getVariables().allowsDivisionByZero()),
+          prepared.getDefaultTarget());
     } else {
       executeOther((OtherStatement) statement, arguments);
     }
