@@ -19,7 +19,7 @@ from pathlib import Path
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ["user", "user", "system", "idle", "iowait", "interrupts", "interrupts", "steal"]
 PROGRAM_PATTERNS = {
-    "generator": r"\bbench run\b",
+    "generator": r"\bbench (run|prepare)\b",
     "consumers": r"\bbench consume\b",
     "router": r"java .*\brouter\d",
     "servers": r"java .*\bshard\d+-",

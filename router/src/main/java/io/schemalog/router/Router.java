@@ -151,7 +151,8 @@ final class Router {
                   config.getDatabase(),
                   config.getJoinedShardCount(),
                   config.settings(),
-                  shard -> findLocalMember(directory.config(), shard, name)),
+                  shard -> findLocalMember(directory.config(), shard, name),
+ server -> findProcess(directory.config(), server)),
               metrics,
               mysql.getBufferBudget(),
               resultWorker);
@@ -290,6 +291,10 @@ final class Router {
     return config.hasNode(router) && shard < config.shardCount()
         ? config.findLocalMember(shard, router)
         : -1;
+  }
+
+  private static NodeName findProcess(ClusterConfig config, NodeName server) {
+    return config.hasNode(server) ? config.getProcesses().getFirstNode(server) : server;
   }
 
   /** Skips the shutdown hook, which would go on answering from the lost history. */

@@ -1,5 +1,8 @@
 package io.schemalog.router.routing.shard;
 
+import io.schemalog.protocol.cluster.NodeName;
+import java.util.HashMap;
+import java.util.Map;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -36,14 +39,17 @@ public final class HedgeScheduler {
 
   private static final long MIN_LOSS_TIMEOUT_NANOS = Duration.ofMillis(50).toNanos();
   private static final int DELAYS_PER_LOSS_TIMEOUT = 4;
+  private static final int MEDIANS_PER_STALL = 2;
 
   private final EventLoop loop;
   private final Admission admission;
   private final PollInterval pollInterval;
   private final Deque<Lookup> lookups = new ArrayDeque<>();
+  private final Map<NodeName, ProcessBacklog> backlogs = new HashMap<>();
   private final Runnable hedgeTask = this::hedgeLateLookups;
   private final AdaptiveTimeout delay =
       new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), LATE_FRACTION);
+  private final AdaptiveTimeout medianLatency = new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), 0.5);
   private double tokenCount = MAX_TOKEN_COUNT;
   private boolean scheduled;
 
@@ -73,7 +79,25 @@ public final class HedgeScheduler {
     answeredSentNanos = sentNanos - answeredSentNanos > 0 ? sentNanos : answeredSentNanos;
     long latencyNanos = loop.nanoTime() - sentNanos;
     delay.recordLatency(latencyNanos);
+    medianLatency.recordLatency(latencyNanos);
     pollInterval.recordLookup(latencyNanos);
+  }
+
+  ProcessBacklog getBacklog(NodeName process) {
+    return backlogs.computeIfAbsent(process, _ -> new ProcessBacklog(this));
+  }
+
+  long getDelayNanos() {
+    return delay.getNanos();
+  }
+
+  /**
+   * Returns whether a lookup of {@code sentNanos} is late, and one that followed well after it has
+   * been answered. A few slow machines raise the hedge delay to their own latency, but not the median.
+   */
+  boolean isOvertaken(long sentNanos, long nowNanos) {
+    long lateNanos = Math.min(delay.getNanos(), MEDIANS_PER_STALL * medianLatency.getNanos());
+    return nowNanos - sentNanos >= lateNanos && answeredSentNanos - sentNanos >= lateNanos / 2 && !admission.isLagging();
   }
 
   public boolean isLost(long sentNanos) {

@@ -83,6 +83,22 @@ public final class ReplicaSelector {
     return chooseReplica(getLastChoiceMember(), excludedMembers, Long.MAX_VALUE, Long.MAX_VALUE);
   }
 
+  /** Returns {@code replica}, or a current one if that is not stalled and {@code replica} is. */
+  public ServerLink replaceIfStalled(ServerLink replica, int excludedMembers, long nowNanos) {
+    ServerLink other =
+        replica.isStalled(nowNanos)
+            ? chooseHedgeReader(excludedMembers | replica.getMemberBit())
+            : null;
+    return other == null || other.isStalled(nowNanos) || !other.isWritable() ? replica : other;
+  }
+
+  /** Returns whether a two-replica read is likely to succeed at once. */
+  public boolean areBothPrompt(long nowNanos) {
+    ServerLink first = chooseHedgeReader(0);
+    ServerLink second = first == null ? null : chooseHedgeReader(first.getMemberBit());
+    return first != null && second != null && !first.isStalled(nowNanos) && !second.isStalled(nowNanos);
+  }
+
   private int getLastChoiceMember() {
     if (slowLink != null && context.loop().nanoTime() - slowUntilNanos >= 0) {
       slowLink = null;

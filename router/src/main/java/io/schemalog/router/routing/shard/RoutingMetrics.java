@@ -25,6 +25,7 @@ public final class RoutingMetrics {
 
     REPLICA_SLOW,
     PRIMARY_SLOW,
+    PRIMARY_STALLED,
     DATAGRAM_LOST
   }
 

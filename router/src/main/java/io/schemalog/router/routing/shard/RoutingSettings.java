@@ -1,5 +1,7 @@
 package io.schemalog.router.routing.shard;
 
+import io.schemalog.protocol.cluster.NodeName;
+import java.util.function.UnaryOperator;
 import io.schemalog.protocol.cluster.Settings;
 import java.time.Duration;
 import java.util.function.IntUnaryOperator;
@@ -8,6 +10,7 @@ import java.util.function.IntUnaryOperator;
  * The cluster's settings that routing reads for every query, parsed once.
  *
  * @param localMembers gives the member of a shard that is in this router's zone, or -1
+ * @param processes gives the node that identifies a server's process
  */
 public record RoutingSettings(
     String database,
@@ -17,7 +20,8 @@ public record RoutingSettings(
     Duration maxPollInterval,
     boolean usesDatagrams,
     boolean allowsMultiShardWrites,
-    IntUnaryOperator localMembers) {
+    IntUnaryOperator localMembers,
+    UnaryOperator<NodeName> processes) {
   /** The numbers of shards, which change with one loop's rules. Other threads may read them. */
   public static final class ShardCounts {
     private volatile int routedCount;
@@ -44,7 +48,7 @@ public record RoutingSettings(
   }
 
   public static RoutingSettings of(
-      String database, int shardCount, Settings settings, IntUnaryOperator localMembers) {
+      String database, int shardCount, Settings settings, IntUnaryOperator localMembers, UnaryOperator<NodeName> processes) {
     return new RoutingSettings(
         database,
         new ShardCounts(shardCount),
@@ -55,6 +59,7 @@ public record RoutingSettings(
             : Duration.ZERO,
         settings.usesDatagrams(),
         settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI,
-        localMembers);
+        localMembers,
+ processes);
   }
 }

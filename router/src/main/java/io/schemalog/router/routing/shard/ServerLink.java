@@ -76,6 +76,7 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
   private State state = State.IDLE;
   private @Nullable Connection<QueryMessage> connection;
   private @Nullable ServerClock clock;
+  private @Nullable ProcessBacklog backlog;
   private int receiverCount;
   private int branchCount;
   private int connectionCount;
@@ -299,6 +300,20 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
     }
   }
 
+  /** Records that a lookup needs this open link's server, to answer or to relay it. */
+  public void recordLookup(long sentNanos) {
+    requireNonNull(backlog).recordLookup(sentNanos);
+  }
+
+  public void recordLookupResponse(long sentNanos) {
+    requireNonNull(backlog).recordResponse(sentNanos);
+  }
+
+  /** Returns whether this open link's process is behind the others, on any of its shards. */
+  public boolean isStalled(long nowNanos) {
+    return requireNonNull(backlog).isStalled(nowNanos);
+  }
+
   /** Reacts to a best-effort request that has timed out. */
   public void backOff(long nowNanos) {
     window.backOff(nowNanos);
@@ -354,6 +369,7 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
     pingTick = 0;
     datagramsPrepared = false;
     isTunneled = opened.isTunneled();
+    backlog = shard.getHedges().getBacklog(shard.getContext().settings().processes().apply(node));
     backoff.reset();
     if (connectionCount > 1) {
       shard.getReplicas().startWarmUp(this);

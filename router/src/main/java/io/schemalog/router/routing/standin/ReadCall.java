@@ -1,5 +1,6 @@
 package io.schemalog.router.routing.standin;
 
+import io.schemalog.router.routing.shard.ReplicaSelector;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Fingerprint;
@@ -11,7 +12,7 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.router.routing.shard.CallOutcome;
 import io.schemalog.router.routing.shard.HedgeScheduler;
-import io.schemalog.router.routing.shard.RoutingMetrics;
+import io.schemalog.router.routing.shard.RoutingMetrics.Retry;
 import io.schemalog.router.routing.shard.ServerLink;
 import io.schemalog.router.routing.shard.ShardClient;
 import io.schemalog.sql.query.QueryPlan;
@@ -28,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The main attempt handles every kind of response. A late lookup also sends one hedge, which
  * bypasses each server of the main attempt, and of which only rows count. A datagram that stays
  * unanswered is repeated on the connection.
+ *
+ * <p>A lookup avoids a stalled process from the start. If that is the primary's, a two-replica read
+ * bypasses it, and the main attempt follows only if that read fails or is late.
  */
 final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   /** {@link ReadMode#REPLICA} or {@link ReadMode#READ_INDEX}. */
@@ -49,6 +53,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   private boolean hedgeable;
   private boolean holdsDatagramWindow;
   private boolean bypassedSilentPrimary;
+  private boolean isBypassing;
 
   // What a replica read has tried since it last started over.
   private int triedMembers;
@@ -67,6 +72,11 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
 
   @Override
   protected void attempt() {
+    if (isBypassing && !shard.getHedges().isLost(sentNanos)) {
+      return;
+    }
+    isBypassing = false;
+    hedgeable = false;
     ServerLink server =
         !updatePlan() ? null : mode == ReadMode.REPLICA ? takeReplica() : takePrimary();
     if (server == null) {
@@ -77,11 +87,17 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
       return;
     }
     sentNanos = shard.getContext().loop().nanoTime();
+    if (mode != ReadMode.REPLICA && server.isStalled(sentNanos) && tryBypassPrimary()) {
+      return;
+    }
     // A replica may be behind the cut that a tunnel avoids.
     ServerLink receiver =
         mode == ReadMode.REPLICA || server.isTunneled()
             ? server
             : chooseRelay(server.getMemberBit());
+    if (receiver != null && !receiver.equals(server)) {
+      receiver = shard.getReplicas().replaceIfStalled(receiver, server.getMemberBit(), sentNanos);
+    }
     holdsDatagramWindow = receiver != null && receiver.tryAcquireWindow(sentNanos);
     long correlationId = beginAttempt(server);
     if (holdsDatagramWindow) {
@@ -91,6 +107,8 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
       firstHop = server;
       server.send(createRead(correlationId, attemptMode));
     }
+    firstHop.recordLookup(sentNanos);
+    server.recordLookup(sentNanos);
     hedgeable = true;
     shard.getHedges().addLookup(this);
   }
@@ -130,7 +148,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
         && getTickCount() > 1
         && shard.getHedges().isLost(sentNanos)
         && server.isWritable()) {
-      shard.getContext().metrics().countRetry(RoutingMetrics.Retry.DATAGRAM_LOST);
+      shard.getContext().metrics().countRetry(Retry.DATAGRAM_LOST);
       releaseWindow(/* answered= */ false);
       requireNonNull(firstHop).backOff(shard.getContext().loop().nanoTime());
       server.probeDatagrams();
@@ -150,6 +168,8 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
     if (firstHop != null) {
       if (answered) {
         shard.getHedges().recordResponse(sentNanos);
+        firstHop.recordLookupResponse(sentNanos);
+        getLatestLink().recordLookupResponse(sentNanos);
       }
       releaseWindow(answered);
       firstHop = null;
@@ -167,6 +187,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
 
   @Override
   protected void onFinished() {
+    hedgeable = false;
     for (int index = 0; index < hedges.size(); index++) {
       hedges.get(index).cancel();
     }
@@ -190,7 +211,10 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   @Override
   public boolean onLate(boolean allowed) {
     hedgeable = false;
-    if (!allowed) {
+    if (isBypassing) {
+      endBypass();
+      return false;
+    } else if (!allowed) {
       return false;
     }
     ServerLink server = requireNonNull(findLinkInFlight());
@@ -203,11 +227,11 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
                 : chooseRelay(first.getMemberBit() | server.getMemberBit());
     boolean bypassesFirstHop = other != null && other.isWritable();
     if (bypassesFirstHop) {
-      shard.getContext().metrics().countRetry(RoutingMetrics.Retry.REPLICA_SLOW);
+      shard.getContext().metrics().countRetry(Retry.REPLICA_SLOW);
       Hedge hedge = addHedge(mode == ReadMode.REPLICA ? requireNonNull(other) : server, first);
       sendDatagram(requireNonNull(other), hedge.link, createRead(hedge.correlationId, mode));
     }
-    return (mode != ReadMode.REPLICA && startQuorumRead(/* bestEffort= */ true))
+    return (mode != ReadMode.REPLICA && startQuorumRead(Retry.PRIMARY_SLOW, /* bestEffort= */ true))
         || bypassesFirstHop;
   }
 
@@ -248,7 +272,11 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
   }
 
   private @Nullable ServerLink chooseReplica() {
-    return shard.getReplicas().chooseReader(triedMembers, getPlan().isPointLookup());
+    ReplicaSelector replicas = shard.getReplicas();
+    ServerLink replica = replicas.chooseReader(triedMembers, getPlan().isPointLookup());
+    return replica == null
+        ? null
+        : replicas.replaceIfStalled(replica, triedMembers, shard.getContext().loop().nanoTime());
   }
 
   private @Nullable ServerLink findUntriedPrimary() {
@@ -279,17 +307,39 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
         return;
       }
     }
-    retry(RoutingMetrics.Retry.SERVER_BEHIND);
+    retry(Retry.SERVER_BEHIND);
+  }
+
+  private boolean tryBypassPrimary() {
+    isBypassing =
+        hedges.isEmpty()
+            && shard.getReplicas().areBothPrompt(sentNanos)
+            && startQuorumRead(Retry.PRIMARY_STALLED, /* bestEffort= */ true);
+    if (isBypassing) {
+      hedges.forEach(half -> half.link.recordLookup(sentNanos));
+      hedgeable = true;
+      shard.getHedges().addLookup(this);
+    }
+    return isBypassing;
+  }
+
+  /** Starts the main attempt. The two-replica read can still answer first. */
+  private void endBypass() {
+    if (isBypassing && !isFinished()) {
+      isBypassing = false;
+      hedgeable = false;
+      resume();
+    }
   }
 
   private void bypassSilentPrimary() {
     if (!bypassedSilentPrimary && isRepeatable() && (getPlan().isPointLookup() || !isExpensive())) {
-      bypassedSilentPrimary = startQuorumRead(/* bestEffort= */ false);
+      bypassedSilentPrimary = startQuorumRead(Retry.PRIMARY_SLOW, /* bestEffort= */ false);
     }
   }
 
   /** Starts a {@link ReadMode#QUORUM} read, and returns whether both replicas could take it. */
-  private boolean startQuorumRead(boolean bestEffort) {
+  private boolean startQuorumRead(Retry reason, boolean bestEffort) {
 
     ServerLink first = shard.getReplicas().chooseWitness(0);
     ServerLink second =
@@ -297,7 +347,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
     if (first == null || second == null || !first.isWritable() || !second.isWritable()) {
       return false;
     }
-    shard.getContext().metrics().countRetry(RoutingMetrics.Retry.PRIMARY_SLOW);
+    shard.getContext().metrics().countRetry(reason);
     List<Hedge> halves = List.of(addHedge(first, null), addHedge(second, null));
     for (int index = 0; index < halves.size(); index++) {
       Hedge half = halves.get(index);
@@ -344,6 +394,7 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
     final long correlationId;
     private final @Nullable ServerLink bypassed;
     private final QueryPlan plan = getPlan();
+    private final long startNanos = shard.getContext().loop().nanoTime();
     private boolean failed;
     private QueryResponse.@Nullable Rows rows;
 
@@ -377,8 +428,10 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
     @Override
     @SuppressWarnings("ReferenceEquality")
     public void onResponse(ServerLink source, QueryResponse response) {
+      link.recordLookupResponse(startNanos);
       if (!(response instanceof QueryResponse.Rows received) || plan != getPlan()) {
         failed = true;
+        endBypass();
         return;
       }
       rows = received;
@@ -388,12 +441,15 @@ final class ReadCall extends PlannedCall implements HedgeScheduler.Lookup {
         }
 
         finishWithRows(received);
+      } else if (otherHalf.rows != null) {
+        endBypass();
       }
     }
 
     @Override
     public void onConnectionLost() {
       failed = true;
+      endBypass();
     }
 
     private static boolean isSameResult(
