@@ -152,7 +152,7 @@ final class Router {
                   config.getJoinedShardCount(),
                   config.settings(),
                   shard -> findLocalMember(directory.config(), shard, name),
- server -> findProcess(directory.config(), server)),
+                  server -> findProcess(directory.config(), server)),
               metrics,
               mysql.getBufferBudget(),
               resultWorker);

@@ -1,8 +1,5 @@
 package io.schemalog.acceptance.router;
 
-import java.sql.SQLException;
-import java.util.ArrayList;
-import java.sql.PreparedStatement;
 import static io.schemalog.acceptance.TestCluster.queryRows;
 import static io.schemalog.acceptance.router.RouterFixtures.assertFails;
 import static io.schemalog.acceptance.router.RouterFixtures.execute;
@@ -24,9 +21,11 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.DriverManager;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
-
+import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -546,10 +545,13 @@ class StatementReplyTest {
         Connection connection =
             small.connect("orders", "useServerPrepStmts=true", "emulateUnsupportedPstmts=false");
         connections.add(connection);
-        connection.createStatement().execute("CREATE TABLE IF NOT EXISTS item (id INT PRIMARY KEY)");
+        connection
+            .createStatement()
+            .execute("CREATE TABLE IF NOT EXISTS item (id INT PRIMARY KEY)");
         for (int length = 20_000; length < 20_003; length++) {
           PreparedStatement statement =
-              connection.prepareStatement("SELECT COUNT(*) FROM item WHERE id = '" + "0".repeat(length) + "'");
+              connection.prepareStatement(
+                  "SELECT COUNT(*) FROM item WHERE id = '" + "0".repeat(length) + "'");
           assertThat(statement.executeQuery().next()).isTrue();
         }
       }

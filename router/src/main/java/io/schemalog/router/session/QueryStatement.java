@@ -1,6 +1,5 @@
 package io.schemalog.router.session;
 
-import java.util.Objects;
 import io.schemalog.catalog.Collation;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.catalog.TableDefinition;
@@ -12,6 +11,7 @@ import io.schemalog.sql.query.PreparedQuery;
 import io.schemalog.sql.query.Query;
 import io.schemalog.sql.query.QueryPlan;
 import java.util.BitSet;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,10 +29,17 @@ final class QueryStatement implements SessionHandler.Statement {
   private final Collation collation;
   private final Target defaultTarget;
 
-  QueryStatement(SessionContext context, PreparedQuery parsed, int textLength, Collation collation, Target defaultTarget) {
+  QueryStatement(
+      SessionContext context,
+      PreparedQuery parsed,
+      int textLength,
+      Collation collation,
+      Target defaultTarget) {
     this.context = context;
     this.parsed = parsed;
-    this.query = parsed.withDefinitions(() -> context.getRouter().listDefinitions(parsed.tableName(), defaultTarget));
+    this.query =
+        parsed.withDefinitions(
+            () -> context.getRouter().listDefinitions(parsed.tableName(), defaultTarget));
     this.textLength = textLength;
     this.collation = collation;
     this.defaultTarget = defaultTarget;

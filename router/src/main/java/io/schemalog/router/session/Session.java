@@ -141,7 +141,8 @@ final class Session implements SessionHandler {
       executeQuery(
           prepared
               .getQuery()
-              .bind(arguments, prepared.getCollation(), state.getVariables().allowsDivisionByZero()),
+              .bind(
+                  arguments, prepared.getCollation(), state.getVariables().allowsDivisionByZero()),
           prepared.getDefaultTarget());
     } else {
       executeOther((OtherStatement) statement, arguments);

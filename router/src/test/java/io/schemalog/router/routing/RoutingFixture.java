@@ -75,7 +75,11 @@ final class RoutingFixture {
     tracker.start();
     RoutingSettings settings =
         RoutingSettings.of(
-            "orders", SHARD_COUNT, clusterSettings.with("query_timeout", "10s"), _ -> localMember, server -> NodeName.server(0, server.member()));
+            "orders",
+            SHARD_COUNT,
+            clusterSettings.with("query_timeout", "10s"),
+            _ -> localMember,
+            server -> NodeName.server(0, server.member()));
     router =
         new QueryRouter(
             new RoutingContext(

@@ -5,13 +5,12 @@ import static io.schemalog.router.routing.RoutingFixture.REPLICA;
 import static io.schemalog.router.routing.RoutingFixture.assertColumns;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.schemalog.protocol.query.QueryRequest.Relay;
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.router.routing.shard.ShardClient;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import io.schemalog.protocol.query.QueryRequest.Relay;
-import io.schemalog.protocol.query.QueryResponse;
-
 
 /** Servers of one member share a process. Shard 1 reveals its stall, and shard 0 is then read. */
 final class StalledProcessTest {

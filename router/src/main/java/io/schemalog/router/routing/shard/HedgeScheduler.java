@@ -1,12 +1,12 @@
 package io.schemalog.router.routing.shard;
 
 import io.schemalog.protocol.cluster.NodeName;
-import java.util.HashMap;
-import java.util.Map;
 import io.schemalog.protocol.transport.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * One loop's hedge delay, hedge budget and loss timeout. It has no timer, which would wake the
@@ -49,7 +49,8 @@ public final class HedgeScheduler {
   private final Runnable hedgeTask = this::hedgeLateLookups;
   private final AdaptiveTimeout delay =
       new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), LATE_FRACTION);
-  private final AdaptiveTimeout medianLatency = new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), 0.5);
+  private final AdaptiveTimeout medianLatency =
+      new AdaptiveTimeout(Duration.ofMillis(1), Duration.ofMillis(250), 0.5);
   private double tokenCount = MAX_TOKEN_COUNT;
   private boolean scheduled;
 
@@ -93,11 +94,14 @@ public final class HedgeScheduler {
 
   /**
    * Returns whether a lookup of {@code sentNanos} is late, and one that followed well after it has
-   * been answered. A few slow machines raise the hedge delay to their own latency, but not the median.
+   * been answered. A few slow machines raise the hedge delay to their own latency, but not the
+   * median.
    */
   boolean isOvertaken(long sentNanos, long nowNanos) {
     long lateNanos = Math.min(delay.getNanos(), MEDIANS_PER_STALL * medianLatency.getNanos());
-    return nowNanos - sentNanos >= lateNanos && answeredSentNanos - sentNanos >= lateNanos / 2 && !admission.isLagging();
+    return nowNanos - sentNanos >= lateNanos
+        && answeredSentNanos - sentNanos >= lateNanos / 2
+        && !admission.isLagging();
   }
 
   public boolean isLost(long sentNanos) {

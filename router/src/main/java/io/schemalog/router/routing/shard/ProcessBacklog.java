@@ -32,8 +32,7 @@ final class ProcessBacklog {
 
   /** Returns whether its lookup is late, while other processes have answered later ones. */
   boolean isStalled(long nowNanos) {
-    return isWaitingAt(nowNanos)
-        && hedges.isOvertaken(waitingSinceNanos, nowNanos);
+    return isWaitingAt(nowNanos) && hedges.isOvertaken(waitingSinceNanos, nowNanos);
   }
 
   private boolean isWaitingAt(long nanos) {

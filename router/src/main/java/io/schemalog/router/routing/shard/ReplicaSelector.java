@@ -96,7 +96,10 @@ public final class ReplicaSelector {
   public boolean areBothPrompt(long nowNanos) {
     ServerLink first = chooseHedgeReader(0);
     ServerLink second = first == null ? null : chooseHedgeReader(first.getMemberBit());
-    return first != null && second != null && !first.isStalled(nowNanos) && !second.isStalled(nowNanos);
+    return first != null
+        && second != null
+        && !first.isStalled(nowNanos)
+        && !second.isStalled(nowNanos);
   }
 
   private int getLastChoiceMember() {

@@ -1,10 +1,10 @@
 package io.schemalog.router.routing.shard;
 
 import io.schemalog.protocol.cluster.NodeName;
-import java.util.function.UnaryOperator;
 import io.schemalog.protocol.cluster.Settings;
 import java.time.Duration;
 import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
 
 /**
  * The cluster's settings that routing reads for every query, parsed once.
@@ -48,7 +48,11 @@ public record RoutingSettings(
   }
 
   public static RoutingSettings of(
-      String database, int shardCount, Settings settings, IntUnaryOperator localMembers, UnaryOperator<NodeName> processes) {
+      String database,
+      int shardCount,
+      Settings settings,
+      IntUnaryOperator localMembers,
+      UnaryOperator<NodeName> processes) {
     return new RoutingSettings(
         database,
         new ShardCounts(shardCount),
@@ -60,6 +64,6 @@ public record RoutingSettings(
         settings.usesDatagrams(),
         settings.get(Settings.TRANSACTION_MODE) == Settings.TransactionMode.MULTI,
         localMembers,
- processes);
+        processes);
   }
 }

@@ -1,6 +1,5 @@
 package io.schemalog.router.routing.standin;
 
-import io.schemalog.router.routing.shard.ReplicaSelector;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.catalog.Fingerprint;
@@ -12,6 +11,7 @@ import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.query.ReadMode;
 import io.schemalog.router.routing.shard.CallOutcome;
 import io.schemalog.router.routing.shard.HedgeScheduler;
+import io.schemalog.router.routing.shard.ReplicaSelector;
 import io.schemalog.router.routing.shard.RoutingMetrics.Retry;
 import io.schemalog.router.routing.shard.ServerLink;
 import io.schemalog.router.routing.shard.ShardClient;
