@@ -149,6 +149,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Datagram paths shared by two loops](shared-datagram-paths.md)
 - [Reads without the primary](quorum-reads.md)
 - [Pings, and reads that wait for a slow replica](hedged-reads.md)
+- [Reads around a stalled process](stalled-processes.md)
 - [A router reaches a primary through its peers by a tunnel](tunnels.md)
 - [Shedding load](overload.md)
 - [A saturated router](saturated-router.md)

@@ -8,3 +8,63 @@ One machine of 32 cores saturates near 200,000 queries/s, and its packets never 
 2. Do shared datagrams still combine when 40 routers each talk to 30 machines?
 3. What gives way first on the way to 1,000,000 queries/s?
 4. Does the shared log keep every acknowledged write when machines lose power at the peak? Signals leave the page cache intact.
+
+## The machines
+
+Virtual machines on shared hosts, joined by a user-space tunnel that uses their own cores: about 55 µs for each packet, at each end. **The hosts were oversubscribed.** The median machine lost 11% of its CPU time, and the
+worst 55 to 60%, and those changed from minute to minute. The first cluster had 40 machines of 6 cores for routers, generators and consumers, and 30 of 4 cores for the 768 servers. Times are in ms unless marked.
+
+## Where the time goes
+
+a3b39342, 300,000 queries/s for 60 s in a rollout, with 384 connections a router (`benchmarks/machine-load.sh` and `time_shares.py`). No answer was wrong and no write lost, but **1,179,667 of 18 million requests failed.**
+
+| | Measured | The limit, and how it was counted |
+|---|---|---|
+| A read, p50 | 18; on the best router 9 | 3.6: a bare TCP echo at the same rate between the same machines |
+| A read, p99 | Timeouts; on the median router 457, and the best 258 | 68, and 54 for the median router: the same echo |
+| A write, p50; p99 on the median router | 33; 537 | About 8 and 100: two such round trips |
+| CPU of routers + servers, µs a query | 123 + 107, and the tunnels 277 | 22: the kernel's cost for one message a packet, encryption, and a lookup |
+| Packets a query, without consumers | 2.5 | 2 |
+
+| Phase, seconds | Half done | 90% | Last | Why the last were last |
+|---|---|---|---|---|
+| Start of 30 server processes | 14 | 18 | 24 | The two machines with the most steal time |
+| All routers see every shard, after their own start | 24 | 25 | 25 | They wait for that last machine |
+| Loading 1.28 million tables and 25.6 million rows | 173 | 323 | 356 | The eight last loaders wrote to the shards of those same two machines |
+| Restart after a power loss, until listening | 15 | 19 | 24 | Steal time |
+
+| Share of the median machine's cores | Computing | Sending: kernel and tunnel | Disk | Taken by the host | Idle: waiting for requests |
+|---|---|---|---|---|---|
+| Routers, under the load | 14% | 26% | 0 | 11% | 46% |
+| Servers, under the load | 18% | 39% | 6% | 11% | 26% |
+| Servers, while loading tables | 22% | 23% | 3% | 12% | 41% |
+
+A server's loops ran for 0.85 s of each second, and waited 0.61 s for a core. The tunnel's threads waited 3.4 s a second on the median server machine, and 12 on the worst.
+
+**The tail is the slow machines.** All but 7 of the failures were on nine routers, each of which lost over a fifth of its CPU time. Their mean latency passed 51, at which 384 connections carry less than 7,500 requests a second.
+The other routers' p99 is that of the three server machines that lost over a third: each needs 2.6 of its 4 cores, and so saturated. At half the rate nothing saturates, and the median router is at the floor.
+
+## The first cluster's other runs
+
+| Run | Read p50 | p99: merged; median router | The floor's p99, median router | Failed |
+|---|---|---|---|---|
+| 150,000/s, a rollout; the generators started 30 s late, so without the audit | 9.5 | 223; 59 | 49 | 0 |
+| 300,000/s, 1,500 connections in pools of 10, no consumers; twice the steal time on servers | 40 | 1,548; 492 | | 0 |
+| The same with consumers | 446 | Timeouts; 4,129 | 71 | 89,831 |
+| 300,000/s for 180 s, 3,000 connections, routers 40 s old | 22 | Timeouts; 631 on the best router | 127 | 1,737,615 |
+
+With 12 of the 30 as its targets, as the floor of 0.4.0 was taken, the echo saturated them, and had 170.
+
+**Three findings led to changes.**
+
+- In the last run, 1,718,017 requests got error 1461. Since 0.4.1, connections no longer shared equal prepared statements, so each handle counted 2 to 4 KB instead of 110 bytes. No test had more than a few connections.
+- Hedges do not hide three slow machines of 30 (`stalled-processes.md`).
+- Datagrams hardly combine. A router's 7,500 requests a second spread over about 120 pairs of loops. Only relays and replication share packets, so no change of ours can save more than a fifth of them.
+
+## A power loss at the peak
+
+All 30 server machines lost power at once under 300,000 queries/s, and their unsynced writes with it. They were started again at once. **The audit of all 5,000 tables found no lost or repeated write,** within the 75,191
+writes of unknown outcome, and 150 million events were checked.
+
+The servers listened after 15 s and had elected leaders after 20. Restoring checkpoints and replaying logs on cold JVMs took until 39 s. The cluster then served only 90,000 to 145,000 queries/s for another 40 s: the generators
+had timed out, and opened 574,000 new TLS connections, while 60 consumers caught up. Ten million requests failed. It had reached 240,000 when the run ended.
