@@ -91,7 +91,8 @@ final class PackedProcess {
   void start() {
     applyToAll(PackedServer::startUnlessMarked).join();
     sharedLogs.finishStart();
-    servers.forEach(PackedServer::listen);
+    // Each bind waits for a loop that replays logs, so one after another they take seconds.
+    applyToAll(PackedServer::listen).join();
     SoftHeapLimit.start(loops.getFirst());
   }
 

@@ -80,11 +80,11 @@ final class PackedServer {
     this.stopMarker = processLoop.getDirectory().getStopMarker(name);
   }
 
-  /** Binds the server's address, for as long as the process runs. Blocks. */
-  void listen() {
+  /** Binds the server's address, for as long as the process runs. */
+  CompletableFuture<?> listen() {
     ServiceRegistry services = new ServiceRegistry();
     ProcessRequest.PROTOCOL.register(services, this::handleRequest);
-    listener = processLoop.listen(node, services);
+    return CompletableFuture.runAsync(() -> listener = processLoop.listen(node, services), lifecycle);
   }
 
   /** The launcher marks the servers that a new process is not to start. */
