@@ -84,7 +84,8 @@ final class PackedServer {
   CompletableFuture<?> listen() {
     ServiceRegistry services = new ServiceRegistry();
     ProcessRequest.PROTOCOL.register(services, this::handleRequest);
-    return CompletableFuture.runAsync(() -> listener = processLoop.listen(node, services), lifecycle);
+    return CompletableFuture.runAsync(
+        () -> listener = processLoop.listen(node, services), lifecycle);
   }
 
   /** The launcher marks the servers that a new process is not to start. */

@@ -127,9 +127,6 @@ final class NodeCommand {
    */
   private static final long MIN_ZGC_ROUTER_HEAP_BYTES = 256 << 20;
 
-  /** A router with this many shards touches its whole soft heap limit at start. */
-  private static final int LARGE_CLUSTER_SHARD_COUNT = 32;
-
   private static final long SMALL_ROUTER_INITIAL_HEAP_BYTES = 64 << 20;
 
   /** What an idle process keeps, which no server's budget covers. */
@@ -219,7 +216,7 @@ final class NodeCommand {
     }
     // ZGC otherwise fills the whole heap before it collects. In a quarter of it, a large cluster's
     // connections or executors' pins would leave so little that it never stopped collecting.
-    boolean isLarge = config.shardCount() >= LARGE_CLUSTER_SHARD_COUNT;
+    boolean isLarge = config.hasManyShards();
     long softLimitBytes = heapBytes / (isLarge || config.findMysql() != null ? 2 : 4);
     options.add("-XX:SoftMaxHeapSize=" + softLimitBytes);
     // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.

@@ -47,17 +47,28 @@ public final class OptimizerScheduler {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final OptimizerGate gate;
 
-  private OptimizerScheduler(OptimizerGate gate) {
+  private final boolean isEager;
+
+  private OptimizerScheduler(OptimizerGate gate, boolean isEager) {
     this.gate = gate;
+    this.isEager = isEager;
   }
 
   /** Called once, by a process that answers queries. */
   public static void start() {
-    JvmFlags.runIfSupported(() -> start(PROC_DIRECTORY));
+    JvmFlags.runIfSupported(() -> start(PROC_DIRECTORY, /* isEager= */ false));
+  }
+
+  /**
+   * Like {@link #start()}, but optimizes on a busy machine too, and pauses only for a migration. In
+   * one of a few large processes, unoptimized code is what keeps the machine busy.
+   */
+  public static void startEagerly() {
+    JvmFlags.runIfSupported(() -> start(PROC_DIRECTORY, /* isEager= */ true));
   }
 
   /** Throws, and leaves the gate open, if {@code procDirectory} hides the cores' times. */
-  static void start(Path procDirectory) {
+  static void start(Path procDirectory, boolean isEager) {
     HotSpotDiagnosticMXBean jvm =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
     // Without C1, a closed gate would leave all code to the interpreter.
@@ -67,9 +78,12 @@ public final class OptimizerScheduler {
     }
     var _ = CpuTicks.read(procDirectory, CpuTicks.readAllowedCores(PROC_DIRECTORY));
     OptimizerGate gate = new OptimizerGate();
-    gate.setOpen(false);
+    gate.setOpen(isEager);
     processGate = gate;
-    Thread.ofPlatform().name("optimizer").daemon().start(() -> new OptimizerScheduler(gate).run());
+    Thread.ofPlatform()
+        .name("optimizer")
+        .daemon()
+        .start(() -> new OptimizerScheduler(gate, isEager).run());
   }
 
   /** Counts changes that a server applies or a router checks; the gate closes at once for many. */
@@ -114,7 +128,7 @@ public final class OptimizerScheduler {
         } catch (UncheckedIOException _) {
           // For example, the process has no free file descriptor.
         }
-        gate.setOpen(false);
+        gate.setOpen(isEager);
       }
     }
   }
@@ -130,12 +144,13 @@ public final class OptimizerScheduler {
       isOpen =
           SCHEMA_CHANGE_COUNT.getAndSet(0) < MIGRATION_CHANGE_COUNT
               && System.nanoTime() - pauseEndNanos >= 0
-              && shouldOpen(
-                  isOpen,
-                  (double) elapsed.idle() / Math.max(1, elapsed.total()),
-                  usedCores / system.getAvailableProcessors(),
-                  intervalCount,
-                  ThreadLocalRandom.current().nextDouble());
+              && (isEager
+                  || shouldOpen(
+                      isOpen,
+                      (double) elapsed.idle() / Math.max(1, elapsed.total()),
+                      usedCores / system.getAvailableProcessors(),
+                      intervalCount,
+                      ThreadLocalRandom.current().nextDouble()));
       gate.setOpen(isOpen);
       intervalCount++;
     }

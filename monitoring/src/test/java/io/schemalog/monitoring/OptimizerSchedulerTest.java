@@ -52,6 +52,7 @@ final class OptimizerSchedulerTest {
   @CsvSource({
     "-Dproc=/proc, closed",
     "-Dproc=/proc/missing, open",
+    "-Deager=true, open",
     "-XX:-TieredCompilation, open",
     "-XX:CompilationMode=high-only, open",
     "-Dschemalog.setJvmFlags=false, open"
@@ -75,7 +76,8 @@ final class OptimizerSchedulerTest {
   static final class GateProbe {
     void main() {
       Path procDirectory = Path.of(System.getProperty("proc", "/proc"));
-      JvmFlags.runIfSupported(() -> OptimizerScheduler.start(procDirectory));
+      JvmFlags.runIfSupported(
+          () -> OptimizerScheduler.start(procDirectory, Boolean.getBoolean("eager")));
       HotSpotDiagnosticMXBean jvm =
           ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
       IO.println(jvm.getVMOption("Tier3DelayOn").getValue().equals("-1") ? "closed" : "open");

@@ -21,8 +21,13 @@ public final class RouterMain {
       System.exit(2);
     }
     try {
-      OptimizerScheduler.start();
-      run(ClusterDirectory.open(Path.of(arguments[0])), NodeName.parse(arguments[1]));
+      ClusterDirectory directory = ClusterDirectory.open(Path.of(arguments[0]));
+      if (directory.config().hasManyShards()) {
+        OptimizerScheduler.startEagerly();
+      } else {
+        OptimizerScheduler.start();
+      }
+      run(directory, NodeName.parse(arguments[1]));
     } catch (ClusterConfigException | IllegalArgumentException | UncheckedIOException e) {
       System.err.println("cannot start " + arguments[1] + ": " + e.getMessage());
       System.exit(1);

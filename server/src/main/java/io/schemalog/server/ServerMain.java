@@ -9,7 +9,7 @@ import io.schemalog.server.warmup.WarmUp;
 public final class ServerMain {
   /**
    * A larger process optimizes at once. One compilation serves all its servers, and its loops would
-   * contend for the counters of unoptimized code; see journal/packed-server-start.md.
+   * contend for the counters of unoptimized code; see journal/cold-start.md.
    */
   private static final int MAX_GATED_SERVER_COUNT = 16;
 

@@ -103,6 +103,11 @@ public final class ClusterConfig {
     return shardCount;
   }
 
+  /** Returns whether routers are sized for throughput rather than for a small machine. */
+  public boolean hasManyShards() {
+    return shardCount() >= 32;
+  }
+
   /** Returns how many shards, from 0, routers and readers follow. The others are being added. */
   public int getJoinedShardCount() {
     return shardCount - revision.shards().joiningCount();
