@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.ExternalTool;
+import io.schemalog.acceptance.ReferenceMySql;
 import io.schemalog.acceptance.RequiresTool;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -40,6 +42,7 @@ final class MergeDifferentialTest {
 
   @TempDir private static Path directory;
   private static RoutedFleet fleet;
+  private static ReferenceMySql olderRelease;
 
   @BeforeAll
   static void startFleet() throws Exception {
@@ -74,11 +77,33 @@ final class MergeDifferentialTest {
       fleet.executeOnShard(shard, inserts.get(shard).toArray(String[]::new));
     }
     fleet.executeOnShard(0, whole.toArray(String[]::new));
+    if (splitsNullTimes()) {
+      olderRelease = ReferenceMySql.start(Files.createDirectory(directory.resolve("reference")));
+      try (Connection connection = olderRelease.connect("", "");
+          Statement statement = connection.createStatement()) {
+        statement.execute("CREATE USER shop");
+        statement.execute("SET character_set_server = utf8mb4");
+        for (String sql : whole) {
+          statement.execute(sql);
+        }
+      }
+    }
+  }
+
+  /** MySQL 9.6.0 makes a group of each NULL time, so it is no reference for such a query. */
+  private static boolean splitsNullTimes() throws SQLException {
+    String sql = "SELECT tm, COUNT(DISTINCT id) FROM a WHERE IFNULL(tm, 'x') = 'x' GROUP BY tm";
+    try (Connection whole = connectToWhole()) {
+      return query(whole, sql, false).rows.size() > 1;
+    }
   }
 
   @AfterAll
   static void stopFleet() {
     fleet.close();
+    if (olderRelease != null) {
+      olderRelease.close();
+    }
   }
 
   @ParameterizedTest
@@ -88,22 +113,13 @@ final class MergeDifferentialTest {
     List<String> differences = new ArrayList<>();
     Map<String, Integer> outcomes = new TreeMap<>();
     try (Connection whole = connectToWhole();
+        Connection timeReference = connectToTimeReference();
         Connection routed = connectToRouter()) {
-      // MySQL 9.6.0 makes a group of each NULL time, so it is no reference for such a query.
-      boolean splitsNullTimes =
-          query(
-                      whole,
-                      "SELECT tm, COUNT(DISTINCT id) FROM a WHERE IFNULL(tm, 'x') = 'x' GROUP BY tm",
-                      false)
-                  .rows
-                  .size()
-              > 1;
       for (int index = 0; index < STATEMENT_COUNT; index++) {
         String sql = generator.generateQuery();
-        if (splitsNullTimes && sql.contains(".tm AS c") && sql.contains("GROUP BY")) {
-          continue;
-        }
-        outcomes.merge(compare(whole, routed, sql, isPrepared, differences), 1, Integer::sum);
+        Connection reference =
+            sql.contains(".tm AS c") && sql.contains("GROUP BY") ? timeReference : whole;
+        outcomes.merge(compare(reference, routed, sql, isPrepared, differences), 1, Integer::sum);
       }
     }
     System.out.println(outcomes);
@@ -288,6 +304,12 @@ final class MergeDifferentialTest {
         "useServerPrepStmts=true",
         "yearIsDateType=false",
         "emulateUnsupportedPstmts=false");
+  }
+
+  private static Connection connectToTimeReference() throws SQLException {
+    return olderRelease == null
+        ? connectToWhole()
+        : olderRelease.connect("whole", "useServerPrepStmts=true&yearIsDateType=false");
   }
 
   private static Connection connectToWhole() throws SQLException {

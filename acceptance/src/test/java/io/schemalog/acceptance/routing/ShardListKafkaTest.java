@@ -65,6 +65,19 @@ class ShardListKafkaTest {
         mysql.fleet().executeOnShard(2, "INSERT INTO invoice VALUES (31)");
         mysql.applyFile(3, RULES.formatted("10, 30")).requireSuccess();
         assertThat(connect.waitUntilMirrored(client, QUERY, sink, SINK_QUERY)).endsWith("31");
+
+        // Each shard has another database name. A new default makes the connector read its rows
+        // again.
+        for (int shard = 0; shard < 3; shard++) {
+          mysql.fleet().executeOnShard(shard, "ALTER TABLE invoice ADD total INT DEFAULT 5");
+        }
+        assertThat(
+                connect.waitUntilMirrored(
+                    client,
+                    "SELECT * FROM invoice ORDER BY id",
+                    sink,
+                    "SELECT id, total FROM copy ORDER BY id"))
+            .containsExactly("1|5", "11|5", "23|5", "31|5");
       }
     }
   }

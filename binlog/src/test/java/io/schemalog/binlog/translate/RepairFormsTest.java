@@ -1,7 +1,6 @@
 package io.schemalog.binlog.translate;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import io.schemalog.catalog.history.SavedChange;
 import io.schemalog.protocol.control.ControlRequest.TryStatements;
@@ -53,10 +52,6 @@ final class RepairFormsTest {
     String script = TABLES + "; " + migration;
     RepairPlanner.Shard migrated = createShard(script, database);
     Map<String, String> expected = RecordedRollout.readTexts(database);
-    // The planner reads statements as MySQL 8.4 does, and so declines this repair on 9.x.
-    assumeFalse(
-        migration.contains("INT REFERENCES")
-            && database.session.getVersion().enforcesColumnReferences());
     for (boolean usesFile : List.of(true, false)) {
       TableScripts scripts = new TableScripts();
       String repair =
@@ -68,6 +63,13 @@ final class RepairFormsTest {
                   new Tables(new TrialServer(database), expected, scripts))
               .planRepair(Map.of())
               .format(_ -> "");
+      if (migration.contains("INT REFERENCES")
+          && database.session.getVersion().enforcesColumnReferences()) {
+        // The clause has made a foreign key, which a repair does not add to an existing table.
+        assertThat(repair).contains("not repaired in table p", "p_ibfk_1");
+        assertThat(repair.replaceAll("(?m)^-- .*", "")).isBlank();
+        continue;
+      }
       assertThat(repair).startsWith("-- shard 2");
       database.execute(repair.replaceAll("(?m)^-- .*", "").strip().split(";"));
       assertThat(RecordedRollout.readTexts(database)).as(repair).isEqualTo(expected);
