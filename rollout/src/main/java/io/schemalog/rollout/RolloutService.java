@@ -1,5 +1,6 @@
 package io.schemalog.rollout;
 
+import java.util.function.IntSupplier;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.HeapLimits;
@@ -115,10 +116,11 @@ public final class RolloutService implements SchemaChangeService {
     commands = new RolloutCommands(context, store, controller);
   }
 
-  /** Offers the {@link RouterRequest}s; {@code healthProblem} is called on the control loop. */
+  /** Offers the {@link RouterRequest}s; the suppliers are called on the control loop. */
   public void register(
       ServiceRegistry services,
       Supplier<Optional<String>> healthProblem,
+      IntSupplier ruleVersion,
       Function<RouterRequest.InterruptQuery, CompletableFuture<RouterResponse.Interruption>>
           queryInterrupter,
       Function<RouterRequest.StatisticsRequest, CompletableFuture<RouterResponse>> statistics) {
@@ -130,7 +132,7 @@ public final class RolloutService implements SchemaChangeService {
             if (request instanceof RouterRequest.GetStatus) {
               responder.accept(
                   new RouterResponse.Status(
-                      ProcessHandle.current().pid(), healthProblem.get().orElse(null)));
+                      ProcessHandle.current().pid(), healthProblem.get().orElse(null), ruleVersion.getAsInt()));
             } else if (request instanceof RouterRequest.InterruptQuery interrupt) {
               queryInterrupter.apply(interrupt).thenAcceptAsync(responder, loop);
             } else if (request instanceof RouterRequest.StatisticsRequest query) {

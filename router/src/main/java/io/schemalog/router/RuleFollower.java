@@ -85,6 +85,11 @@ final class RuleFollower {
         : Optional.of("no shard's leader has confirmed the placement rules");
   }
 
+  /** Returns the version of the configuration whose rules the query loops have been given. */
+  int getVersion() {
+    return isStored ? config.revision().version() : 0;
+  }
+
   private void onTick() {
     loop.schedule(TICK, this::onTick);
     long nowNanos = loop.getDeadlineClockNanos();

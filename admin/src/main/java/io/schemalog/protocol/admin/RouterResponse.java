@@ -32,15 +32,21 @@ public sealed interface RouterResponse {
           .add(100, Interruption.class, Interruption::encode, Interruption::decode)
           .build();
 
-  /** A router's own state; {@code problem} is null if it can serve every shard. */
-  record Status(long processId, @Nullable String problem) implements RouterResponse {
+  /**
+   * A router's own state.
+   *
+   * @param problem null if it can serve every shard
+   * @param ruleVersion that of the configuration by which it routes to MySQL, or 0
+   */
+  record Status(long processId, @Nullable String problem, int ruleVersion) implements RouterResponse {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(processId);
       writer.writeNullableString(problem);
+      writer.writeVarInt(ruleVersion);
     }
 
     private static Status decode(ByteReader reader) {
-      return new Status(reader.readVarLong(), reader.readNullableString());
+      return new Status(reader.readVarLong(), reader.readNullableString(), reader.readVarInt());
     }
   }
 

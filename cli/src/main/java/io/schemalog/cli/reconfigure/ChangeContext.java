@@ -1,5 +1,9 @@
 package io.schemalog.cli.reconfigure;
 
+import io.schemalog.protocol.cluster.ConfigRevision;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.admin.RolloutClient;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -48,6 +52,7 @@ final class ChangeContext {
   final ConfigStore store;
   final ProgressReporter progress = new ProgressReporter();
   private final MysqlLogin login;
+  private final NettyEventLoop loop;
 
   /**
    * The version that this command has last read or written, so that another's change is noticed.
@@ -60,6 +65,7 @@ final class ChangeContext {
     this.control = new ControlClient(loop);
     this.store = new ConfigStore(loop);
     this.login = login;
+    this.loop = loop;
     var _ = store.readConfig();
     this.config = directory.config();
   }
@@ -82,6 +88,21 @@ final class ChangeContext {
     List<Integer> unreachedShards = store.copyToShards(config);
     ClusterInitializer.recordStoredConfig(directory);
     return unreachedShards;
+  }
+
+  /**
+   * Waits until the routers that answer use the stored rules, for at most a lease. They poll for
+   * them, and refuse the statements that a transition affects until then.
+   */
+  void awaitRouters() {
+    RolloutClient routers = new RolloutClient(loop, config);
+    List<NodeName> names = config.routers().stream().map(NodeConfig::name).toList();
+    Deadline deadline = Deadline.after(ConfigRevision.LEASE_DURATION);
+    while (!deadline.hasPassed()
+        && routers.getRouterStatuses(names).values().stream()
+            .anyMatch(status -> status.ruleVersion() < config.revision().version())) {
+      Futures.sleep(POLL_INTERVAL);
+    }
   }
 
   SourceStatus fetchStatus(int shard) {

@@ -142,6 +142,7 @@ public final class MysqlChange {
     if (shardCount < context.getConfig().shardCount()) {
       retirement.retireShards(shardCount);
     }
+    context.awaitRouters();
     System.out.println(
         "The cluster has stored version "
             + context.getConfig().revision().version()
