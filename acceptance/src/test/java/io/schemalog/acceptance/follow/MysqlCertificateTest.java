@@ -1,5 +1,9 @@
 package io.schemalog.acceptance.follow;
 
+import io.schemalog.protocol.cluster.MysqlSslMode;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.workload.mysql.ReplicaSet;
+import io.schemalog.binlog.topology.MysqlLogin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
@@ -46,6 +50,17 @@ final class MysqlCertificateTest extends FollowedShardFixture {
     shard.mysql.waitForReplicas();
     runClusterUp("127.0.0.1", "ssl_mode: REQUIRED").requireSuccess();
     shard.waitUntilSaved();
+  }
+
+  /** The copy tool's TLS library tries only the first authority of a subject. */
+  @Test
+  void onlyTheSignerIsSelectedAmongAuthoritiesOfOneSubject() throws Exception {
+    String signer = Files.readString(shard.cluster.resolveSibling("mysql-" + primary.getPort() + "/data/ca.pem"));
+    // This line is inside the modulus of the public key.
+    String keyLine = signer.lines().toList().get(7);
+    String namesake = signer.replace(keyLine, "A".repeat(keyLine.length()));
+    MysqlLogin login = new MysqlLogin(ReplicaSet.USER, ReplicaSet.PASSWORD, namesake + signer, MysqlSslMode.VERIFY_CA);
+    assertThat(login.selectAuthorities(new Address("127.0.0.1", primary.getPort()))).isEqualToIgnoringNewLines(signer.trim());
   }
 
   private CommandResult runClusterUp(String host, String options) throws IOException {

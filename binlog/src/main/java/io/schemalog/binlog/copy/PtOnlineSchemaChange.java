@@ -146,7 +146,7 @@ public final class PtOnlineSchemaChange implements CopyTool {
   }
 
   private static Process startProcess(ShadowTable shadow, Server server, Path directory)
-      throws IOException {
+      throws IOException, SQLException {
     try (InputStream plugin = PtOnlineSchemaChange.class.getResourceAsStream(PLUGIN_FILE)) {
       Files.copy(requireNonNull(plugin), directory.resolve(PLUGIN_FILE));
     }
@@ -158,7 +158,7 @@ public final class PtOnlineSchemaChange implements CopyTool {
     command.add(
         "F=./%s,h=%s,P=%d,D=%s,t=%s"
             .formatted(
-                writeOptionFile(server.login(), directory).getFileName(),
+                writeOptionFile(server, directory).getFileName(),
                 host.contains(":") ? "[" + host + "]" : host,
                 server.address().port(),
                 shadow.database(),
@@ -169,7 +169,8 @@ public final class PtOnlineSchemaChange implements CopyTool {
     return builder.start();
   }
 
-  private static Path writeOptionFile(MysqlLogin login, Path directory) throws IOException {
+  private static Path writeOptionFile(Server server, Path directory) throws IOException, SQLException {
+    MysqlLogin login = server.login();
     List<String> lines =
         new ArrayList<>(
             List.of(
@@ -182,7 +183,7 @@ public final class PtOnlineSchemaChange implements CopyTool {
       lines.addAll(List.of("ssl-enforce=1", "ssl-mode=" + login.sslMode()));
     }
     if (login.authority() != null && login.sslMode() != MysqlSslMode.REQUIRED) {
-      Files.writeString(directory.resolve("ca.pem"), login.authority());
+      Files.writeString(directory.resolve("ca.pem"), login.selectAuthorities(server.address()));
       lines.add("ssl-ca=ca.pem");
       if (login.sslMode() == MysqlSslMode.VERIFY_IDENTITY) {
         lines.add("ssl-verify-server-cert=1");

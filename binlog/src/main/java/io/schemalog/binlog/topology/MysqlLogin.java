@@ -1,5 +1,11 @@
 package io.schemalog.binlog.topology;
 
+import static java.util.Objects.requireNonNull;
+import java.security.cert.X509Certificate;
+import java.security.GeneralSecurityException;
+import java.util.Base64;
+import java.util.ArrayList;
+import java.util.List;
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSslMode;
@@ -77,6 +83,39 @@ public record MysqlLogin(
         throw explainFailure(failure);
       }
     };
+  }
+
+  /**
+   * Returns {@link #authority} without the certificates that only have the subject of one that has
+   * signed the server's. All that MySQL generates have one subject, and OpenSSL tries only the first.
+   */
+  public String selectAuthorities(Address server) throws SQLException {
+    List<X509Certificate> chain = new ArrayList<>();
+    ScopedValue.where(StrictTlsPlugin.SERVER_CHAIN, chain).call(createConnector(server, CONNECT_TIMEOUT)::connect).close();
+    StringBuilder selected = new StringBuilder();
+    try {
+      for (X509Certificate candidate : StrictTlsPlugin.parseCertificates(requireNonNull(authority))) {
+        List<X509Certificate> named =
+            chain.stream().filter(sent -> sent.getIssuerX500Principal().equals(candidate.getSubjectX500Principal())).toList();
+        if (named.isEmpty() || named.stream().anyMatch(sent -> isSignedBy(sent, candidate))) {
+          selected.append(
+              "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
+                  .formatted(Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(candidate.getEncoded())));
+        }
+      }
+    } catch (CertificateException failure) {
+      throw new SQLException("cannot load the certificates of the ca_file: " + failure, failure);
+    }
+    return selected.toString();
+  }
+
+  private static boolean isSignedBy(X509Certificate certificate, X509Certificate issuer) {
+    try {
+      certificate.verify(issuer.getPublicKey());
+      return true;
+    } catch (GeneralSecurityException _) {
+      return false;
+    }
   }
 
   private static SQLException explainFailure(SQLException failure) {

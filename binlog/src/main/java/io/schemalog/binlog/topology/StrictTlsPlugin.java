@@ -1,5 +1,6 @@
 package io.schemalog.binlog.topology;
 
+import javax.net.ssl.X509TrustManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.protocol.cluster.CachingTrustManager;
@@ -22,6 +23,9 @@ import org.mariadb.jdbc.plugin.tls.main.DefaultTlsSocketPlugin;
 public final class StrictTlsPlugin extends DefaultTlsSocketPlugin {
   static final String TYPE = "SCHEMALOG";
 
+  /** If bound, it gets the verified chain of each handshake on its thread. */
+  static final ScopedValue<List<X509Certificate>> SERVER_CHAIN = ScopedValue.newInstance();
+
   @Override
   public String type() {
     return TYPE;
@@ -32,16 +36,36 @@ public final class StrictTlsPlugin extends DefaultTlsSocketPlugin {
       Configuration configuration, ExceptionFactory exceptions, HostAddress host)
       throws SQLException {
     try {
-      List<X509Certificate> authorities =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(
-                  new ByteArrayInputStream(configuration.serverSslCert().getBytes(UTF_8)))
-              .stream()
-              .map(X509Certificate.class::cast)
-              .toList();
-      return new TrustManager[] {CachingTrustManager.createValidator(authorities)};
+      X509TrustManager validator = CachingTrustManager.createValidator(parseCertificates(configuration.serverSslCert()));
+      return new TrustManager[] {SERVER_CHAIN.isBound() ? new ChainRecorder(validator, SERVER_CHAIN.get()) : validator};
     } catch (CertificateException failure) {
       throw new SQLException("cannot load the certificates of the ca_file: " + failure, failure);
+    }
+  }
+
+  static List<X509Certificate> parseCertificates(String pem) throws CertificateException {
+    return CertificateFactory.getInstance("X.509")
+        .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8)))
+        .stream()
+        .map(X509Certificate.class::cast)
+        .toList();
+  }
+
+  private record ChainRecorder(X509TrustManager validator, List<X509Certificate> recorded) implements X509TrustManager {
+    @Override
+    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+      validator.checkClientTrusted(chain, authType);
+    }
+
+    @Override
+    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+      validator.checkServerTrusted(chain, authType);
+      recorded.addAll(List.of(chain));
+    }
+
+    @Override
+    public X509Certificate[] getAcceptedIssuers() {
+      return validator.getAcceptedIssuers();
     }
   }
 }
