@@ -89,6 +89,7 @@ class RoutedRenameTest {
         "GRANT SESSION_VARIABLES_ADMIN ON *.* TO schemalog",
         "CREATE TABLE invoice (seller_id INT, id INT, customer VARCHAR(20), total INT, PRIMARY KEY (seller_id, id))",
         "CREATE TABLE payment (seller_id INT, id INT, amount INT, PRIMARY KEY (seller_id, id))",
+        "CREATE PROCEDURE echo(a INT, b INT) SELECT a, b",
         "CREATE TABLE local_person (id INT PRIMARY KEY, buyer TEXT)");
     try (SessionPair pair = new SessionPair(fleet, "orders")) {
       pair.compareScript(
@@ -136,6 +137,7 @@ class RoutedRenameTest {
                   "SET @n = (SELECT total AS buyer FROM invoice ORDER BY buyer + 0 LIMIT 1)",
                   "CREATE TEMPORARY TABLE copy LIKE invoice",
                   "CREATE TABLE copy LIKE invoice",
+                  "CALL echo(0, (SELECT COUNT(*) FROM payment WHERE seller_id IN (SELECT seller_id FROM invoice)))",
                   "CREATE TEMPORARY TABLE copy SELECT d.* FROM (SELECT * FROM invoice) d",
                   "TABLE invoice"))
           .allSatisfy(

@@ -303,6 +303,17 @@ class SessionStateTest {
   }
 
   @Test
+  void argumentsOfACallCanUseTablesAndFunctions() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders:0")) {
+      pair.compareScript(
+          """
+          CALL list_codes(set_mark() * (SELECT COUNT(*) FROM codes), @total);
+          SELECT @mark, @total
+          """);
+    }
+  }
+
+  @Test
   void writeOfAViewsFunctionIsCommitted() throws Exception {
     executeInBothDatabases(
         "CREATE TABLE local_visit (n INT)",

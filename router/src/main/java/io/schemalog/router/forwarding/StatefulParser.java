@@ -39,14 +39,7 @@ final class StatefulParser {
       return parser.analyzeAs(
           Kind.EXPRESSIONS, text, text.substring(0, start) + "SELECT" + text.substring(start + 2));
     } else if (cursor.accept("CALL")) {
-      TableName name = cursor.readTableName();
-      String routine =
-          parser.removeDatabase(
-              decodeName(
-                  name.database() == null ? name.name() : name.database() + "." + name.name()));
-      StateUse use = StateUse.scan(text, parser.dialect(), /* isRowInsert= */ false);
-      ForwardedSql opaque = ForwardedSql.ofOpaque(PlanKind.UPDATE, countParameters());
-      return new StatefulSql(Kind.CALL, opaque, sql, use, List.of(routine), List.of());
+      return parseCall();
     } else if (cursor.isAt("LOCK", "TABLE") || cursor.isAt("LOCK", "TABLES")) {
       return StatefulSql.of(Kind.LOCK_TABLES, ForwardedSql.ofInternalRead(), sql);
     } else if (cursor.accept("UNLOCK", "TABLE") || cursor.accept("UNLOCK", "TABLES")) {
@@ -121,6 +114,20 @@ final class StatefulParser {
       cursor.readToken();
     }
     return true;
+  }
+
+  /** Its arguments can have subqueries and call functions. */
+  private StatefulSql parseCall() {
+    TableName name = cursor.readTableName();
+    List<String> routines = new ArrayList<>();
+    routines.add(
+        parser.removeDatabase(
+            decodeName(name.database() == null ? name.name() : name.database() + "." + name.name())));
+    boolean hasArguments = cursor.isAt("(") && !cursor.isAt("(", ")");
+    StatefulSql arguments =
+        parser.analyzeAs(Kind.CALL, text, "SELECT " + (hasArguments ? text.substring(cursor.peekToken(0).start()) : "0"));
+    routines.addAll(arguments.routines());
+    return new StatefulSql(Kind.CALL, arguments.sql().withKind(PlanKind.UPDATE), sql, arguments.use(), routines, List.of());
   }
 
   private StatefulSql parseCreation() {
@@ -265,13 +272,6 @@ final class StatefulParser {
     return StateUse.readVariableName(text, cursor);
   }
 
-  private int countParameters() {
-    int count = 0;
-    while (!cursor.isAtEnd()) {
-      count += cursor.readToken().matches("?") ? 1 : 0;
-    }
-    return count;
-  }
 
   private String decodeName(String name) {
     return parser.characterSet().decodeLeniently(name.getBytes(ISO_8859_1), 0, name.length());

@@ -1,5 +1,6 @@
 package io.schemalog.router.session.mysql;
 
+import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -32,6 +33,7 @@ final class RoutineLookup {
    */
   record Routines(RoutineBody body, String check, Runnable invalidation) {}
 
+  /** {@code isProcedure} is about the first of {@code names}; the others are functions. */
   private record Key(String account, int shard, boolean isProcedure, List<String> names) {}
 
   private final Cache<Key, Routines> cache =
@@ -63,10 +65,10 @@ final class RoutineLookup {
       return;
     }
     String query =
-        key.names().stream()
-            .map(name ->
+        IntStream.range(0, key.names().size())
+            .mapToObj(index ->
                 "CAST(LEFT(%1$s, %2$d) AS BINARY), SHA2(%1$s, 256)"
-                    .formatted(formatBodyQuery(key, name), MAX_BODY_LENGTH))
+                    .formatted(formatBodyQuery(key, index), MAX_BODY_LENGTH))
             .collect(joining(", ", "SELECT ", " LIMIT 1"));
     ForwardedExecution.createStep(
             session,
@@ -111,7 +113,7 @@ final class RoutineLookup {
       conditions.add(
           "SHA2(%s, 256) <=> '%s'"
               .formatted(
-                  formatBodyQuery(key, key.names().get(index)), result.getText(2 * index + 1)));
+                  formatBodyQuery(key, index), result.getText(2 * index + 1)));
     }
     // The function's error quotes its argument.
     String check =
@@ -121,10 +123,10 @@ final class RoutineLookup {
   }
 
   /** A name with another database finds nothing. */
-  private static String formatBodyQuery(Key key, String name) {
+  private static String formatBodyQuery(Key key, int index) {
     return "(SELECT ROUTINE_DEFINITION FROM information_schema.ROUTINES WHERE ROUTINE_SCHEMA = DATABASE() AND ROUTINE_TYPE = '%s' AND ROUTINE_NAME = CONVERT(_utf8mb4 X'%s' USING utf8mb4) COLLATE utf8mb4_general_ci)"
         .formatted(
-            key.isProcedure() ? "PROCEDURE" : "FUNCTION",
-            HexFormat.of().formatHex(name.getBytes(UTF_8)));
+            key.isProcedure() && index == 0 ? "PROCEDURE" : "FUNCTION",
+            HexFormat.of().formatHex(key.names().get(index).getBytes(UTF_8)));
   }
 }
