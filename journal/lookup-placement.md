@@ -37,3 +37,9 @@ After the mover's commit nothing but the rows themselves shows that state, so th
 | One row that counts started and finished moves, read `FOR SHARE` | Chosen. A failed move leaves the counts unequal, so it causes refusals and no duplicates. |
 
 A point read took 1.8 ms against 0.9 ms under `modulo`, and a write 7.0 against 4.9 ms (medians of one client, on a machine with a load of about 100 on 32 cores).
+
+## A read's lock
+
+**Wrong guess: that a read needs no check of its lock.** A write's commit probes the branch with the entry's lock, but a read only asked whether the router's connection had ended.
+MySQL also ends that branch after a pause of 5 s, a restart or a failover. A key could then move, and 1 of 9,968 recorded reads found no row.
+A read now probes the branch before its last rows go to the client, and keeps it from ending as idle meanwhile. That is one more round trip, which was not timed.

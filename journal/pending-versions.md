@@ -80,3 +80,13 @@ No check can tell it from a harmless statement. Under `sql_log_bin = 0`, take `A
 Only the rows differ, exactly as after an unlogged `UPDATE` that exchanges the two values, which renames nothing. So a check would need a trusted copy of the rows.
 Refusing after every such invalidation would refuse each table after `FLUSH TABLES` or an eviction from the table cache, and would still miss a swap from before the first pin.
 `acceptance/known-issues/replicas/unlogged_swap_is_not_noticed.py` compares the two states.
+
+## A transaction on several shards
+
+Each of its statements was checked on its own shard only. In a recorded history, 139 of 3,989 transactions changed `cash` on one shard, and on another the column or table that had taken that name.
+
+| Option | Result |
+|---|---|
+| Require versions for every statement of a transaction | Not built. Transactions on one shard would then need a Schemalog server. |
+| Compare the routers' views | Not built. They have no table identities, and lack unsaved swaps. |
+| **Read the versions when a table reaches a second shard** | Chosen. The branches' metadata locks keep them. It costs one round of calls for each such table, which was not timed. |

@@ -1,6 +1,5 @@
 package io.schemalog.rollout;
 
-import java.util.function.IntSupplier;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
 import io.schemalog.plan.HeapLimits;
@@ -48,6 +47,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +132,9 @@ public final class RolloutService implements SchemaChangeService {
             if (request instanceof RouterRequest.GetStatus) {
               responder.accept(
                   new RouterResponse.Status(
-                      ProcessHandle.current().pid(), healthProblem.get().orElse(null), ruleVersion.getAsInt()));
+                      ProcessHandle.current().pid(),
+                      healthProblem.get().orElse(null),
+                      ruleVersion.getAsInt()));
             } else if (request instanceof RouterRequest.InterruptQuery interrupt) {
               queryInterrupter.apply(interrupt).thenAcceptAsync(responder, loop);
             } else if (request instanceof RouterRequest.StatisticsRequest query) {

@@ -262,7 +262,11 @@ final class Router {
 
     ServiceRegistry services = new ServiceRegistry();
     rollouts.register(
-        services, findProblem, () -> rules == null ? 0 : rules.getVersion(), sessionRegistry::interruptLocalQuery, statistics::handleRequest);
+        services,
+        findProblem,
+        () -> rules == null ? 0 : rules.getVersion(),
+        sessionRegistry::interruptLocalQuery,
+        statistics::handleRequest);
     controlLoop.listen(name, services);
     rollouts.start();
     LOG.info("{} accepts MySQL connections at {}", name, address);

@@ -1,14 +1,14 @@
 package io.schemalog.acceptance.follow;
 
-import io.schemalog.protocol.cluster.MysqlSslMode;
-import io.schemalog.protocol.cluster.Address;
-import io.schemalog.workload.mysql.ReplicaSet;
-import io.schemalog.binlog.topology.MysqlLogin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.acceptance.CommandResult;
 import io.schemalog.acceptance.ExternalTool;
 import io.schemalog.acceptance.RequiresTool;
+import io.schemalog.binlog.topology.MysqlLogin;
+import io.schemalog.protocol.cluster.Address;
+import io.schemalog.protocol.cluster.MysqlSslMode;
+import io.schemalog.workload.mysql.ReplicaSet;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -55,12 +55,17 @@ final class MysqlCertificateTest extends FollowedShardFixture {
   /** The copy tool's TLS library tries only the first authority of a subject. */
   @Test
   void onlyTheSignerIsSelectedAmongAuthoritiesOfOneSubject() throws Exception {
-    String signer = Files.readString(shard.cluster.resolveSibling("mysql-" + primary.getPort() + "/data/ca.pem"));
+    String signer =
+        Files.readString(
+            shard.cluster.resolveSibling("mysql-" + primary.getPort() + "/data/ca.pem"));
     // This line is inside the modulus of the public key.
     String keyLine = signer.lines().toList().get(7);
     String namesake = signer.replace(keyLine, "A".repeat(keyLine.length()));
-    MysqlLogin login = new MysqlLogin(ReplicaSet.USER, ReplicaSet.PASSWORD, namesake + signer, MysqlSslMode.VERIFY_CA);
-    assertThat(login.selectAuthorities(new Address("127.0.0.1", primary.getPort()))).isEqualToIgnoringNewLines(signer.trim());
+    MysqlLogin login =
+        new MysqlLogin(
+            ReplicaSet.USER, ReplicaSet.PASSWORD, namesake + signer, MysqlSslMode.VERIFY_CA);
+    assertThat(login.selectAuthorities(new Address("127.0.0.1", primary.getPort())))
+        .isEqualToIgnoringNewLines(signer.trim());
   }
 
   private CommandResult runClusterUp(String host, String options) throws IOException {

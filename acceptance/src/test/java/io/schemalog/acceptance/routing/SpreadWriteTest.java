@@ -295,6 +295,34 @@ class SpreadWriteTest {
     }
   }
 
+  @Test
+  void transactionUsesNoNameThatMeansOtherColumnsOrTablesOnItsShards() throws Exception {
+    for (String table : List.of("account", "live", "shadow")) {
+      fleet.migrate(
+          "CREATE TABLE " + table + " (seller_id INT, cash INT, debt INT, note INT)",
+          "INSERT INTO " + table + " VALUES (0, 9, 5, 0), (1, 9, 5, 0)");
+    }
+    fleet.executeOnShard(
+        0,
+        "ALTER TABLE account CHANGE debt cash INT AFTER seller_id, CHANGE cash debt INT",
+        "RENAME TABLE live TO spare, shadow TO live, spare TO shadow");
+    try (Connection connection = fleet.connect("orders")) {
+      for (String table : List.of("account", "live")) {
+        String update = "UPDATE " + table + " SET cash = cash + 1 WHERE seller_id = ";
+        for (String first :
+            List.of(update + 0, "SELECT cash FROM " + table + " WHERE seller_id = 0")) {
+          execute(connection, "BEGIN", first);
+          assertError(connection, update + 1, 9001, table);
+          execute(connection, "ROLLBACK");
+        }
+        execute(connection, "BEGIN", update + 1, update + 1, "ROLLBACK");
+      }
+      String update = "UPDATE account SET note = 1 WHERE seller_id = ";
+      execute(connection, "BEGIN", update + 0, update + 1, "COMMIT");
+      assertThat(queryAllShards("SELECT * FROM account")).containsExactly("0|5|9|1", "1|9|5|1");
+    }
+  }
+
   /** {@code -Dwrites.count} and {@code -Dwrites.seed} give longer and other runs. */
   @Test
   void generatedWritesDoWhatTheyDoOnOneDatabase() throws Exception {
@@ -382,6 +410,27 @@ class SpreadWriteTest {
 
       // The reader's snapshot of the new shard lacks the rows.
       assertError(reader, "SELECT * FROM tenant_note WHERE tenant = 20", 9001, "has moved");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "70, SELECT note FROM tenant_note WHERE tenant = 70",
+    "71, SELECT note FROM tenant_note"
+  })
+  void readWhoseLockOnTheLookupShardIsLostFails(int tenant, String sql) throws Exception {
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        Connection reader = fleet.connect("orders");
+        Connection blocker = fleet.connectDirectly(1)) {
+      execute(reader, "INSERT INTO local_tenant VALUES (%d, 1)".formatted(tenant));
+      execute(blocker, "LOCK TABLES tenant_note WRITE");
+      Future<String> read = threads.submit(() -> SessionPair.executeText(reader, sql));
+      String waiting =
+          "SELECT id FROM information_schema.processlist WHERE user = 'shop' AND state LIKE '%metadata lock'";
+      waitUntil(() -> read.isDone() || !fleet.queryDirectly(1, waiting).isEmpty());
+      fleet.killConnections(0, "shop");
+      execute(blocker, "UNLOCK TABLES");
+      assertThat(read.get()).startsWith("error 9002");
     }
   }
 

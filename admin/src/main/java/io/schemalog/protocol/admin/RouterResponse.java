@@ -38,7 +38,8 @@ public sealed interface RouterResponse {
    * @param problem null if it can serve every shard
    * @param ruleVersion that of the configuration by which it routes to MySQL, or 0
    */
-  record Status(long processId, @Nullable String problem, int ruleVersion) implements RouterResponse {
+  record Status(long processId, @Nullable String problem, int ruleVersion)
+      implements RouterResponse {
     private void encode(ByteWriter writer) {
       writer.writeVarLong(processId);
       writer.writeNullableString(problem);

@@ -169,7 +169,8 @@ public final class PtOnlineSchemaChange implements CopyTool {
     return builder.start();
   }
 
-  private static Path writeOptionFile(Server server, Path directory) throws IOException, SQLException {
+  private static Path writeOptionFile(Server server, Path directory)
+      throws IOException, SQLException {
     MysqlLogin login = server.login();
     List<String> lines =
         new ArrayList<>(

@@ -1,19 +1,20 @@
 package io.schemalog.binlog.topology;
 
 import static java.util.Objects.requireNonNull;
-import java.security.cert.X509Certificate;
-import java.security.GeneralSecurityException;
-import java.util.Base64;
-import java.util.ArrayList;
-import java.util.List;
+
 import io.schemalog.binlog.source.MysqlConnector;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.MysqlSslMode;
 import io.schemalog.protocol.cluster.Routes;
+import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
 import java.util.Properties;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -87,20 +88,29 @@ public record MysqlLogin(
 
   /**
    * Returns {@link #authority} without the certificates that only have the subject of one that has
-   * signed the server's. All that MySQL generates have one subject, and OpenSSL tries only the first.
+   * signed the server's. All that MySQL generates have one subject, and OpenSSL tries only the
+   * first.
    */
   public String selectAuthorities(Address server) throws SQLException {
     List<X509Certificate> chain = new ArrayList<>();
-    ScopedValue.where(StrictTlsPlugin.SERVER_CHAIN, chain).call(createConnector(server, CONNECT_TIMEOUT)::connect).close();
+    ScopedValue.where(StrictTlsPlugin.SERVER_CHAIN, chain)
+        .call(createConnector(server, CONNECT_TIMEOUT)::connect)
+        .close();
     StringBuilder selected = new StringBuilder();
     try {
-      for (X509Certificate candidate : StrictTlsPlugin.parseCertificates(requireNonNull(authority))) {
+      for (X509Certificate candidate :
+          StrictTlsPlugin.parseCertificates(requireNonNull(authority))) {
         List<X509Certificate> named =
-            chain.stream().filter(sent -> sent.getIssuerX500Principal().equals(candidate.getSubjectX500Principal())).toList();
+            chain.stream()
+                .filter(sent ->
+                    sent.getIssuerX500Principal().equals(candidate.getSubjectX500Principal()))
+                .toList();
         if (named.isEmpty() || named.stream().anyMatch(sent -> isSignedBy(sent, candidate))) {
           selected.append(
               "-----BEGIN CERTIFICATE-----\n%s\n-----END CERTIFICATE-----\n"
-                  .formatted(Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(candidate.getEncoded())));
+                  .formatted(
+                      Base64.getMimeEncoder(64, new byte[] {'\n'})
+                          .encodeToString(candidate.getEncoded())));
         }
       }
     } catch (CertificateException failure) {

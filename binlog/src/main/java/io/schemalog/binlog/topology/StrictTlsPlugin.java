@@ -1,6 +1,5 @@
 package io.schemalog.binlog.topology;
 
-import javax.net.ssl.X509TrustManager;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.schemalog.protocol.cluster.CachingTrustManager;
@@ -11,6 +10,7 @@ import java.security.cert.X509Certificate;
 import java.sql.SQLException;
 import java.util.List;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.X509TrustManager;
 import org.mariadb.jdbc.Configuration;
 import org.mariadb.jdbc.HostAddress;
 import org.mariadb.jdbc.export.ExceptionFactory;
@@ -36,8 +36,11 @@ public final class StrictTlsPlugin extends DefaultTlsSocketPlugin {
       Configuration configuration, ExceptionFactory exceptions, HostAddress host)
       throws SQLException {
     try {
-      X509TrustManager validator = CachingTrustManager.createValidator(parseCertificates(configuration.serverSslCert()));
-      return new TrustManager[] {SERVER_CHAIN.isBound() ? new ChainRecorder(validator, SERVER_CHAIN.get()) : validator};
+      X509TrustManager validator =
+          CachingTrustManager.createValidator(parseCertificates(configuration.serverSslCert()));
+      return new TrustManager[] {
+        SERVER_CHAIN.isBound() ? new ChainRecorder(validator, SERVER_CHAIN.get()) : validator
+      };
     } catch (CertificateException failure) {
       throw new SQLException("cannot load the certificates of the ca_file: " + failure, failure);
     }
@@ -51,14 +54,17 @@ public final class StrictTlsPlugin extends DefaultTlsSocketPlugin {
         .toList();
   }
 
-  private record ChainRecorder(X509TrustManager validator, List<X509Certificate> recorded) implements X509TrustManager {
+  private record ChainRecorder(X509TrustManager validator, List<X509Certificate> recorded)
+      implements X509TrustManager {
     @Override
-    public void checkClientTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+    public void checkClientTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
       validator.checkClientTrusted(chain, authType);
     }
 
     @Override
-    public void checkServerTrusted(X509Certificate[] chain, String authType) throws CertificateException {
+    public void checkServerTrusted(X509Certificate[] chain, String authType)
+        throws CertificateException {
       validator.checkServerTrusted(chain, authType);
       recorded.addAll(List.of(chain));
     }

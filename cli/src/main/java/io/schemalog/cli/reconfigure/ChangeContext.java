@@ -1,9 +1,5 @@
 package io.schemalog.cli.reconfigure;
 
-import io.schemalog.protocol.cluster.ConfigRevision;
-import io.schemalog.protocol.cluster.NodeConfig;
-import io.schemalog.protocol.cluster.NodeName;
-import io.schemalog.protocol.admin.RolloutClient;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.binlog.source.GtidSet;
@@ -15,10 +11,14 @@ import io.schemalog.cli.ProgressReporter;
 import io.schemalog.launcher.ClusterInitializer;
 import io.schemalog.protocol.admin.ConfigStore;
 import io.schemalog.protocol.admin.ControlClient;
+import io.schemalog.protocol.admin.RolloutClient;
 import io.schemalog.protocol.cluster.Address;
 import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
+import io.schemalog.protocol.cluster.ConfigRevision;
 import io.schemalog.protocol.cluster.MysqlSources;
+import io.schemalog.protocol.cluster.NodeConfig;
+import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.control.ControlRequest;
 import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.control.SourceStatus;

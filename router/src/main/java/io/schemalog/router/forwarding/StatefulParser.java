@@ -122,12 +122,22 @@ final class StatefulParser {
     List<String> routines = new ArrayList<>();
     routines.add(
         parser.removeDatabase(
-            decodeName(name.database() == null ? name.name() : name.database() + "." + name.name())));
+            decodeName(
+                name.database() == null ? name.name() : name.database() + "." + name.name())));
     boolean hasArguments = cursor.isAt("(") && !cursor.isAt("(", ")");
     StatefulSql arguments =
-        parser.analyzeAs(Kind.CALL, text, "SELECT " + (hasArguments ? text.substring(cursor.peekToken(0).start()) : "0"));
+        parser.analyzeAs(
+            Kind.CALL,
+            text,
+            "SELECT " + (hasArguments ? text.substring(cursor.peekToken(0).start()) : "0"));
     routines.addAll(arguments.routines());
-    return new StatefulSql(Kind.CALL, arguments.sql().withKind(PlanKind.UPDATE), sql, arguments.use(), routines, List.of());
+    return new StatefulSql(
+        Kind.CALL,
+        arguments.sql().withKind(PlanKind.UPDATE),
+        sql,
+        arguments.use(),
+        routines,
+        List.of());
   }
 
   private StatefulSql parseCreation() {
@@ -271,7 +281,6 @@ final class StatefulParser {
     cursor.expect("@");
     return StateUse.readVariableName(text, cursor);
   }
-
 
   private String decodeName(String name) {
     return parser.characterSet().decodeLeniently(name.getBytes(ISO_8859_1), 0, name.length());

@@ -55,14 +55,9 @@ public final class TableUses {
           || other.equals(definition)) {
         continue;
       }
-      Optional<Column> column =
-          findConflictingColumn(query, definition, other)
-              .or(() -> findConflictingColumn(query, other, definition));
-      if (column.isPresent()) {
-        return new SqlException(
-            SqlError.SCHEMA_MISMATCH,
-            "The shards differ: '%s' of table '%s' is not the same column on all of them"
-                .formatted(column.get().name(), table));
+      SqlException conflict = findConflict(table, query.getColumnReferences(), definition, other);
+      if (conflict != null) {
+        return conflict;
       }
     }
     shardByUse.merge(
@@ -84,10 +79,24 @@ public final class TableUses {
     return true;
   }
 
-  /** Returns a column that {@code query} names, and whose name {@code other} gives to another. */
+  /** Returns error 9001 if one of {@code references} means another column in each definition. */
+  public static @Nullable SqlException findConflict(
+      String table, ColumnReferences references, TableDefinition first, TableDefinition second) {
+    return findConflictingColumn(references, first, second)
+        .or(() -> findConflictingColumn(references, second, first))
+        .map(column ->
+            new SqlException(
+                SqlError.SCHEMA_MISMATCH,
+                "The shards differ: '%s' of table '%s' is not the same column on all of them"
+                    .formatted(column.name(), table)))
+        .orElse(null);
+  }
+
+  /**
+   * Returns a column that {@code references} has, and whose name {@code other} gives to another.
+   */
   private static Optional<Column> findConflictingColumn(
-      Query query, TableDefinition definition, TableDefinition other) {
-    ColumnReferences references = query.getColumnReferences();
+      ColumnReferences references, TableDefinition definition, TableDefinition other) {
     return ColumnCorrespondence.between(definition, other).getConflicts().stream()
         .map(ColumnConflict::column)
         .filter(column ->

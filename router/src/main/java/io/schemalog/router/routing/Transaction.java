@@ -83,6 +83,7 @@ public final class Transaction {
   private final boolean isForwarded;
   private final Map<Integer, Branch> branches = new TreeMap<>();
   private final TableUses tableUses = new TableUses();
+  private final UsedVersions usedVersions = new UsedVersions();
   private final Savepoints savepoints = new Savepoints();
   private boolean ended;
 
@@ -124,14 +125,9 @@ public final class Transaction {
     return -1;
   }
 
-  /** Returns a shard whose branch has locked entries of a lookup table and is lost, or -1. */
-  public int findLostEntryShard() {
-    for (Branch branch : branches.values()) {
-      if (branch.locksEntries && branch.isLost()) {
-        return branch.shard.getNumber();
-      }
-    }
-    return -1;
+  /** Returns whether a branch has locked entries of a lookup table. */
+  public boolean locksEntries() {
+    return branches.values().stream().anyMatch(branch -> branch.locksEntries);
   }
 
   public boolean isEnded() {
@@ -183,6 +179,10 @@ public final class Transaction {
 
   public TableUses getTableUses() {
     return tableUses;
+  }
+
+  public UsedVersions getUsedVersions() {
+    return usedVersions;
   }
 
   /** Tells the primaries that the client did not get the rows of a locking read. */

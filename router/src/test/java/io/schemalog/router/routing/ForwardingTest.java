@@ -43,7 +43,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ForwardingTest {
   private static final String READ = "SELECT * FROM item WHERE id = 1";
   private static final String WRITE = "UPDATE item SET a = a + 1 WHERE id = 1";
-  private static final byte[] OK = {0};
+  private static final byte[] OK = {7, 0, 0, 1, 0, 0, 0, 2, 0, 0, 0};
 
   private final RoutingFixture fixture = new RoutingFixture();
   private final ScriptedQueryServer executor = fixture.getServer(1, 1);
@@ -338,6 +338,22 @@ class ForwardingTest {
     var _ = forward(WRITE, Target.DEFAULT, transaction);
     assertThat(complete(executor, true).beginsTransaction()).isTrue();
     Reply read = forward("SELECT a FROM item WHERE id = 2", Target.DEFAULT, transaction);
+    // The table is now on two shards, so the router first reads its version on both.
+    TableProvenance provenance =
+        TableProvenance.of(TableLineages.EMPTY.getIdentity("item"), List.of());
+    for (ScriptedQueryServer server : List.of(executor, fixture.getServer(0, 0))) {
+      server.respond(
+          new QueryResponse.DefinitionDiffers(
+              server.takeExecute().correlationId(),
+              "item",
+              fixture.router.getContext().findTable(0, "item"),
+              provenance));
+    }
+    fixture.getServer(0, 0).takeRequest(QueryRequest.Rollback.class);
+    assertThat(complete(executor, true).tables().getFirst().version()).isNotNull();
+    assertThat(complete(fixture.getServer(0, 0), true).tables().getFirst().version()).isNotNull();
+    assertThat(read.failure).isNull();
+    assertThat(read.isComplete).isFalse();
     complete(fixture.getServer(0, 0), true);
     assertThat(read.isComplete).isTrue();
     assertThat(forward("DELETE FROM item WHERE id = 2", Target.DEFAULT, transaction).getError())

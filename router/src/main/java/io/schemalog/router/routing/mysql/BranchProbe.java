@@ -32,6 +32,20 @@ final class BranchProbe {
   /** Calls {@code listener} with null if all branches are open, and else with error 9002. */
   static void probeBranches(
       QueryRouter router, Transaction transaction, Consumer<@Nullable SqlException> listener) {
+    var _ = probe(router, transaction, listBranches(transaction)).thenAccept(listener);
+  }
+
+  /** Likewise, for the branches that lock entries of lookup tables. */
+  static CompletableFuture<@Nullable SqlException> probeEntryLocks(
+      QueryRouter router, Transaction transaction) {
+    return probe(
+        router,
+        transaction,
+        listBranches(transaction).stream().filter(branch -> branch.locksEntries).toList());
+  }
+
+  private static CompletableFuture<@Nullable SqlException> probe(
+      QueryRouter router, Transaction transaction, List<Transaction.Branch> branches) {
     RoutingContext context = router.getContext();
     ShardFanOut calls =
         new ShardFanOut(
@@ -40,7 +54,7 @@ final class BranchProbe {
             new QueryOptions(Target.DEFAULT, transaction, false, 0),
             context.loop().nanoTime() + context.settings().queryTimeout().toNanos());
     CompletableFuture<@Nullable SqlException> result = CompletableFuture.completedFuture(null);
-    for (Transaction.Branch branch : listBranches(transaction)) {
+    for (Transaction.Branch branch : branches) {
       int shard = branch.shard.getNumber();
       CompletableFuture<ShortReply> reply = new CompletableFuture<>();
       calls.startCall(
@@ -53,7 +67,7 @@ final class BranchProbe {
               reply,
               (earlier, own) -> earlier != null || own.isSuccess() ? earlier : createLoss(shard));
     }
-    var _ = result.thenAccept(listener);
+    return result;
   }
 
   private static List<Transaction.Branch> listBranches(Transaction transaction) {

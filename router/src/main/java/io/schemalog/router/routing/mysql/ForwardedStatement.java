@@ -52,10 +52,12 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
 
   private ShardLookup lookup = ShardLookup.UNREAD;
   private @Nullable LookupRead lookupRead;
+  private @Nullable EntryLockCheck entryLocks;
   private @Nullable SpreadWrite spread;
   private @Nullable ShardSearch search;
   private @Nullable ForwardedCall call;
   private @Nullable MergedRead merged;
+  private @Nullable TransactionNameCheck nameCheck;
   private boolean hasExcludedMoves;
   private boolean interrupted;
   private boolean finished;
@@ -83,6 +85,9 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
     }
     if (search != null) {
       search.interrupt();
+    }
+    if (nameCheck != null) {
+      nameCheck.interrupt();
     }
     if (merged != null) {
       merged.interrupt();
@@ -179,6 +184,9 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
       return;
     }
     if (!usesRows) {
+      if (options.transaction() != null) {
+        options.transaction().getUsedVersions().discardVersions();
+      }
       int shard = target.isOneShard() ? target.shard() : placement.findDescribingShard(sql);
       if (shard < 0) {
         runOnAnyShard(router.chooseAnyShard(), null);
@@ -233,7 +241,10 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
       case Destination.AnyShard _ -> runOnAnyShard(chooseAnyShard(), route);
       case Destination.ManyShards many when sql.isExplanation() ->
           runOnShard(many.shards().getFirst(), null);
-      case Destination.ManyShards _ when sql.getKind().isWrite() && allowsSeveralShards() -> {
+      case Destination.ManyShards many when sql.getKind().isWrite() && allowsSeveralShards() -> {
+        if (tryCheckNames(many.shards(), this::start)) {
+          return;
+        }
         boolean isAutocommit = options.transaction() == null || ownTransaction != null;
         var _ = joinTransaction();
         spread = new SpreadWrite(router, placement, query, options, isAutocommit, route);
@@ -245,6 +256,9 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
         }
         SpanRules.checkStatement(
             sql.getKind(), many, allowsSeveralShards(), context.settings().database());
+        if (tryCheckNames(many.shards(), this::start)) {
+          return;
+        }
         merged =
             new MergedRead(
                 router, placement, query, options, route, many.shards(), getDeadlineNanos(), this);
@@ -277,6 +291,33 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
           restartDeadline();
           runOnShard(shard, route);
         },
+        reply -> reply.sendTo(this));
+    return true;
+  }
+
+  /** Returns false if no earlier statement matters. Otherwise it runs {@code repetition} later. */
+  private boolean tryCheckNames(List<Integer> shards, Runnable repetition) {
+    Transaction transaction = options.transaction();
+    if (transaction == null || nameCheck != null) {
+      return false;
+    }
+    List<String> tables =
+        TransactionNameCheck.recordShards(transaction, query.sql().getTables(), shards);
+    if (tables.isEmpty()) {
+      return false;
+    }
+    nameCheck = new TransactionNameCheck(router, placement, query, options, shards, tables);
+    nameCheck.start(
+        getDeadlineNanos(),
+        () ->
+            runGuarded(() -> {
+              if (interrupted) {
+                throw Refusals.createInterrupted();
+              }
+              // It may have waited for a metadata lock, which query_timeout does not limit.
+              restartDeadline();
+              repetition.run();
+            }),
         reply -> reply.sendTo(this));
     return true;
   }
@@ -325,6 +366,7 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
         entries -> {
           transaction.hasLookupSnapshots = true;
           lookup = entries;
+          protectRead(transaction);
           restartDeadline();
           start();
         },
@@ -338,16 +380,28 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
     if (functions.isEmpty() || hasExcludedMoves) {
       return false;
     }
-    lookupRead = createLookupRead(joinTransaction());
+    Transaction transaction = joinTransaction();
+    lookupRead = createLookupRead(transaction);
     lookupRead.excludeMoves(
         functions,
         () -> {
           hasExcludedMoves = true;
+          protectRead(transaction);
           restartDeadline();
           start();
         },
         reply -> reply.sendTo(this));
     return true;
+  }
+
+  /** A write's locks are checked by its commit. */
+  private void protectRead(Transaction transaction) {
+    if (entryLocks == null && !query.sql().getKind().isWrite() && transaction.locksEntries()) {
+      entryLocks = new EntryLockCheck(router, transaction);
+      if (options.transaction() == null) {
+        entryLocks.startKeepAlives();
+      }
+    }
   }
 
   private LookupRead createLookupRead(Transaction transaction) {
@@ -398,6 +452,11 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
     Transaction transaction = options.transaction();
     int lockedShard = transaction == null ? -1 : transaction.findLockedShard();
     SpanRules.checkTransaction(query.sql().getKind(), shard, lockedShard, allowsSeveralShards());
+    if (route != null
+        && transaction != null
+        && tryCheckNames(List.of(shard), () -> runOnShard(shard, route))) {
+      return;
+    }
     ShardClient client = router.getShardForCall(shard);
     Savepoints savepoints =
         transaction == null || query.sql().getKind() == PlanKind.SELECT
@@ -499,6 +558,21 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
 
   @Override
   public void onLastChunk(byte[] content) {
+    if (entryLocks == null) {
+      endOwnTransaction(content);
+      return;
+    }
+    entryLocks.confirmLocks(failure ->
+        runGuarded(() -> {
+          if (failure == null) {
+            endOwnTransaction(content);
+          } else {
+            fail(failure);
+          }
+        }));
+  }
+
+  private void endOwnTransaction(byte[] content) {
     Transaction own = ownTransaction;
     if (own == null) {
       finish(content);
@@ -514,18 +588,21 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
               finish(content);
             }
           });
-    } else if (own.findLostEntryShard() >= 0 && !query.sql().getKind().isWrite()) {
-      fail(
-          RoutingErrors.createExecutorLost(
-              own.findLostEntryShard(), "The lock on a lookup entry has ended"));
     } else {
       own.rollBack();
       finish(content);
     }
   }
 
-  private void finish(byte[] content) {
+  private void markFinished() {
     finished = true;
+    if (entryLocks != null) {
+      entryLocks.stopKeepAlives();
+    }
+  }
+
+  private void finish(byte[] content) {
+    markFinished();
     recordSuccess(query.sql().getKind());
     receiver.onLastChunk(content);
   }
@@ -538,7 +615,7 @@ public final class ForwardedStatement extends AdmittedStatement implements Forwa
   @Override
   protected void fail(SqlException error) {
     if (!finished) {
-      finished = true;
+      markFinished();
       if (ownTransaction != null) {
         ownTransaction.rollBack();
       }

@@ -1,6 +1,5 @@
 package io.schemalog.router.session.mysql;
 
-import java.util.stream.IntStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the bodies of stored routines, as far as an account may. Owned by one event loop. */
@@ -112,8 +112,7 @@ final class RoutineLookup {
               body != null && isWhole ? RoutineBody.analyze(body) : RoutineBody.UNKNOWN);
       conditions.add(
           "SHA2(%s, 256) <=> '%s'"
-              .formatted(
-                  formatBodyQuery(key, index), result.getText(2 * index + 1)));
+              .formatted(formatBodyQuery(key, index), result.getText(2 * index + 1)));
     }
     // The function's error quotes its argument.
     String check =
