@@ -642,6 +642,18 @@ class SessionStateTest {
   }
 
   @Test
+  void statementIsPreparedOnTheShardOfItsTemporaryTable() throws Exception {
+    try (SessionPair pair = new SessionPair(fleet, "orders")) {
+      pair.compareScript("CREATE TEMPORARY TABLE chosen SELECT id FROM item WHERE seller_id = 1");
+      assertThat(
+              pair.comparePrepared(
+                  "DELETE FROM item WHERE seller_id = ? AND -id IN (SELECT id + 1000 FROM chosen)",
+                  1))
+          .isEqualTo("count 0");
+    }
+  }
+
+  @Test
   void namedLockExcludesOtherSessionsAndOutlastsTransactions() throws Exception {
     try (SessionPair pair = new SessionPair(fleet, "orders");
         SessionPair other = new SessionPair(fleet, "orders:1")) {

@@ -141,7 +141,7 @@ final class StatefulRun {
         sql,
         text,
         new Target(
-            shard >= 0 && sql.getTables().isEmpty() ? shard : target.shard(),
+            shard >= 0 && (sql.getTables().isEmpty() || isDescription) ? shard : target.shard(),
             target.replica() && need == Need.NONE && !isDirect),
         transaction,
         usesTables);
