@@ -68,3 +68,15 @@ The tests run each statement through a router and on an unsharded database, and 
   A test compares the names with MySQL's.
 - Reading a variable before its first assignment in one statement is refused. `FROM t, (SELECT @r := 0)` is exempt, since it is common and MySQL resolves the subquery first.
 - The list of variables, the literals of `EXECUTE`, the random test's cast and that refusal have since been [replaced](stored-program-state.md).
+
+## Changes of accounts
+
+MySQL gives a connection its global and database privileges at its login, so a pool kept serving an account that was revoked or locked.
+
+| Option | Result |
+|---|---|
+| Follow account statements in the binary log | Not built. An executor of one shard reads no log, and a change can be unlogged. |
+| Log in again periodically | Not built. A handshake for each pool and account, on the event loop. |
+| **Poll `SHOW GRANTS` and `SHOW CREATE USER` on a pooled connection** | Chosen: two statements every 2 s for each pool and account. Both show the current state. |
+
+A new connection counts only if that state is the same before and after its login. So an account's first connection to a server logs in twice.

@@ -17,7 +17,9 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -72,6 +74,26 @@ class SharedConnectionTest {
         seed < firstSeed + Integer.getInteger("sessions.seedCount", 3);
         seed++) {
       new RandomSessions(fleet, seed).compare(400);
+    }
+  }
+
+  @Test
+  void changeOfAnAccountReachesItsPooledConnections() throws Exception {
+    String read = "SELECT COUNT(*) AS n FROM local_stock WHERE id < 0";
+    Map<String, String> outcomesByChange = new LinkedHashMap<>();
+    outcomesByChange.put("DO 0", "[n][0]");
+    outcomesByChange.put("REVOKE SELECT ON orders.* FROM owner", "error 1142");
+    outcomesByChange.put("GRANT SELECT ON *.* TO owner", "[n][0]");
+    outcomesByChange.put("ALTER USER owner ACCOUNT LOCK", "error 3118");
+    outcomesByChange.put("ALTER USER owner ACCOUNT UNLOCK", "[n][0]");
+    try (Connection connection = fleet.connectAs("owner", "orders")) {
+      for (Map.Entry<String, String> change : outcomesByChange.entrySet()) {
+        fleet.executeOnShard(0, change.getKey());
+        waitUntil(() -> executeText(connection, read).equals(change.getValue()));
+      }
+    } finally {
+      fleet.executeOnShard(
+          0, "ALTER USER owner ACCOUNT UNLOCK", "GRANT SELECT ON orders.* TO owner");
     }
   }
 

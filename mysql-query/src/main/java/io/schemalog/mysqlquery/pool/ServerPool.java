@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -96,6 +97,7 @@ public final class ServerPool {
   final ProgramInspector programs;
   final SystemTables systemTables = new SystemTables();
   final StatementBudget statements = new StatementBudget(this::listIdleCaches);
+  private final AccountMonitor accounts;
   private final Address address;
   private final EventLoop loop;
   private final MysqlDialer dialer;
@@ -141,6 +143,7 @@ public final class ServerPool {
     this.address = address;
     this.sideEffects = new SideEffectInspector(address, sources, loop, dialer);
     this.programs = new ProgramInspector(sideEffects, sources.user());
+    this.accounts = new AccountMonitor(loop.nanoTime(), this::replaceConnections);
     this.loop = loop;
     this.dialer = dialer;
     this.timeout = timeout;
@@ -227,6 +230,9 @@ public final class ServerPool {
     for (PooledConnection connection : connections) {
       connection.getChannel().sendHeartbeatIfSilent(now, HEARTBEAT_INTERVAL);
     }
+    if (accounts.refresh(now)) {
+      idleConnections.forEach(accounts::pollIfDue);
+    }
     while (connections.size() > getCapacity() && !idleConnections.isEmpty()) {
       closeIdleConnection();
     }
@@ -280,6 +286,7 @@ public final class ServerPool {
     spareConnections.remove(connection);
     if (connection.isReusable()) {
       connection.statements.trimTexts();
+      accounts.pollIfDue(connection);
       connection.getChannel().flush();
       idleConnections.add(connection);
       scheduleDispatch();
@@ -593,6 +600,19 @@ public final class ServerPool {
     return bestIndex < 0 ? null : idleConnections.remove(bestIndex);
   }
 
+  /** One that is in use is closed when it is released. */
+  private void replaceConnections(String account) {
+    for (PooledConnection connection : List.copyOf(connections)) {
+      if (connection.getSettings().account().equals(account)) {
+        connection.retire();
+        if (idleConnections.remove(connection)) {
+          connections.remove(connection);
+          connection.getChannel().quit();
+        }
+      }
+    }
+  }
+
   private void closeIdleConnection() {
     PooledConnection oldest = idleConnections.removeFirst();
     connections.remove(oldest);
@@ -612,10 +632,11 @@ public final class ServerPool {
       closeIdleConnection();
     }
     openingCount++;
+    String formerState = accounts.findState(key.settings().account());
     connect(
         key.database(),
         key.settings(),
-        channel -> setUp(channel, key),
+        channel -> setUp(channel, key, formerState),
         failure -> failOpening(key, failure));
     return true;
   }
@@ -644,7 +665,8 @@ public final class ServerPool {
         onFailure);
   }
 
-  private void setUp(MysqlChannel channel, StatementQueue.Key key) {
+  /** {@code formerState} is that of the account before the login. */
+  private void setUp(MysqlChannel channel, StatementQueue.Key key, @Nullable String formerState) {
     ConnectionSettings settings = key.settings();
     Consumer<Exception> abandon =
         failure -> {
@@ -656,13 +678,19 @@ public final class ServerPool {
     }
     systemTables.loadIfNeeded(channel, key.database());
     channel.setAlias(key.database().alias);
+    accounts.sendRead(channel, settings.account());
     Reply selfTest = SessionSetup.sendInitialSettings(channel);
     SessionSetup.applySettings(
         channel,
         settings.assignments(),
         settings.syntaxModes(),
         facts -> {
-          if (!isClosed) {
+          if (!Objects.equals(formerState, accounts.findState(settings.account()))) {
+            // The login may have preceded a change. The waiters open another connection.
+            channel.quit();
+            openingCount--;
+            scheduleDispatch();
+          } else if (!isClosed) {
             addConnection(
                 new PooledConnection(
                     this,
