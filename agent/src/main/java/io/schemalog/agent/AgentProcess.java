@@ -26,6 +26,14 @@ import org.slf4j.LoggerFactory;
 
 /** Runs one server, or the servers of a packed process, until the process is terminated. */
 public final class AgentProcess {
+  /** Every further loop costs wake-ups; see journal/packed-servers.md. */
+  private static final int SERVERS_PER_LOOP = 16;
+
+  /**
+   * A loop is full at about 4,000 statements on MySQL a second; see journal/executor-placement.md.
+   */
+  private static final int MIN_EXECUTING_LOOP_COUNT = 3;
+
   private static final Logger LOG = LoggerFactory.getLogger(AgentProcess.class);
   private static final long STOP_TIMEOUT_SECONDS = 10;
 
@@ -90,10 +98,11 @@ public final class AgentProcess {
    * Returns the most event loops that a process of {@code serverCount} servers has on any machine.
    */
   public static int getMaxLoopCount(ClusterConfig config, int serverCount) {
+    int minCount = config.executesInServers() ? Math.min(serverCount, MIN_EXECUTING_LOOP_COUNT) : 1;
     return config
         .settings()
         .get(Settings.SERVER_THREADS)
-        .orElse(Math.ceilDiv(serverCount, PackedProcess.SERVERS_PER_LOOP));
+        .orElse(Math.max(minCount, Math.ceilDiv(serverCount, SERVERS_PER_LOOP)));
   }
 
   private static ShardMember startServer(

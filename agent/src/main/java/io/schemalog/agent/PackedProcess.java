@@ -17,9 +17,6 @@ import java.util.function.Function;
 
 /** The servers of a packed process, spread over a few event loops. */
 final class PackedProcess {
-  /** Every further loop costs wake-ups; see journal/packed-servers.md. */
-  static final int SERVERS_PER_LOOP = 16;
-
   private final List<NettyEventLoop> loops = new ArrayList<>();
   private final List<PackedServer> servers = new ArrayList<>();
   private final SharedLogDirectories sharedLogs;
@@ -42,7 +39,7 @@ final class PackedProcess {
             .get(Settings.SERVER_THREADS)
             .orElse(
                 Math.min(
-                    Math.ceilDiv(names.size(), SERVERS_PER_LOOP),
+                    AgentProcess.getMaxLoopCount(directory.config(), names.size()),
                     Math.max(
                         1,
                         halfOfCores / countProcessesOfHost(directory.config(), names.getFirst()))));

@@ -77,7 +77,7 @@ final class NodeCommand {
           "-XX:-ShrinkHeapInSteps");
 
   /**
-   * Override {@link #SERVER_OPTIONS} in a server that follows MySQL. It answers no queries, so only
+   * Override {@link #SERVER_OPTIONS} in a server that follows MySQL. If it answers no queries, only
    * the code that runs for each row repays optimization; see journal/mysql-throughput.md.
    */
   private static final List<String> MYSQL_SERVER_OPTIONS =
@@ -90,6 +90,13 @@ final class NodeCommand {
           "-XX:Tier4MinInvocationThreshold=50000",
           "-XX:Tier4CompileThreshold=300000",
           "-XX:Tier4BackEdgeThreshold=500000");
+
+  /** The JVM's own thresholds, without which a write's path would not be optimized for minutes. */
+  private static final List<String> EXECUTOR_OPTIONS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=5000",
+          "-XX:Tier4MinInvocationThreshold=600",
+          "-XX:Tier4CompileThreshold=15000");
 
   /**
    * A pause would stall every server of the process. So would the page faults of a growing heap,
@@ -195,6 +202,7 @@ final class NodeCommand {
         options.add("-Xmx" + (heapBytes + maxYoungBytes + SERVER_PROCESS_HEAP_BYTES));
       } else {
         options.addAll(MYSQL_SERVER_OPTIONS);
+        options.addAll(config.executesInServers() ? EXECUTOR_OPTIONS : List.of());
         options.add("-Xmx" + (heapBytes + MYSQL_SERVER_PROCESS_HEAP_BYTES));
       }
       if ("Linux".equals(System.getProperty("os.name"))) {

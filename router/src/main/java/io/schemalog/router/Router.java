@@ -99,7 +99,7 @@ final class Router {
         new RouterUsage(
             directory.getUsageFile(name),
             Runtime.getRuntime().maxMemory(),
-            getQueryThreadCount(config),
+            getQueryThreadCount(config, name),
             config.servers().stream().mapToInt(NodeConfig::generation).min().orElseThrow(),
             config.restoreIds().current());
     List<QueryRouter> routers = new ArrayList<>();
@@ -131,9 +131,9 @@ final class Router {
     List<TrafficCounters> traffic = new ArrayList<>(List.of(controlLoop.getTraffic()));
     List<ClientAcceptor.QueryLoop> queryLoops = new ArrayList<>();
     DdlLogs ddlLogs = new DdlLogs(directory);
-    ReservationBudget reservations = new ReservationBudget(getQueryThreadCount(config));
+    ReservationBudget reservations = new ReservationBudget(getQueryThreadCount(config, name));
 
-    for (int index = 0; index < getQueryThreadCount(config); index++) {
+    for (int index = 0; index < getQueryThreadCount(config, name); index++) {
       NettyEventLoop loop = createLoop(directory, name, "query" + index);
       if (sources == null) {
         // On MySQL, each of a shard's servers runs statements.
@@ -158,7 +158,8 @@ final class Router {
               resultWorker);
       QueryRouter router = new QueryRouter(context, new SecureRandom().nextLong());
       LocalExecutors executors =
-          LocalExecutors.createIfEnabled(loop, getQueryThreadCount(config), ddlLogs, reservations);
+          LocalExecutors.createIfEnabled(
+              loop, getQueryThreadCount(config, name), ddlLogs, reservations);
       if (executors != null) {
         router.useLocalExecutors(executors);
       }
@@ -277,17 +278,22 @@ final class Router {
    * cannot, and saturates at a third of the rate; see journal/router-transport.md. Two loops on one
    * core would only halve the batches.
    */
-  private static int getQueryThreadCount(ClusterConfig config) {
-    Settings settings = config.settings();
+  private static int getQueryThreadCount(ClusterConfig config, NodeName name) {
     int coreCount = Runtime.getRuntime().availableProcessors();
-    return settings
+    int mysqlCount = 1;
+    if (config.executesInServers()) {
+      String host = config.getNode(name).address().host();
+      long sharerCount =
+          config.routers().stream().filter(router -> router.address().host().equals(host)).count();
+      mysqlCount = (int) Math.min(4, coreCount / 4 / sharerCount);
+    } else if (config.findMysql() != null) {
+      mysqlCount =
+          Math.min(ClusterConfig.MAX_EXECUTING_THREAD_COUNT / config.routerCount(), coreCount / 4);
+    }
+    return config
+        .settings()
         .get(Settings.ROUTER_THREADS)
-        .orElse(
-            Math.max(
-                config.shardCount() >= 32 && coreCount > 1 ? 2 : 1,
-                config.findMysql() == null
-                    ? 1
-                    : LocalExecutors.chooseLoopCount(config.routers().size(), coreCount)));
+        .orElse(Math.max(config.hasManyShards() && coreCount > 1 ? 2 : 1, mysqlCount));
   }
 
   /** The router or the shard may have been removed, and is then about to stop. */

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The content of the cluster file: the cluster's id, its settings and its nodes. Immutable. */
 public final class ClusterConfig {
+  /** The most router threads, in all, that get executors of their own by default. */
+  public static final int MAX_EXECUTING_THREAD_COUNT = 4;
+
   private final String clusterId;
   private final Settings settings;
   private final Map<NodeName, NodeConfig> nodes = new TreeMap<>();
@@ -105,7 +108,27 @@ public final class ClusterConfig {
 
   /** Returns whether routers are sized for throughput rather than for a small machine. */
   public boolean hasManyShards() {
-    return shardCount() >= 32;
+    return shardCount() >= 32 || queriesManyMysqlServers();
+  }
+
+  private boolean queriesManyMysqlServers() {
+    return mysql != null && !mysql.accounts().isEmpty() && mysql.listServers().size() > 24;
+  }
+
+  /**
+   * Returns whether the servers execute statements on MySQL, rather than each router thread. Every
+   * executor needs its own pins on each shard; see journal/executor-placement.md.
+   */
+  public boolean executesInServers() {
+    return !listAccounts().isEmpty()
+        && switch (settings.get(Settings.QUERY_EXECUTORS)) {
+          case ROUTERS -> false;
+          case SERVERS -> true;
+          case AUTO ->
+              queriesManyMysqlServers()
+                  || routerCount() * settings.get(Settings.ROUTER_THREADS).orElse(1)
+                      > MAX_EXECUTING_THREAD_COUNT;
+        };
   }
 
   /** Returns how many shards, from 0, routers and readers follow. The others are being added. */

@@ -117,13 +117,13 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "router_threads",
-              "Query threads of each router; auto is 2 from 32 shards and 2 cores, and otherwise 1. On MySQL it is up to 4 over all routers, with 4 cores for each."));
+              "Query threads of each router; auto is 2 from 32 shards or 25 MySQL servers and 2 cores, and otherwise 1. On MySQL it is up to 4, with 4 cores for each, and 4 over all routers that are executors."));
   public static final Setting<QueryExecutors> QUERY_EXECUTORS =
       declare(
           Setting.ofChoice(
               "query_executors",
               QueryExecutors.AUTO,
-              "Which nodes connect to MySQL for queries; auto is routers for up to 4 router threads in all, and otherwise servers."));
+              "Which nodes connect to MySQL for queries; auto is routers for up to 24 MySQL servers and 4 router threads in all, and otherwise servers."));
   public static final Setting<PollBatchingMode> ROUTER_POLL_BATCHING =
       declare(
           Setting.ofChoice(
@@ -145,7 +145,7 @@ public final class Settings {
       declare(
           Setting.ofCountOrAuto(
               "server_threads",
-              "Event loops of a packed process; auto is one for every 16 servers, and at most one for every two cores of the machine, over all its processes."));
+              "Event loops of a packed process; auto is one for every 16 servers, or at least 3 for executors of MySQL statements, and at most one for every two cores of the machine, over all its processes."));
   public static final Setting<Long> SERVER_HEAP =
       declare(
           Setting.ofHeapSize(

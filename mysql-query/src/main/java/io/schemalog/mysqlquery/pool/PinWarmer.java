@@ -16,14 +16,19 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pins in the background the tables that statements have used on other servers, so that a rare
  * table is cold once in a process and not once in each pool. One batch runs at a time, which takes
- * less than one core of all MySQL servers together. See journal/cold-tables-on-mysql.md. Owned by
- * the event loop.
+ * at most a third of a core of all MySQL servers together. See journal/cold-tables-on-mysql.md.
+ * Owned by the event loop.
  */
 public final class PinWarmer {
   /** The pins that share a round trip and an inspection. Fewer are left to their statements. */
   static final int BATCH_SIZE = 16;
 
   private static final int MAX_SCANNED_COUNT = 256;
+
+  /**
+   * A batch is followed by a pause of this many times its duration, so a busy machine gets fewer.
+   */
+  private static final int PAUSE_FACTOR = 2;
 
   /** MySQL sends each reply by itself, and would otherwise wake the loop five times for a pin. */
   private static final Duration READ_DELAY = Duration.ofMillis(3);
@@ -126,6 +131,7 @@ public final class PinWarmer {
     private final Target target;
     private final PooledConnection connection;
     private final List<Pin.Key> keys;
+    private final long startNanos = loop.nanoTime();
     private int finishedCount;
 
     Batch(Target target, PooledConnection connection, List<Pin.Key> keys) {
@@ -167,8 +173,11 @@ public final class PinWarmer {
       connection.getChannel().setReading(true);
       connection.release();
       target.isBusy = false;
-      nextTurnNanos = loop.nanoTime();
-      requestTurns(target, target.isPrimary);
+      long pauseNanos =
+          Math.min(PAUSE_FACTOR * (loop.nanoTime() - startNanos), BATCH_TIMEOUT.toNanos());
+      nextTurnNanos = loop.nanoTime() + pauseNanos;
+      waitingTargets.add(target);
+      loop.schedule(Duration.ofNanos(pauseNanos), PinWarmer.this::scheduleTurn);
     }
   }
 }

@@ -12,6 +12,7 @@ import io.schemalog.mysqlquery.MysqlExecutor;
 import io.schemalog.mysqlquery.VersionResolver;
 import io.schemalog.mysqlquery.pool.ReservationBudget;
 import io.schemalog.mysqlquery.pool.ServerPool;
+import io.schemalog.protocol.cluster.ClusterConfig;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.MysqlSources;
 import io.schemalog.protocol.cluster.Settings;
@@ -25,9 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates one query loop's executors. See journal/executor-placement.md. */
 public final class LocalExecutors {
-  /** With more, each would get too few of a MySQL server's prepared statements for its pins. */
-  private static final int MAX_AUTOMATIC_LOOP_COUNT = 4;
-
   private final ExecutorHost host;
   private final LoopbackQueue queue;
   private final DdlLogs ddlLogs;
@@ -36,11 +34,6 @@ public final class LocalExecutors {
     this.ddlLogs = ddlLogs;
     this.host = host;
     this.queue = new LoopbackQueue(host.loop());
-  }
-
-  /** Returns the query loops for each of {@code routerCount} routers that host their executors. */
-  public static int chooseLoopCount(int routerCount, int coreCount) {
-    return Math.max(1, Math.min(MAX_AUTOMATIC_LOOP_COUNT / routerCount, coreCount / 4));
   }
 
   /**
@@ -58,7 +51,8 @@ public final class LocalExecutors {
           case ROUTERS -> true;
           case SERVERS -> false;
           case AUTO ->
-              loopCount <= MAX_AUTOMATIC_LOOP_COUNT
+              !directory.config().executesInServers()
+                  && loopCount <= ClusterConfig.MAX_EXECUTING_THREAD_COUNT
                   && Files.isReadable(ClusterDirectory.getMysqlPasswordFile(directory.path()));
         };
     MysqlSources sources = directory.config().findMysql();
