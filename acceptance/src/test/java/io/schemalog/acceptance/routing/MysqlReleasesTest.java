@@ -185,8 +185,9 @@ final class MysqlReleasesTest {
               .requireSuccess()
               .lines()
               .toList()) {
-        JsonNode after = new ObjectMapper().readTree(line).path("after");
-        if (after.isObject()) {
+        JsonNode event = new ObjectMapper().readTree(line);
+        JsonNode after = event.path("after");
+        if (after.isObject() && !event.get("table").asText().equals("shift")) {
           ids.add(after.get("id").asInt());
         }
       }
