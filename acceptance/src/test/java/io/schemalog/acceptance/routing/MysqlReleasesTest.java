@@ -187,7 +187,7 @@ final class MysqlReleasesTest {
               .toList()) {
         JsonNode event = new ObjectMapper().readTree(line);
         JsonNode after = event.path("after");
-        if (after.isObject() && !event.get("table").asText().equals("shift")) {
+        if (after.isObject() && !event.at("/source/table").asText().equals("shift")) {
           ids.add(after.get("id").asInt());
         }
       }
