@@ -39,7 +39,12 @@ The longest time without a write, for each router and shard, in `bench faults` r
 |---|---|---|
 | `CUT_ZONE_LINK` | 1.5 s | 3.9 s |
 | `KILL_ZONE` | 0.4 s | 0.9 s |
-| `ISOLATE_ZONE` | 0.2 s | 9.2 s, not traced; the median was 0.5 s |
+| `ISOLATE_ZONE` | 0.2 s | 9.2 s; the median was 0.5 s |
+
+**That 9.2 s is the load generator's.** Two more runs had gaps of 9.8 s, and every request of the second was dumped. Its gaps over 9 s occurred only when the isolated zone had a router.
+The generator keeps sending to that router, which holds each request for `query_timeout`. Those requests fill a shard's quarter of the connection pool, so nothing more was sent for it to the other router.
+The first write that was sent, 10.1 s after the fault began, succeeded within 0.1 s; the promotions had taken 0.2 s. An application needs a load balancer that checks the routers' health.
+The other long gaps, of 5.2 s, were writes that waited for the replica with a delay of 4 s.
 
 An earlier run on stand-ins had 4.5 s when one cut directly followed another.
 
