@@ -59,6 +59,7 @@ POINT_SELECT_OPTIONS = {
 }
 LOCK_SECONDS = 3
 LOCK_PERIOD_SECONDS = 8
+MAX_LOCK_COUNT = 4
 FAULT_DELAY_SECONDS = 5
 
 
@@ -303,8 +304,10 @@ def measure_lock(stack, testbed, subject):
     arguments = testbed.arguments
     servers = [server for shard in testbed.read_status()["mysql"] for server in shard["servers"]]
     primary_ports = [server["address"].rpartition(":")[2] for server in servers if server["role"] == "primary"]
-    load = Load(stack, testbed, subject, ["--no-audit", "--table-range", 1, arguments.tables], arguments.rate * 0.9)
-    locked_load = Load(stack, testbed, subject, ["--table-range", 0, 0], arguments.rate * 0.1)
+    seconds = min(arguments.seconds, MAX_LOCK_COUNT * LOCK_PERIOD_SECONDS)
+    options = ["--no-audit", "--table-range", 1, arguments.tables]
+    load = Load(stack, testbed, subject, options, arguments.rate * 0.9, seconds)
+    locked_load = Load(stack, testbed, subject, ["--table-range", 0, 0], arguments.rate * 0.1, seconds)
     end = load.measurement_start + load.seconds
     lock_starts = range(load.measurement_start + LOCK_SECONDS, end - LOCK_SECONDS, LOCK_PERIOD_SECONDS)
     await_locks = start_thread(stack, lock_table)
@@ -366,10 +369,11 @@ def run_scenarios(testbed):
     """Yields each run's line and its number of violations."""
     arguments = testbed.arguments
     measures = {"rollout": measure_rollout, "cpu": measure_cpu, "lock": measure_lock, "faults": measure_faults}
-    steps = [(name, measures[name]) for name in SCENARIOS if name in arguments.scenarios]
-    steps += [("rollout", functools.partial(measure_rollout, rate=rate)) for rate in arguments.further_rates]
-    for scenario, measure in steps:
-        for subject in list_subjects(testbed, scenario) * arguments.repeats:
+    steps = [(list_subjects(testbed, name), measures[name]) for name in SCENARIOS if name in arguments.scenarios]
+    further_subjects = [name for name in list_subjects(testbed, "rollout") if name in arguments.further_subjects]
+    steps += [(further_subjects, functools.partial(measure_rollout, rate=rate)) for rate in arguments.further_rates]
+    for subjects, measure in steps:
+        for subject in subjects * arguments.repeats:
             variant_label = f"{testbed.variant.label} confirmations={testbed.confirmation_count}"
             label = variant_label if subject == "schemalog" else subject
             with contextlib.ExitStack() as stack:
@@ -385,6 +389,7 @@ def parse_arguments():
     parser.add_argument("--subjects", nargs="+", choices=SUBJECTS, default=SUBJECTS)
     parser.add_argument("--confirmations", nargs="+", type=int, choices=[0, 1, 2], default=[1, 0])
     parser.add_argument("--further-rates", nargs="+", type=int, default=[], help="of rollouts after all scenarios")
+    parser.add_argument("--further-subjects", nargs="+", choices=SUBJECTS, default=SUBJECTS, help="of those rollouts")
     for name, default, description in (
         ("shards", 16, "of three mysqld each"),
         ("tables", 5000, "on each shard"),
