@@ -61,6 +61,8 @@ def start_mysql(directory, port, options=()):
     if not (directory / "data").exists():
         directory.mkdir(exist_ok=True)
         subprocess.run([*command, "--initialize-insecure"], check=True)
+    # A killed server leaves its process id there, and none starts if another process has reused it.
+    (directory / "mysqld.sock.lock").unlink(missing_ok=True)
     command += ["--bind-address=127.0.0.1", f"--port={port}", f"--socket={directory}/mysqld.sock"]
     command += ["--mysqlx=0", "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=0"]
     command += ["--innodb-file-per-table=0", *options]
