@@ -58,6 +58,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Old column names and recorded uses on MySQL](column-aliases-on-mysql.md)
 - [Placement by a lookup table](lookup-placement.md)
 - [Many shards on one replica set](shard-databases.md)
+- [The time of attaching](attach-time.md)
 - [A client's DDL on MySQL shards](ddl-through-routers.md)
 
 ### Following MySQL's binary log

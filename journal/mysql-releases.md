@@ -32,3 +32,5 @@ Seven merged queries differed on 9.6. At first all looked like MySQL's own error
 Found by reading: routers accepted versioned comments up to `80400`, so on 8.0 `DELETE ... /*!80400 WHERE seller_id = 7 */` would have been routed by a condition that the server skips.
 
 Reserved words needed nothing: the list was already the intersection of the three releases.
+
+`MysqlRolloutFaultTest`, `FaultHarnessOnMysqlTest`, `MysqlKafkaTest` and `ShardListKafkaTest`, which has a database for each shard, then passed once on each of the two, with no change of the product.

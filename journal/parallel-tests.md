@@ -43,3 +43,25 @@ unreserved listener that a search of the tests found, and not a proof of the cau
 On two cores that other builds also used, `./mvnw verify` passed in 30 minutes (8093b8f). In a repeat (c3129f4), with a load average
 over 60 on the 32-core machine, `DemoTest` failed: a transaction on an unchanged table exceeded the checker's 2 s, while the p99 of all
 writes was 1.5 s. The limit was not changed.
+
+## Two builds
+
+With 195 acceptance classes, `.ci/run` took 29.4 minutes on 32 idle cores (00507ff3):
+
+| Phase | Time | Why |
+|---|---|---|
+| Linters and unit tests | 7.6 min | Maven starts a module only after the tests of its dependencies, so mostly one core worked. |
+| Acceptance tests | 19.1 min | 8,214 s of classes in eight JVMs, their compilation, and a last class that ran alone. |
+| Known issues; release archive | 1.2 min each | Both still run last, on an otherwise idle machine. |
+
+| Option | Gain | Result |
+|---|---|---|
+| **The acceptance tests in a second build, in a copy of the checkout** | About 6.5 min, by the phases above | The first build gets two modules and two JVMs at a time, so that it adds little load. |
+| **One initialized MySQL data directory a JVM** | 2.6 s for each test with its own servers | Each test had initialized one. |
+| **Reverse alphabetical order** | 1,063 s in a simulation; 1,082 s alphabetically | Chosen because the order was the file system's, and so differed between machines. |
+| The longest class first | 1,019 s in that simulation | Not built: it needs a file of durations, which goes stale. |
+| Starting a shard's three `mysqld` at once | 1.2 s a test | Not built. |
+| More JVMs | | Not tried: several tests limit a request to 2 s. |
+
+`MysqlRolloutFaultTest` had one wait that took 65 of its 120 s. The cluster was not waiting needlessly: MySQL built the test's slow index for 35 s on the primary and then for 35 s on the replicas, and a change is saved only after that.
+The timeout now excludes those builds, and leaves the cluster 50 s.
