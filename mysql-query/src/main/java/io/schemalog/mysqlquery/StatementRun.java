@@ -313,7 +313,7 @@ final class StatementRun implements RequestRun, ServerPool.Borrower {
     }
     boolean beganHere = isAutocommit() || request.beginsTransaction();
     switch (result) {
-      case Answered(Reply reply) when beganHere && isServerRefusal(reply.findFailure()) ->
+      case Answered(Reply reply) when isServerRefusal(reply.findFailure()) ->
           concludeWithoutServer(requireNonNull(reply.findFailure()));
       case Answered(Reply reply) -> concludeWithReply(reply);
       case Overflowed _ -> {

@@ -98,6 +98,21 @@ class SharedConnectionTest {
   }
 
   @Test
+  void transactionOnAPrimaryThatBecomesReadOnlyIsRetryable() throws Exception {
+    String delete = "DELETE FROM local_stock WHERE id < 0";
+    try (Connection connection = fleet.connect("orders")) {
+      SqlAssertions.execute(connection, "BEGIN", delete);
+      fleet.executeOnShard(0, "SET GLOBAL read_only = ON");
+      try {
+        assertThat(executeText(connection, delete)).startsWith("error 9002");
+      } finally {
+        fleet.executeOnShard(0, "SET GLOBAL read_only = OFF");
+      }
+      SqlAssertions.execute(connection, "ROLLBACK", delete);
+    }
+  }
+
+  @Test
   void procedureRunsComputedSql() throws SQLException {
     fleet.executeDirectly(
         "CREATE PROCEDURE run_text(text TEXT) BEGIN SET @text = text; PREPARE s FROM @text; EXECUTE s; END");
