@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.schemalog.protocol.cluster.NodeName;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Commands give no partial answer because of their arguments' form or an outdated source. */
@@ -27,12 +28,15 @@ final class CommandInputTest {
   @Test
   void diffComparesNoShardWithoutAPrimary() throws Exception {
     try (TestCluster cluster = TestCluster.start(2, 1)) {
-      NodeName replica = cluster.findReplicas(1).getFirst();
-      cluster.runCommand("replica", "delay", replica.toString(), "10m").requireSuccess();
+      NodeName primary = cluster.findPrimary(1);
+      List<NodeName> replicas = cluster.findReplicas(1);
+      cluster
+          .runCommand("replica", "delay", replicas.getFirst().toString(), "10m")
+          .requireSuccess();
       cluster.execute("orders:1", "CREATE TABLE stray (id INT PRIMARY KEY)");
-      NodeName.serversOf(1).stream()
-          .filter(server -> !server.equals(replica))
-          .forEach(cluster.getNodes()::kill);
+      // In the other order, the replicas could elect the delayed one between the two kills.
+      cluster.getNodes().kill(replicas.getLast());
+      cluster.getNodes().kill(primary);
       assertThat(cluster.runCommand("schema", "diff").errors())
           .contains("shards 1", "were not compared");
     }
