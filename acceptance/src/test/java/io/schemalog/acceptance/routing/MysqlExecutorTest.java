@@ -128,7 +128,7 @@ final class MysqlExecutorTest {
     PlannedTable table = fixture.createTable("unsafe", COLUMNS);
     fixture.executeDirectly("ALTER TABLE unsafe ENGINE = MyISAM", "CREATE VIEW shown AS SELECT 1");
     assertFails(new Request("INSERT INTO unsafe VALUES (1, 'a')", table), 1235);
-    assertFails(new Request("SELECT * FROM shown", planTable("shown", COLUMNS)), 1235);
+    assertFails(new Request("SELECT * FROM shown", planTable("shown", COLUMNS)), 9001);
     assertThat(fixture.execute(new Request("SELECT 1", planTable("absent", COLUMNS))).response())
         .isInstanceOfSatisfying(
             QueryResponse.DefinitionDiffers.class,

@@ -26,12 +26,15 @@ record ShownTable(TableDefinition definition, Fingerprint fingerprint, boolean i
           .weigher((String shape, ShownTable _) -> shape.length())
           .build();
 
-  /** Throws error 1235 for a view, or a definition that cannot be read. */
+  /** Throws error 9001 for a view, and 1235 for a definition that cannot be read. */
   static ShownTable decode(String table, Reply shown) {
     String sql = shown.decodeRows().getFirst().get("Create Table");
     if (sql == null) {
       throw new SqlException(
-          SqlError.NOT_SUPPORTED, "'" + table + "' is a view, which routers do not support");
+          SqlError.SCHEMA_MISMATCH,
+          "'"
+              + table
+              + "' was planned as a table, and is a view; retry if it has just been replaced");
     }
     return TABLES_BY_SHAPE.get(findShape(table, sql), _ -> parse(table, sql));
   }
