@@ -53,7 +53,7 @@ wait_until_epoch_second() { while ((EPOCHSECONDS < $1)); do sleep 0.01; done; }
 
 # Returns once curl succeeds with the arguments, and fails two minutes after the end of the load.
 poll_health() {
-  until curl --silent --fail-early --noproxy '*' --cacert "$directory/template/ca.pem" --max-time 2 "$@" >/dev/null; do
+  until curl --silent --parallel --parallel-immediate --fail-early --noproxy '*' --cacert "$directory/template/ca.pem" --max-time 2 "$@" >/dev/null; do
     ((EPOCHSECONDS < end_second + 120)) || { echo "the cluster does not serve again" >&2 && return 1; }
     sleep 0.1
   done
