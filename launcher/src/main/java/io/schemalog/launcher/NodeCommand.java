@@ -129,6 +129,14 @@ final class NodeCommand {
           "-XX:VMThreadPriority=0");
 
   /**
+   * Compiles the branches that no query has taken yet, so that the first rollout does not discard
+   * the optimized code of a busy router; see journal/one-machine-capacity.md.
+   */
+  private static final List<String> LARGE_ROUTER_OPTIONS =
+      List.of(
+          "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-OmitStackTraceInFastThrow");
+
+  /**
    * In a smaller heap ZGC gives 2 MiB to an array of as little as 256 KiB, which no budget can
    * foresee; see journal/router-memory.md.
    */
@@ -229,6 +237,9 @@ final class NodeCommand {
     options.add("-XX:SoftMaxHeapSize=" + softLimitBytes);
     // A query loop that enlarges the heap waits for the kernel, and in a VM also for its host.
     options.add("-Xms" + (isLarge ? softLimitBytes : SMALL_ROUTER_INITIAL_HEAP_BYTES));
+    if (isLarge) {
+      options.addAll(LARGE_ROUTER_OPTIONS);
+    }
     return options;
   }
 }
