@@ -1,5 +1,6 @@
 package io.schemalog.agent;
 
+import io.schemalog.monitoring.PollScheduler;
 import io.schemalog.protocol.cluster.ClusterDirectory;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.replication.storage.LocalDisk;
@@ -40,6 +41,12 @@ final class SharedLogDirectories {
 
   private static final int MAX_FILE_BYTES = 128 << 20;
 
+  /**
+   * A busy machine commits less often. Each sync costs two interrupts, which slow whichever event
+   * loop runs on the disk's core; see journal/one-machine-capacity.md.
+   */
+  private static final int POLLS_PER_COMMIT = 2;
+
   private final ClusterDirectory directory;
   private final long ownId = new SecureRandom().nextLong();
   private final @Nullable LocalDisk ownDisk;
@@ -59,7 +66,9 @@ final class SharedLogDirectories {
                 ownId,
                 ownDisk,
                 Math.min(serverCount * FILE_BYTES_PER_SERVER, MAX_FILE_BYTES),
-                createThread("wal-commit"),
+                new PacedExecutor(
+                    createThread("wal-commit"),
+                    () -> POLLS_PER_COMMIT * PollScheduler.getLongestIntervalNanos()),
                 createThread("wal-background"));
   }
 

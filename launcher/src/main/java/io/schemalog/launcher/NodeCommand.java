@@ -134,7 +134,9 @@ final class NodeCommand {
    */
   private static final List<String> LARGE_ROUTER_OPTIONS =
       List.of(
-          "-XX:PerMethodTrapLimit=0", "-XX:PerBytecodeTrapLimit=0", "-XX:-OmitStackTraceInFastThrow");
+          "-XX:PerMethodTrapLimit=0",
+          "-XX:PerBytecodeTrapLimit=0",
+          "-XX:-OmitStackTraceInFastThrow");
 
   /**
    * In a smaller heap ZGC gives 2 MiB to an array of as little as 256 KiB, which no budget can

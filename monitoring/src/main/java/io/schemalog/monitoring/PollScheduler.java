@@ -51,6 +51,7 @@ public final class PollScheduler {
   private final AtomicBoolean isStarted = new AtomicBoolean();
   private IntPredicate allowedCores = _ -> true;
   private @Nullable CpuTicks previousTicks;
+  private volatile long longestIntervalNanos;
 
   private PollScheduler() {}
 
@@ -68,6 +69,11 @@ public final class PollScheduler {
     if (!INSTANCE.isStarted.getAndSet(true)) {
       Thread.ofPlatform().name("poll-scheduler").daemon().start(INSTANCE::run);
     }
+  }
+
+  /** Returns the longest interval of this process's loops, which is 0 while cores are idle. */
+  public static long getLongestIntervalNanos() {
+    return INSTANCE.longestIntervalNanos;
   }
 
   /** Returns the interval for the busy shares of a loop's time and of its process's cores. */
@@ -101,12 +107,16 @@ public final class PollScheduler {
   }
 
   private void updateIntervals(double machineShare) {
-    loops.forEach((thread, loop) -> {
+    long longestNanos = 0;
+    for (Map.Entry<IoThread, LoopState> entry : loops.entrySet()) {
+      LoopState loop = entry.getValue();
       loop.intervalNanos +=
           SAMPLE_WEIGHT * (computeIntervalNanos(loop.busyShare, machineShare) - loop.intervalNanos);
-      thread.setLoadIntervalNanos(
-          loop.intervalNanos < MIN_INTERVAL.toNanos() ? 0 : (long) loop.intervalNanos);
-    });
+      long nanos = loop.intervalNanos < MIN_INTERVAL.toNanos() ? 0 : (long) loop.intervalNanos;
+      entry.getKey().setLoadIntervalNanos(nanos);
+      longestNanos = Math.max(longestNanos, nanos);
+    }
+    longestIntervalNanos = longestNanos;
   }
 
   /** Returns the busy share of this process's cores since the previous sample, or 0 if unknown. */
