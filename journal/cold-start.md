@@ -77,6 +77,29 @@ as the mean of the first four. The four cores were a shared machine's, the load 
 On two cores, `demo --duration 6s` failed its limit of 2 s for a request in 5 of 6 runs of 5a9f9ac, with slowest writes of 1.9 to 4.3 s. The cores were saturated by cold code, not waiting for syncs.
 With the servers' warm-up below and the routers' gate it failed in 1 of 4 (1.2 to 2.4 s), and with these two changes in 0 of 8 (0.7 to 1.5 s). They were not measured apart.
 
+## Large processes
+
+The gate was made for many small JVMs. In a process of 256 servers it did harm: a replay is a stream of schema changes, and a rollout or any server's new role closed it too. C1's code also counts its calls, in memory that all loops share.
+A process of more than 16 stand-ins now has no gate. A router of 32 or more shards closes it only for a migration, since unoptimized code was what kept its machine busy.
+
+On 32 dedicated cores, with 256 shards in three processes:
+
+| | With the gate | Without |
+|---|---|---|
+| A restart with 5,000 tables, until every shard serves | 53 to 73 s, in seven runs | 22 to 24 s, in four |
+| Creating those tables in one rollout | 159 s | 27 s |
+| `bench prepare` of 1,000 tables | About 70 s, in proportion to 6 minutes for 5,000 | 36 s |
+
+`benchmarks/lose-zone.sh` at 98,000 queries/s, with 1,000 tables and six routers, once each, on different machines, and with 70 and 40 s of load before the reboot. Times run from the launch of the rebooted machine's process. No answer was wrong.
+
+| | Gap at the zone's loss | All servers answer `/health` | All nodes are healthy | No request takes 1 s | Failed requests |
+|---|---|---|---|---|---|
+| 00507ff3 | 0.80 s | 25.0 s | 31.2 s | 34.4 s | 870,802 |
+| No gate; ports bound concurrently | 0.86 s | 10.3 s | 11.9 s | 16.2 s | 0 |
+
+In the second run the launcher and the JVM, which touches its heap, took 2.0 s, the warm-up 1.1 s and opening the directories 0.9 s. The process listened after 4.2 s, and its shards had primaries 1 to 2 s later. The script's figures are later because it asked 256 busy servers one
+after another, which it no longer does. The binds had the same fault, and their own gain was not timed.
+
 ## No supported mechanism replaces the gate
 
 | Instead of the gate | Result |

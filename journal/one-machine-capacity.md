@@ -78,6 +78,50 @@ Staging was slower in 8 of the 11. An earlier run had 13 reads a batch; it gave 
 
 **Wrong guesses:** that idle cores mean room for more load; that the generator's stalls were collections or compilation; and that overlapping cache misses must pay. The staged lookups are 11% of a server's profile, and doing them twice cost more than it saved.
 
+## The write p99
+
+At cebbd8cb, alternating with 0.4.1 on 32 dedicated cores of an AMD EPYC, with 5,000 tables and five routers. Each cell is the read p99 and the write p99, in ms. No request failed.
+
+| Build, queries/s, seconds | Run 1 | Run 2 | Run 3 | Servers + routers, µs |
+|---|---|---|---|---|
+| 0.4.1, 30,000, 15 | 20; 22 | 12; 20 | 12; 20 | 273 to 287 + 164 to 170 |
+| 0.4.1, 50,000, 60 | 11; 81 | 35; 358 | 12; 89 | 220 to 238 + 110 to 115 |
+| cebbd8cb, 30,000, 15 | 11; 18 | 2.5; 5.5 | 2.9; 6.3 | 175 to 196 + 150 to 167 |
+| cebbd8cb, 110,000, 60 | 175; 216 | 23; 103 | 5.3; 31 | 64 to 78 + 61 to 65 |
+| cebbd8cb, 140,000, 20 | 204; 215 | 9.6; 60 | 5.7; 14 | 57 to 64 + 52 to 55 |
+
+The host took 2.7 to 7 cores in the first run of cebbd8cb, and 1.6 in the second of 0.4.1. A file of the write-ahead log fills about once in 45 s, so the first guess was the disk.
+
+**That guess was wrong.** A probe, which was not kept, timed every sync, append and commit, and divided each loop iteration of over 5 ms into CPU time, run queue and blocking. In six runs of 45 s at 140,000, an entry waited
+0.5 to 1.3 ms for its sync, 3.1 to 7.2 at the p99 and 29 at most, while the writes' p99 was 30 to 174. The slow seconds had four other causes:
+
+| Cause | Evidence | Remedy |
+|---|---|---|
+| **Unoptimized code** | The [optimizer's gate](cold-start.md#large-processes) closed at 16 schema changes a second, which a packed process sees throughout a rollout, and on a busy machine. Half a minute after a restart on seven busy cores, 56% of a server's Java samples and 45% of a router's were C1 code. | No gate in large processes: 6% and 4% |
+| All segments synced at once | 340 to 634 syncs in a second, each on a thread of its own, and 2.9 s of run queue for the loops. It was the worst second in two of three runs. | The syncs are spread over half a file: about 55 a second |
+| The first rollout after a start | 830 to 940 deoptimizations, and then nine JVMs compile at once: without the gate, 2 or 3 s have a p99 of 200 to 700 ms. A second rollout has 70 to 150, and 37 to 95 ms. | Large routers compile without traps |
+| **One loop at half speed** | For 0.2 to 0.6 s, one of 15 loops is always on its core and needs 24 to 41 µs a message, where the others mostly need 12 to 21. Mostly no collection or deoptimization is near. Reads hedge around it, so such a second has a read p99 of 9 to 14 ms and a write p99 of 100 to 170. | See below |
+
+All interrupts of this disk go to one core, and this kernel charges their time to the interrupted thread. On another machine, 11,000 syncs a second took 12% of that core from a spinning thread, and nothing from its neighbour.
+So a busy process now commits once in two poll intervals, where it had committed 2,500 times a second.
+
+Each option by itself, at 140,000 and then 170,000 queries/s for 24 s each. These are single runs with the probe, each after a restart, so the first figure includes the first rollout.
+
+| Option | Read p99, ms | Write p99 | Servers + routers, µs | Deoptimizations |
+|---|---|---|---|---|
+| The gate, as before | 72; 19 | 121; 62 | 67 + 60; 54 + 49 | 826; 149 |
+| **No gate** | 203; 15 | 221; 23 | 64 + 61; 53 + 50 | 936; 67 |
+| No gate, and no traps in servers and routers | 58; 17 | 67; 49 | 66 + 60; 55 + 50 | 205; 21 |
+| At 170,000 and 200,000: the same, with a server's compilers at nice 7 | 209; 60 | 219; 125 | 56 + 54; 48 + 46 | 200; 17 |
+| At 170,000 and 200,000: no gate, and four loops a process instead of five | 541; 17 | 565; 61 | 51 + 54; 44 + 45 | 875; 79 |
+
+Without the gate, the servers' long iterations fell from 15.4 and 5.8 s of CPU time to 3.4 and 3.0. The first rollout's peak rose, since more code was optimized and so discarded. Code without traps cost the routers nothing and the servers 3%,
+and the servers' loops have no room for that, so only routers use it. Spreading the segment syncs, in three alternating runs with the gate, changed the write p99 from 164, 49 and 174 ms to 100, 105 and 30; the ranges overlap.
+Reads that bypassed a stalled primary were at most 0.04% of all reads, and hedges 5 to 11%.
+
+**Other collectors,** once each on seven shared cores, with compressed references and huge pages. G1's loops used 1.1 cores against ZGC's 1.3, but it paused for 7 to 23 ms under load and for up to 773 ms in a replay.
+Generational Shenandoah took 17 GB instead of 6, and its run was disturbed. ZGC stays. The guess that its barriers slow a process after each collection was wrong: they are 1% of the profile, and the long iterations do not follow them.
+
 ## What is left
 
 A query costs about 100 µs at 180,000, against a limit of 10 to 22. Shares of the loops at 60,000, on a shared machine:

@@ -22,6 +22,7 @@ Binding the marker to an inode would prevent that, but would lose writes when `d
 **Repacking** needs no draining. The marker names the log, any process replays it, and a log is deleted only when no marker names it.
 
 **A failed sync of a segment** now concerns acknowledged entries, so the full file is kept instead of reused. Two segments are synced at a time, since one sync among 256 took 5 to 6 ms; that limit's own gain was not measured.
+They are also spread over half of the next file, and a busy machine commits less often; see [the write p99](one-machine-capacity.md#the-write-p99).
 
 ## Evidence
 
