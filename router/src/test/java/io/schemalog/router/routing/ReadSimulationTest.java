@@ -42,10 +42,21 @@ final class ReadSimulationTest {
   @ParameterizedTest
   @MethodSource("listSeeds")
   void eachReadEndsOnceWithItsOwnRowsAndLeavesNothingBehind(long seed) {
+    runSimulation(seed, Duration.ofMillis(1));
+  }
+
+  /** A process counts as stalled only for a few hedge delays, which longer steps mostly skip. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void theSameHoldsWhileReadsBypassStalledProcesses(long seed) {
+    runSimulation(seed, Duration.ofNanos(25_000));
+  }
+
+  private void runSimulation(long seed, Duration timeUnit) {
     SplittableRandom random = new SplittableRandom(seed);
     fixture.loop.usesDatagrams = true;
     for (int step = 0; step < STEP_COUNT; step++) {
-      runStep(random);
+      runStep(random, timeUnit);
     }
     servers.forEach(server -> server.silent = false);
     fixture.loop.runFor(RoutingFixture.QUERY_TIMEOUT.plus(ReplicaSelector.WARM_UP_DURATION));
@@ -61,7 +72,7 @@ final class ReadSimulationTest {
     assertWindowIsEmpty();
   }
 
-  private void runStep(SplittableRandom random) {
+  private void runStep(SplittableRandom random, Duration timeUnit) {
     ScriptedQueryServer server = servers.get(random.nextInt(servers.size()));
     int choice = random.nextInt(100);
     if (choice < 25) {
@@ -74,7 +85,7 @@ final class ReadSimulationTest {
         response.server.respond(response.message);
       }
     } else if (choice < 97) {
-      fixture.loop.runFor(Duration.ofMillis(random.nextInt(40)));
+      fixture.loop.runFor(timeUnit.multipliedBy(random.nextInt(40)));
     } else if (choice < 99) {
       server.silent = random.nextInt(3) == 0;
     } else {
