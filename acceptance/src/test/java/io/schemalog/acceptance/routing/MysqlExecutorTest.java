@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -514,6 +516,45 @@ final class MysqlExecutorTest {
     fixture.mysql.waitForReplicas();
     assertThat(fixture.execute(reads.getLast().onReplica()).response())
         .isInstanceOf(QueryResponse.DefinitionDiffers.class);
+  }
+
+  @Test
+  void blockedBackgroundPinDoesNotBlockAStatementThatNeedsRoom() throws Exception {
+    ConnectionSettings settings = setMode("NO_ZERO_IN_DATE");
+    List<Request> reads = new ArrayList<>();
+    for (int index = 0; index <= 24; index++) {
+      PlannedTable table = fixture.createTable("queued" + index, COLUMNS);
+      Request read = new Request("SELECT COUNT(*) FROM " + table.name(), table);
+      reads.add(index < 16 ? read.withSettings(settings) : read);
+    }
+    reads.subList(16, 24).forEach(MysqlExecutorTest::assertSucceeds);
+    reads.subList(0, 15).forEach(MysqlExecutorTest::assertSucceeds);
+    // This discards the pin of queued0, which the first full batch then lacks.
+    fixture.executeDirectly("RENAME TABLE queued0 TO unqueued");
+    assertThat(fixture.execute(reads.getFirst()).response())
+        .isInstanceOf(QueryResponse.DefinitionDiffers.class);
+    fixture.executeDirectly("RENAME TABLE unqueued TO queued0");
+    String waits =
+        "SELECT COUNT(*) > 0 FROM information_schema.processlist WHERE state LIKE '%metadata lock'";
+    try (ExecutorService threads = Executors.newCachedThreadPool();
+        MysqlSession holder = new MysqlSession(fixture.mysql.getPrimary())) {
+      holder.execute("BEGIN");
+      holder.queryRows("SELECT * FROM orders.queued0");
+      var _ =
+          threads.submit(() -> {
+            fixture.executeDirectly("DROP TABLE queued0");
+            return null;
+          });
+      waitUntil(waits);
+      assertSucceeds(reads.get(15));
+      waitUntil(waits + " AND user = 'shop'");
+      String preparedCount =
+          holder.queryRows("SHOW GLOBAL STATUS LIKE 'Prepared_stmt_count'").getFirst().get(1);
+      fixture.executeDirectly("SET GLOBAL max_prepared_stmt_count = " + preparedCount);
+      assertSucceeds(reads.getLast());
+    } finally {
+      fixture.executeDirectly("SET GLOBAL max_prepared_stmt_count = DEFAULT");
+    }
   }
 
   private static ConnectionSettings setMode(String mode, String... syntaxModes) {

@@ -4,6 +4,7 @@ import static io.schemalog.mysqlquery.connection.Reply.HEADER_LENGTH;
 import static io.schemalog.mysqlquery.connection.Reply.MAX_FRAME_PAYLOAD;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -163,6 +164,11 @@ public final class MysqlChannel extends ByteToMessageDecoder {
       defersFlush = false;
     }
     flush();
+  }
+
+  /** Runs {@code task} on this connection's event loop after {@code delay}. */
+  public void scheduleTask(Duration delay, Runnable task) {
+    var _ = requireNonNull(channel).eventLoop().schedule(task, delay.toNanos(), NANOSECONDS);
   }
 
   /** Stops or resumes reading, so that MySQL waits for a slow client. */

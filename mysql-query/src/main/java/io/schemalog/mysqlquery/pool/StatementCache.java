@@ -3,7 +3,7 @@ package io.schemalog.mysqlquery.pool;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.schemalog.mysqlquery.connection.MysqlChannel;
-import io.schemalog.mysqlquery.connection.Reply;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -17,6 +17,9 @@ final class StatementCache {
 
   /** Bounds the statement texts that one connection keeps in the executor's heap. */
   private static final int MAX_TEXT_BYTES = 256 << 10;
+
+  /** A background pin can wait for a metadata lock, which must not block other tables' pins. */
+  private static final Duration ROUND_TRIP_TIMEOUT = Duration.ofSeconds(1);
 
   private static final class Entry {
     final int statementId;
@@ -114,12 +117,16 @@ final class StatementCache {
     channel.flush();
   }
 
-  /** Completes on the loop, once MySQL has run all earlier commands or the connection has ended. */
-  CompletableFuture<Reply> sendRoundTrip() {
-    CompletableFuture<Reply> reply = new CompletableFuture<>();
-    channel.sendQuery("DO 0", reply::complete);
+  /**
+   * Completes on the loop, once MySQL has run all earlier commands, the connection has ended, or
+   * {@link #ROUND_TRIP_TIMEOUT} has passed.
+   */
+  CompletableFuture<?> sendRoundTrip() {
+    CompletableFuture<Boolean> isAnswered = new CompletableFuture<>();
+    channel.sendQuery("DO 0", _ -> isAnswered.complete(true));
     channel.flush();
-    return reply;
+    channel.scheduleTask(ROUND_TRIP_TIMEOUT, () -> isAnswered.complete(false));
+    return isAnswered;
   }
 
   /** Closes the statements that exceed the heap's bound, which a long one does by itself. */
