@@ -1,5 +1,7 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.List;
 import static java.util.Objects.requireNonNull;
 
 import io.schemalog.agent.memory.MemoryBudget;
@@ -57,8 +59,24 @@ public record ExecutorHost(
     return sharedLoop.getAttachment(PinWarmer.class, () -> new PinWarmer(sharedLoop));
   }
 
+  /** A host without a label is a zone of its own. */
   boolean sharesZone(Address server) {
-    return directory.config().shareZone(hostName, server.host());
+    return hostName.equals(server.host()) || directory.config().shareZone(hostName, server.host());
+  }
+
+  QueryResponse.Colocation findColocation(int shard, Address primary) {
+    List<Address> listed = getSources().shards().get(shard).servers();
+    int primaryMembers = 0;
+    int replicaMembers = 0;
+    for (NodeName member : NodeName.serversOf(shard)) {
+      String host = directory.config().getNode(member).address().host();
+      if (host.equals(primary.host())) {
+        primaryMembers |= 1 << member.member();
+      } else if (listed.stream().anyMatch(server -> server.host().equals(host))) {
+        replicaMembers |= 1 << member.member();
+      }
+    }
+    return new QueryResponse.Colocation(0, primaryMembers, replicaMembers);
   }
 
   MysqlSources getSources() {

@@ -42,7 +42,7 @@ public final class MysqlExecutor implements StatementExecutor {
   final VersionResolver versions;
   final DdlLog ddlLog;
   final ReplicaComparisons comparisons;
-  private final ExecutorHost host;
+  final ExecutorHost host;
   private final Set<RouterSession> sessions = new HashSet<>();
 
   /** When each table last gave a result that could not be held until its sentinel's reply. */

@@ -1,5 +1,6 @@
 package io.schemalog.mysqlquery;
 
+import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.SqlError;
@@ -31,6 +32,7 @@ final class RouterSession implements StatementExecutor.Session {
   private final Set<Long> awaitedCommits = new HashSet<>();
 
   private final CommitPermit commitPermit;
+  private ShardMonitor.@Nullable Server announcedPrimary;
   private final Map<Long, Reservation> reservations = new HashMap<>();
 
   RouterSession(MysqlExecutor executor, RouterChannel channel, Consumer<RouterSession> onClose) {
@@ -43,6 +45,7 @@ final class RouterSession implements StatementExecutor.Session {
   @Override
   public void execute(QueryRequest.Execute request) {
     executor.startIfNeeded();
+    announceColocationIfChanged();
     long transactionId = request.transactionId();
     Transaction transaction = idleTransactions.remove(transactionId);
     if (transactionId != QueryRequest.AUTOCOMMIT
@@ -198,6 +201,14 @@ final class RouterSession implements StatementExecutor.Session {
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::rollBack);
+  }
+
+  private void announceColocationIfChanged() {
+    ShardMonitor.Server primary = executor.servers.getMonitor().findPrimary();
+    if (primary != null && !primary.equals(announcedPrimary)) {
+      announcedPrimary = primary;
+      channel.announce(executor.host.findColocation(executor.servers.shard, primary.address()));
+    }
   }
 
   /** The refusal is a new reading of the clock, with which the router can renew the lease. */

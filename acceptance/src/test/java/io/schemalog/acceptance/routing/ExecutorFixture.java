@@ -262,6 +262,9 @@ final class ExecutorFixture implements AutoCloseable, ConnectionHandler<QueryMes
       announcedConnections.complete(announcement.connections());
       return;
     }
+    if (response instanceof QueryResponse.Colocation) {
+      return;
+    }
     Call call = calls.get(response.correlationId());
     if (response instanceof QueryResponse.Chunk chunk) {
       call.content.writeBytes(chunk.content());

@@ -132,6 +132,11 @@ public sealed interface QueryMessage permits QueryRequest, QueryResponse {
               QueryResponse.Unavailable::encode,
               QueryResponse.Unavailable::decode)
           .add(
+              47,
+              QueryResponse.Colocation.class,
+              QueryResponse.Colocation::encode,
+              QueryResponse.Colocation::decode)
+          .add(
               70,
               QueryRequest.GetTableState.class,
               QueryRequest.GetTableState::encode,

@@ -351,6 +351,26 @@ public sealed interface QueryResponse extends QueryMessage {
     }
   }
 
+  /**
+   * Names the members that share a machine with the shard's MySQL servers. It answers no request,
+   * and precedes an executor's first response under each MySQL primary.
+   *
+   * @param primaryMembers a bit for each member on the primary's machine
+   * @param replicaMembers a bit for each other member on a listed server's machine
+   */
+  record Colocation(long correlationId, int primaryMembers, int replicaMembers)
+      implements QueryResponse {
+    void encode(ByteWriter writer) {
+      writer.writeVarLong(correlationId);
+      writer.writeVarInt(primaryMembers);
+      writer.writeVarInt(replicaMembers);
+    }
+
+    static Colocation decode(ByteReader reader) {
+      return new Colocation(reader.readVarLong(), reader.readVarInt(), reader.readVarInt());
+    }
+  }
+
   /** Answers {@link QueryRequest.GetSavedSet}, with null if nothing is saved yet. */
   record Saved(long correlationId, @Nullable SavedSet set) implements QueryResponse {
     void encode(ByteWriter writer) {

@@ -59,6 +59,29 @@ class ForwardingTest {
           fixture.router.getContext().view());
 
   @Test
+  void statementsMoveToTheMembersBesideTheMysqlServers() {
+    announcePrimaryBesideNextExecutor();
+    forward(WRITE);
+    complete(nextExecutor, false);
+    for (int member : new int[] {1, 0, 1}) {
+      forward(READ, new Target(1, /* replica= */ true), null);
+      complete(fixture.getServer(1, member), false);
+    }
+  }
+
+  @Test
+  void silentMemberBesideThePrimaryGetsNoWrite() {
+    nextExecutor.silent = true;
+    announcePrimaryBesideNextExecutor();
+    for (int count = 0; count < 3; count++) {
+      Reply reply = forward(WRITE);
+      complete(executor, false);
+      assertThat(reply.isComplete).isTrue();
+      fixture.loop.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  @Test
   void lostWriteIsUnknownAndNeverRepeated() {
     Reply reply = forward(WRITE);
     executor.takeExecute();
@@ -402,6 +425,14 @@ class ForwardingTest {
     if (!reply.isComplete) {
       assertThat(reply.getError()).isEqualTo(SqlError.NO_PRIMARY);
     }
+  }
+
+  /** The other links are idle during the statement that brings the announcement. */
+  private void announcePrimaryBesideNextExecutor() {
+    forward(READ);
+    fixture.loop.runFor(Duration.ofSeconds(2));
+    executor.respond(new QueryResponse.Colocation(0, 0b100, 0b011));
+    complete(executor, false);
   }
 
   private Reply forward(String sql) {

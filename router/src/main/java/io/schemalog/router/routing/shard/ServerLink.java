@@ -428,6 +428,10 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
       source.send(new QueryRequest.AllowCommits());
       return;
     }
+    if (response instanceof QueryResponse.Colocation colocation) {
+      shard.onColocation(colocation);
+      return;
+    }
     if (response instanceof QueryResponse.Clock reading) {
       long nowNanos = shard.getContext().loop().nanoTime();
       requireNonNull(clock).recordReading(reading.nanos(), nowNanos);

@@ -1,5 +1,6 @@
 package io.schemalog.router.routing.shard;
 
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
@@ -38,7 +39,7 @@ public final class ShardClient {
 
   private final RoutingContext context;
   private final int number;
-  private final int preferredMember;
+  private final ExecutorPreference preference;
   private final List<ServerLink> links;
   private final ReceiverTable receivers;
   private final WriteSequence writes;
@@ -83,8 +84,8 @@ public final class ShardClient {
     this.context = context;
     this.number = number;
     this.receivers = receivers;
-    int localMember = context.settings().localMembers().applyAsInt(number);
-    this.preferredMember = localMember < 0 ? number : localMember;
+    this.preference =
+        new ExecutorPreference(number, context.settings().localMembers().applyAsInt(number));
     this.links =
         NodeName.serversOf(number).stream()
             .map(node ->
@@ -179,10 +180,12 @@ public final class ShardClient {
   /**
    * Returns this loop's own executor if it has one that reaches MySQL, and otherwise a server's.
    */
-  public @Nullable ServerLink chooseExecutor(int excludedMembers) {
+  public @Nullable ServerLink chooseExecutor(int excludedMembers, boolean readsReplica) {
     if (localExecutor == null) {
-      ServerLink link = chooseServer(excludedMembers);
-      return link == null || link.getMember() == preferredMember % links.size()
+      preference.adoptVerifiedMember(links);
+      int preferredMember = readsReplica ? preference.drawReplicaMember() : preference.getMember();
+      ServerLink link = chooseServer(excludedMembers, preferredMember);
+      return link == null || link.getMember() == preferredMember
           ? link
           : chooseVerifiedServer(excludedMembers);
     }
@@ -208,6 +211,14 @@ public final class ShardClient {
    * a zone prefer the same one, so that few pools of MySQL connections serve the shard.
    */
   @Nullable ServerLink chooseServer(int excludedMembers) {
+    return chooseServer(excludedMembers, preference.getMember());
+  }
+
+  void onColocation(QueryResponse.Colocation colocation) {
+    preference.update(colocation);
+  }
+
+  private @Nullable ServerLink chooseServer(int excludedMembers, int preferredMember) {
     ServerLink avoided = null;
     for (int distance = 0; distance < links.size(); distance++) {
       ServerLink link = links.get((preferredMember + distance) % links.size());

@@ -1,0 +1,65 @@
+package io.schemalog.router.routing.shard;
+
+import io.schemalog.protocol.cluster.NodeName;
+import io.schemalog.protocol.query.QueryResponse;
+import java.util.List;
+
+/**
+ * Which of a shard's members one loop asks first to execute statements on MySQL: the one in the
+ * router's zone, or else the one on the machine of the MySQL server, or else a fixed one. See
+ * journal/mysql-on-separate-machines.md.
+ */
+final class ExecutorPreference {
+  private static final int ALL_MEMBERS = (1 << NodeName.MEMBER_COUNT) - 1;
+
+  private final boolean isZoneLocal;
+  private final int defaultMember;
+  private int member;
+  private int announcedMember;
+  private int replicaMembers;
+  private int latestReplicaMember;
+
+  /** {@code localMember} is in the router's zone, or is -1. */
+  ExecutorPreference(int shard, int localMember) {
+    isZoneLocal = localMember >= 0;
+    defaultMember = isZoneLocal ? localMember : shard % NodeName.MEMBER_COUNT;
+    member = defaultMember;
+    announcedMember = defaultMember;
+  }
+
+  void update(QueryResponse.Colocation colocation) {
+    if (!isZoneLocal) {
+      int primaryMembers = colocation.primaryMembers() & ALL_MEMBERS;
+      announcedMember =
+          Integer.bitCount(primaryMembers) == 1
+              ? Integer.numberOfTrailingZeros(primaryMembers)
+              : defaultMember;
+      replicaMembers = colocation.replicaMembers() & ALL_MEMBERS;
+    }
+  }
+
+  /** An idle link may be cut, so the announced member gets no write until it has answered. */
+  void adoptVerifiedMember(List<ServerLink> links) {
+    if (announcedMember != member) {
+      ServerLink link = links.get(announcedMember);
+      if (link.isResponsive() && link.verifyLiveness()) {
+        member = announcedMember;
+      }
+    }
+  }
+
+  int getMember() {
+    return member;
+  }
+
+  /** Returns each of the members beside a replica in turn, or else {@link #getMember}. */
+  int drawReplicaMember() {
+    if (replicaMembers == 0) {
+      return member;
+    }
+    do {
+      latestReplicaMember = (latestReplicaMember + 1) % NodeName.MEMBER_COUNT;
+    } while ((replicaMembers & 1 << latestReplicaMember) == 0);
+    return latestReplicaMember;
+  }
+}
