@@ -70,6 +70,18 @@ class ForwardingTest {
   }
 
   @Test
+  void replicaReadsAvoidTheMemberThatOwesResponses() {
+    announcePrimaryBesideNextExecutor();
+    Target replica = new Target(1, /* replica= */ true);
+    forward(READ, replica, null);
+    executor.takeExecute();
+    for (int count = 0; count < 3; count++) {
+      forward(READ, replica, null);
+      complete(fixture.getServer(1, 0), false);
+    }
+  }
+
+  @Test
   void silentMemberBesideThePrimaryGetsNoWrite() {
     nextExecutor.silent = true;
     announcePrimaryBesideNextExecutor();

@@ -1,5 +1,7 @@
 package io.schemalog.router.routing.shard;
 
+import static java.util.Objects.requireNonNull;
+
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryResponse;
 import java.util.List;
@@ -52,14 +54,23 @@ final class ExecutorPreference {
     return member;
   }
 
-  /** Returns each of the members beside a replica in turn, or else {@link #getMember}. */
-  int drawReplicaMember() {
+  /**
+   * Returns the member beside a replica that owes the fewest responses, which spares a saturated
+   * machine, or else {@link #getMember}. Equal ones take turns.
+   */
+  int chooseReplicaMember(List<ServerLink> links) {
     if (replicaMembers == 0) {
       return member;
     }
-    do {
-      latestReplicaMember = (latestReplicaMember + 1) % NodeName.MEMBER_COUNT;
-    } while ((replicaMembers & 1 << latestReplicaMember) == 0);
+    ServerLink best = null;
+    for (int distance = 1; distance <= links.size(); distance++) {
+      ServerLink link = links.get((latestReplicaMember + distance) % links.size());
+      if ((replicaMembers & link.getMemberBit()) != 0
+          && (best == null || link.getReceiverCount() < best.getReceiverCount())) {
+        best = link;
+      }
+    }
+    latestReplicaMember = requireNonNull(best).getMember();
     return latestReplicaMember;
   }
 }

@@ -141,6 +141,10 @@ public final class ServerLink implements ConnectionHandler<QueryMessage> {
     return state == State.OPEN && !isPingExpired();
   }
 
+  int getReceiverCount() {
+    return receiverCount;
+  }
+
   /** Returns for how long requests have awaited any response. */
   public long getSilentNanos() {
     return silentTicks * TICK_NANOS;

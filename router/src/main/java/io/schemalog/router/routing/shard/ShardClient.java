@@ -183,7 +183,7 @@ public final class ShardClient {
   public @Nullable ServerLink chooseExecutor(int excludedMembers, boolean readsReplica) {
     if (localExecutor == null) {
       preference.adoptVerifiedMember(links);
-      int preferredMember = readsReplica ? preference.drawReplicaMember() : preference.getMember();
+      int preferredMember = readsReplica ? preference.chooseReplicaMember(links) : preference.getMember();
       ServerLink link = chooseServer(excludedMembers, preferredMember);
       return link == null || link.getMember() == preferredMember
           ? link
