@@ -43,14 +43,12 @@ final class PackedProcess {
                     Math.max(
                         1,
                         halfOfCores / countProcessesOfHost(directory.config(), names.getFirst()))));
-    // Every third server is a leader, so a loop takes three in a row.
-    int runLength = names.size() >= NodeName.MEMBER_COUNT * loopCount ? NodeName.MEMBER_COUNT : 1;
     ServerExecutors.Limits limits = new ServerExecutors.Limits(Math.max(2, halfOfCores));
     sharedLogs = new SharedLogDirectories(directory, names.size());
     // A process without another server exits, so that its supervisor notices.
     Consumer<Throwable> serverFailureListener = names.size() == 1 ? failureHandler : _ -> {};
     for (int index = 0; index < names.size(); index++) {
-      int loopIndex = index / runLength % loopCount;
+      int loopIndex = chooseLoop(index, names.size(), loopCount);
       if (loopIndex == loops.size()) {
         NettyEventLoop loop =
             new NettyEventLoop(
@@ -71,6 +69,16 @@ final class PackedProcess {
               backends,
               serverFailureListener));
     }
+  }
+
+  /** Every third server is a leader, so a loop takes three in a row if all loops can. */
+  static int chooseLoop(int serverIndex, int serverCount, int loopCount) {
+    if (serverCount >= NodeName.MEMBER_COUNT * loopCount) {
+      return serverIndex / NodeName.MEMBER_COUNT % loopCount;
+    }
+    // Without a shift in each round, the same loops would get all leaders.
+    int shift = loopCount % NodeName.MEMBER_COUNT == 0 ? serverIndex / loopCount : 0;
+    return (serverIndex + shift) % loopCount;
   }
 
   /** The servers' loops get half of a machine's cores, which its processes divide. */
