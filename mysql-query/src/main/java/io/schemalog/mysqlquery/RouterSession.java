@@ -1,10 +1,10 @@
 package io.schemalog.mysqlquery;
 
-import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.agent.query.RouterChannel;
 import io.schemalog.agent.query.StatementExecutor;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
+import io.schemalog.mysqlquery.topology.ShardMonitor;
 import io.schemalog.protocol.query.MysqlConnections;
 import io.schemalog.protocol.query.QueryRequest;
 import io.schemalog.protocol.query.QueryResponse;

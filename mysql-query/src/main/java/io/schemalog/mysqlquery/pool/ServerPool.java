@@ -119,8 +119,6 @@ public final class ServerPool {
 
   private final SequencedSet<StatementQueue> blockedWaitingQueues = new LinkedHashSet<>();
 
-  private final PinThrottle throttle = new PinThrottle();
-
   /** The running statements of blocked queues. */
   private int blockedCount;
 
@@ -178,7 +176,6 @@ public final class ServerPool {
             : takeIdleConnection(queue);
     if (connection == null) {
       queue.waiters.add(ticket);
-      resumeQueue(queue);
       updateQueue(queue);
       scheduleDispatch();
     } else {
@@ -292,11 +289,6 @@ public final class ServerPool {
       accounts.pollIfDue(connection);
       connection.getChannel().flush();
       idleConnections.add(connection);
-      StatementQueue pinned =
-          throttle.deferredQueues.isEmpty() ? null : throttle.findPinnedQueue(connection);
-      if (pinned != null) {
-        resumeQueue(pinned);
-      }
       scheduleDispatch();
     } else {
       connection.getChannel().quit();
@@ -419,7 +411,7 @@ public final class ServerPool {
   }
 
   private void scheduleDispatch() {
-    if (!isDispatchScheduled && !(waitingQueues.isEmpty() && blockedWaitingQueues.isEmpty() && throttle.deferredQueues.isEmpty())) {
+    if (!isDispatchScheduled && !(waitingQueues.isEmpty() && blockedWaitingQueues.isEmpty())) {
       isDispatchScheduled = true;
       loop.execute(this::dispatchWaiters);
     }
@@ -428,12 +420,6 @@ public final class ServerPool {
   private void dispatchWaiters() {
     List<Runnable> grants = new ArrayList<>();
     List<StatementQueue> servedQueues = new ArrayList<>();
-    List<StatementQueue> throttledQueues = new ArrayList<>();
-    throttle.deferredQueues.stream()
-        .limit(throttle.countFreeTurns(loop.nanoTime()))
-        .toList()
-        .reversed()
-        .forEach(this::resumeQueue);
     int unservedCount = 0;
     for (SequencedSet<StatementQueue> candidates : List.of(waitingQueues, blockedWaitingQueues)) {
       for (StatementQueue queue : candidates) {
@@ -449,9 +435,6 @@ public final class ServerPool {
         }
         if (grants.size() > formerGrantCount) {
           servedQueues.add(queue);
-        } else if (isThrottled(queue)) {
-          throttledQueues.add(queue);
-          continue;
         }
         if (queue.isBlocked && !hasRoomForBlocked()) {
           break;
@@ -472,33 +455,11 @@ public final class ServerPool {
       getWaitingQueues(queue).remove(queue);
       updateQueue(queue);
     }
-    for (StatementQueue queue : throttledQueues) {
-      waitingQueues.remove(queue);
-      queue.isDeferred = true;
-      updateQueue(queue);
-    }
     isDispatchScheduled = false;
     grants.forEach(Runnable::run);
   }
 
-  private boolean isThrottled(StatementQueue queue) {
-    return PinThrottle.isRare(queue) && throttle.countFreeTurns(loop.nanoTime()) == 0;
-  }
-
-  /** Makes {@code queue} the next to get a connection, if it is deferred. */
-  private void resumeQueue(StatementQueue queue) {
-    if (queue.isDeferred) {
-      throttle.deferredQueues.remove(queue);
-      queue.isDeferred = false;
-      waitingQueues.addFirst(queue);
-    }
-  }
-
   private void startStatement(PooledConnection connection, Ticket ticket) {
-    StatementQueue queue = ticket.queue();
-    if (PinThrottle.isRare(queue) && queue.waiters.isEmpty() && !queue.isPinnedOn(connection)) {
-      throttle.addPinning(connection, ticket, loop.nanoTime());
-    }
     connection.ticket = ticket;
     connection.lastUseNanos = loop.nanoTime();
     ticket.queue().runningCount++;
@@ -506,9 +467,6 @@ public final class ServerPool {
   }
 
   private SequencedSet<StatementQueue> getWaitingQueues(StatementQueue queue) {
-    if (queue.isDeferred) {
-      return throttle.deferredQueues;
-    }
     return queue.isBlocked ? blockedWaitingQueues : waitingQueues;
   }
 
@@ -537,7 +495,7 @@ public final class ServerPool {
 
   private List<Ticket> removeWaiters(Predicate<Ticket> filter) {
     List<Ticket> removed = new ArrayList<>();
-    for (SequencedSet<StatementQueue> candidates : List.of(waitingQueues, blockedWaitingQueues, throttle.deferredQueues)) {
+    for (SequencedSet<StatementQueue> candidates : List.of(waitingQueues, blockedWaitingQueues)) {
       for (StatementQueue queue : List.copyOf(candidates)) {
         queue.waiters.removeIf(ticket -> filter.test(ticket) && removed.add(ticket));
         updateQueue(queue);
@@ -614,7 +572,6 @@ public final class ServerPool {
   private @Nullable PooledConnection takeIdleConnection(StatementQueue queue) {
     int bestIndex = -1;
     int otherDatabaseIndex = -1;
-    boolean hasPin = false;
     for (int index = idleConnections.size() - 1; index >= 0; index--) {
       PooledConnection connection = idleConnections.get(index);
       if (!connection.getDatabase().equals(queue.key.database())) {
@@ -623,19 +580,16 @@ public final class ServerPool {
         otherDatabaseIndex = fits ? index : otherDatabaseIndex;
         continue;
       }
-      boolean isPinned = queue.isPinnedOn(connection);
+      boolean isPinned =
+          queue.pinKey == null || connection.statements.hasPin(queue.key.database(), queue.pinKey);
       if ((isPinned || bestIndex < 0)
           && connection.isReusable()
           && connection.getSettings().equals(queue.key.settings())) {
         bestIndex = index;
         if (isPinned) {
-          hasPin = true;
           break;
         }
       }
-    }
-    if (!hasPin && isThrottled(queue)) {
-      return null;
     }
     // Changing the database costs a round trip, so at first each shard gets connections of its own.
     if (bestIndex < 0

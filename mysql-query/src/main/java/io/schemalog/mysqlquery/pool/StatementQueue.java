@@ -41,9 +41,6 @@ final class StatementQueue {
   /** Whether MySQL has shown one of them waiting for a lock, and none has finished since. */
   boolean isBlocked;
 
-  /** Whether it waits in the {@link PinThrottle}. */
-  boolean isDeferred;
-
   static Key createKey(
       ShardDatabase database,
       ConnectionSettings settings,
@@ -64,9 +61,5 @@ final class StatementQueue {
   StatementQueue(Key key) {
     this.key = key;
     this.pinKey = key.tables.isEmpty() ? null : new Pin.Key(key.tables.getFirst(), key.purpose);
-  }
-
-  boolean isPinnedOn(PooledConnection connection) {
-    return pinKey == null || connection.statements.hasPin(key.database, pinKey);
   }
 }

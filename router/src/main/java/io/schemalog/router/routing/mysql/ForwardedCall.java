@@ -160,7 +160,8 @@ final class ForwardedCall extends ShardCall {
       fail(Refusals.createInterrupted());
     } else if (getTickCount() >= nextAttemptTick && checkRuleLease()) {
       Transaction.Branch owner = branch != null ? branch : reservation;
-      ServerLink link = owner != null ? owner.link : shard.chooseExecutor(triedMembers, readsReplica);
+      ServerLink link =
+          owner != null ? owner.link : shard.chooseExecutor(triedMembers, readsReplica);
       if (link == null) {
         // The next tick starts over with all of them.
         triedMembers = 0;

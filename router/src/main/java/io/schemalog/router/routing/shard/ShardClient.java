@@ -1,9 +1,9 @@
 package io.schemalog.router.routing.shard;
 
-import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.cluster.NodeName;
 import io.schemalog.protocol.query.QueryMessage;
 import io.schemalog.protocol.query.QueryRequest;
+import io.schemalog.protocol.query.QueryResponse;
 import io.schemalog.protocol.transport.Connection;
 import io.schemalog.protocol.transport.ConnectionHandler;
 import io.schemalog.protocol.transport.TunnelSelector;
@@ -183,7 +183,8 @@ public final class ShardClient {
   public @Nullable ServerLink chooseExecutor(int excludedMembers, boolean readsReplica) {
     if (localExecutor == null) {
       preference.adoptVerifiedMember(links);
-      int preferredMember = readsReplica ? preference.chooseReplicaMember(links) : preference.getMember();
+      int preferredMember =
+          readsReplica ? preference.chooseReplicaMember(links) : preference.getMember();
       ServerLink link = chooseServer(excludedMembers, preferredMember);
       return link == null || link.getMember() == preferredMember
           ? link
