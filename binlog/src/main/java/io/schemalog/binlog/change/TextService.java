@@ -4,6 +4,7 @@ import io.schemalog.binlog.copy.CopyTool;
 import io.schemalog.binlog.schema.ShownTexts;
 import io.schemalog.binlog.source.MysqlSession;
 import io.schemalog.binlog.topology.MysqlShard;
+import io.schemalog.binlog.topology.Topology;
 import io.schemalog.binlog.topology.TopologyMonitor;
 import io.schemalog.catalog.SqlError;
 import io.schemalog.catalog.SqlException;
@@ -13,6 +14,7 @@ import io.schemalog.protocol.control.ControlResponse;
 import io.schemalog.protocol.rpc.Deadline;
 import io.schemalog.protocol.rpc.Futures;
 import java.sql.SQLException;
+import java.sql.SQLTransientException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -118,7 +120,11 @@ final class TextService {
         };
       }
     }
-    try (MysqlSession session = openSession(monitor.getSource())) {
+    int source = monitor.getSource();
+    if (source == Topology.NO_SERVER) {
+      throw new SQLTransientException("the shard's leader has not found it yet");
+    }
+    try (MysqlSession session = openSession(source)) {
       if (request instanceof ControlRequest.FindLargeTables find) {
         return new CopyCheck(session, shard.getDatabase(), copyTool).findLargeTables(find.tables());
       }
