@@ -14,6 +14,7 @@ import java.net.SocketAddress;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.BooleanSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -266,7 +267,8 @@ final class NettyConnection<M> implements Connection<M>, FrameReceiver {
     }
     if (cause != null
         && !(cause instanceof IOException)
-        && !(cause instanceof HandshakeException)) {
+        && !(cause instanceof HandshakeException)
+        && !(cause instanceof RejectedExecutionException)) {
       LOG.warn("closed the {} connection to {}", protocol.service(), peerName, cause);
     }
     loop.execute(() -> handler.onClose(this, cause));
