@@ -24,7 +24,7 @@ The main job has 64 to 256 shards, 14 to 40 routers and 100,000 to 300,000 reque
 | 64 shards | 14 of 8 cores | 64 of 6 cores, each with 3 mysqld and 3 servers | 20,160; 20 |
 | 256 shards | 40 of 6 cores | 128 of 8 cores, each with 6 and 6 | 61,440; 60 |
 
-They were virtual machines on oversubscribed hosts. The median one lost a tenth to a sixth of its CPU time to its host, the worst of a run 45 to 68%, and the worst changed between runs.
+They were virtual machines on oversubscribed hosts. The median one lost 7 to 17% of its CPU time to its host, the worst of a run 45 to 68%, and the worst changed between runs.
 Packets passed through tunnels that use the machine's own cores, with a round trip of at least 2 to 3 ms.
 MySQL 8.4 had 5,000 tables and 20,000 rows a shard, TLS, semi-synchronous replication and an `fsync` for each commit, but no doublewrite buffer. [The commands](../docs/benchmarking.md#mysql-on-several-machines) are in the manual.
 The workload was `steady`. Rollouts of ten `ADD COLUMN`s followed one another, after the first pause with `--no-auto-pause`.
@@ -61,8 +61,8 @@ The routers' machines were 68% and 49% idle. The shares come from `time_shares.p
 The rollout on 256 shards had reached 168 when the machines were given back, after 380 s. A step took 1.2 and 2.3 s, within the default pace of 4.7 s.
 The load is open loop, so it ends everywhere at once.
 
-**Why the last were last.** They were slower machines, not busier ones. The worst machines of each run at 100,000 had 2.5 to 3.5 of their 6 cores stolen, and 0.3 to 0.9 idle. Two had only 0.4 idle under direct connections.
-Routing adds about two fifths to a machine's CPU time, so those saturate. A commit's acknowledgement then takes 10 to 20 ms instead of 2, and the pool grows to 128 connections.
+**Why the last were last.** They were slower machines, not busier ones. The worst machines of each run at 100,000 had 2 to 3.5 of their 6 cores stolen, and 0.3 to 1 idle. Two had only 0.4 idle under direct connections.
+Routing adds 30 to 40% to a machine's CPU time, so those saturate. A commit's acknowledgement then takes 10 to 20 ms instead of 2, and the pool grows to 128 connections.
 A primary then makes 250 to 500 pins a second, against 100 to 160 on the median machine. Tables take turns at the connections, so the busiest ones wait longest and get error 9004.
 At 256 shards, two machines were slow without much steal: they took twice the median's CPU time for the same work.
 
@@ -95,7 +95,7 @@ In order. "Near" and "far" are explained below. Failures include the warm-up. Mo
 | Routers | 300,000; 30 | 9,961; timeouts | 1,638,123 | 228 |
 | Direct | 300,000; 25 | 9.3; 2,523 | 736 | 461 |
 
-No configuration ran three times, so only large differences mean anything. The processes of 256 shards were under six minutes old, and their pins incomplete.
+No configuration ran three times, so only large differences mean anything. The processes of 256 shards were two to nine minutes old, and their pins incomplete.
 
 With pools of 10 that all shards share, as applications have, a few saturated shards took every client connection: the median read waited 8.6 s, although most machines were half idle.
 Direct connections have a pool for each shard, so the later runs cap a shard at a quarter of a generator's connections. Most of the 20,160 are then idle.
