@@ -9,7 +9,7 @@ from mysql_shard import execute, run_check, wait_until
 from routed_shard import start_router
 
 TRIGGER = "CREATE TRIGGER orders.late BEFORE INSERT ON orders.visit FOR EACH ROW DO @late := 4"
-PROCEDURE = """CREATE PROCEDURE orders.add_visit() BEGIN
+PROCEDURE = """CREATE DEFINER = shop PROCEDURE orders.add_visit() BEGIN
   DELETE FROM gate WHERE id = 1; INSERT INTO visit VALUES (1); DELETE FROM gate WHERE id = 2; END"""
 
 
@@ -24,7 +24,6 @@ def check_variable(environment, is_control):
         wait_until(lambda: primary.execute(sql), 60, f"the procedure at gate {number}")
 
     with start_router(environment) as connection, ThreadPoolExecutor() as threads:
-        primary.execute("GRANT SHOW_ROUTINE ON *.* TO shop")
         with primary.connect("orders") as first, primary.connect("orders") as second:
             for number, holder in (1, first), (2, second):
                 execute(holder, "BEGIN", f"SELECT 1 FROM gate WHERE id = {number} FOR UPDATE")
