@@ -41,3 +41,5 @@ not to recover by chance; now most must not. And the last unchanged shard lacked
 - A scan that warms up, from 1.1 s to 0.45 s, looks like a draining backlog. It paused only after 9 s, when the wait nearly ended. The wait now lasts while the shard is slow.
 - Error 9001 was ignored as transient. On MySQL, an `INSERT` without a column list gets it on every shard from the first added column on, and 1136 only at the end. It now counts where a shape that ran on one shard
   keeps getting it. Reads of several shards get it by design during a swap, and a pause would prolong that.
+- On separate machines, two harmless rollouts paused when one changed shard's machine saturated. The rule for one severely slow shard accepted any other shape that seemed spared, and among dozens one may by chance, or because
+  a replica serves it. The shard's reads of other tables now decide, if there are enough. The simulation has that case; the real runs had no record of the shapes, so the cause is inferred.

@@ -149,6 +149,7 @@ public final class HarmDetector {
     public LatencyComparison.Control findControl(
         ShardTraffic.Shape shape, int shard, ShardLatency slowed) {
       LatencyComparison.Control control = LatencyComparison.Control.ABSENT;
+      boolean isAnySpared = false;
       for (Map.Entry<ShardTraffic.Shape, ShapeHistory> entry : shapes.entrySet()) {
         ShardTraffic.Shape other = entry.getKey();
         ShardLatency latency = entry.getValue().latency.findShard(shard);
@@ -157,15 +158,19 @@ public final class HarmDetector {
             || other.equals(ShardTraffic.OTHER_SHAPES)) {
           continue;
         }
-        if (latency.isSparedBy(slowed)) {
-          return LatencyComparison.Control.SPARED;
+        // A slow machine can spare one shape among many, so the other tables decide if they can.
+        if (other.isOnOtherTables() && latency.isComparable()) {
+          return latency.isSparedBy(slowed)
+              ? LatencyComparison.Control.SPARED
+              : LatencyComparison.Control.SLOWED;
         }
+        isAnySpared |= latency.isSparedBy(slowed);
         // Another shape on the rollout's tables may be slow for the same reason.
         if (other.isOnOtherTables() && latency.isJudged()) {
           control = LatencyComparison.Control.SLOWED;
         }
       }
-      return control;
+      return isAnySpared ? LatencyComparison.Control.SPARED : control;
     }
   }
 }

@@ -23,7 +23,7 @@ final class LatencyComparison {
 
   /** What a shard's other statements of the same kind, reads or writes, say about a slowdown. */
   enum Control {
-    /** One of them is not slower. */
+    /** Those on other tables are not slower or, if there are too few, another shape is not. */
     SPARED,
     /** Those on other tables are slower too. */
     SLOWED,

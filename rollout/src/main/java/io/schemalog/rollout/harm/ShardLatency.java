@@ -91,12 +91,15 @@ final class ShardLatency {
     return Attribution.hasLoadRisen(ratesBefore, ratesAfter);
   }
 
+  boolean isComparable() {
+    return before.getSize() > 1 && after.getSize() > 2;
+  }
+
   /** Noise adds to every latency or multiplies it, so it has spared only what shows neither. */
   boolean isSparedBy(ShardLatency slowed) {
     double micros = after.getUpperLevel();
     double baseMicros = Math.max(1, before.getMedian());
-    return before.getSize() > 1
-        && after.getSize() > 2
+    return isComparable()
         && 3 * micros / baseMicros < slowed.getAfterMicros() / slowed.getBeforeMicros()
         && 3 * (micros - baseMicros) < slowed.getAfterMicros() - slowed.getBeforeMicros();
   }

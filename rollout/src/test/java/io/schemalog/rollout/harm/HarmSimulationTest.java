@@ -176,6 +176,21 @@ final class HarmSimulationTest {
     assertThat(result.harms()).singleElement().extracting(Harm::shards).isEqualTo(List.of(30));
   }
 
+  /** One shape is spared, as if only a replica on another machine served it. */
+  @Test
+  void machineThatSaturatesAtALaterShardsChangeDoesNotPause() {
+    SimulatedRollout rollout = new SimulatedRollout(1, 64);
+    rollout.stepIntervalMillis = 4700;
+    rollout.effects.add(
+        Effect.ofLatency(
+            0,
+            FOREVER_MILLIS,
+            (shape, shard) -> shard == 30 && rollout.isSaved(shard) && !shape.equals(LOOKUP),
+            10,
+            500_000));
+    assertThat(rollout.run(Set.of()).harms()).isEmpty();
+  }
+
   @Test
   void acceptedSymptomsDoNotPauseButOthersDo() {
     for (int errorNumber : List.of(1054, 1364)) {
