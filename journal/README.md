@@ -53,6 +53,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [Session state on shared connections](session-state.md)
 - [State that stored programs leave on a shared connection](stored-program-state.md)
 - [Late writes on MySQL](late-writes.md)
+- [Where a statement's time goes on MySQL](latency-on-mysql.md)
 - [Merging the rows of MySQL shards](merging-mysql-shards.md)
 - [Writes on several MySQL shards](writes-on-several-mysql-shards.md)
 - [Old column names and recorded uses on MySQL](column-aliases-on-mysql.md)

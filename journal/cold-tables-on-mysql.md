@@ -60,11 +60,13 @@ Single runs of 15 s with the first three changes. Direct had 0.52 / 1.75 and 0.5
 - **`session_track_gtids = ALL_GTIDS` instead of the pin's query** would save under 35 µs. **`optimizer_search_depth = 1`** does not shorten the query for triggers.
 - **A write behind its sentinel in one round trip** was rejected. It would run after a failed sentinel, and no rollback undoes it if the table has left InnoDB.
 - **A remembered absence of triggers** was rejected, since it would miss one that is created under `sql_log_bin = 0`.
-- **ShardingSphere-Proxy** fell behind again, even at 1,500 point selects a second on six cores of a loaded machine, so its 507 to 964 µs are no valid comparison.
+- **ShardingSphere-Proxy** [was misconfigured](peer-benchmark-on-mysql.md) and fell behind again, even at 1,500 point selects a second on six cores of a loaded machine, so its 507 to 964 µs are no valid comparison.
   In those two rounds a router took 239 to 292 µs and two HAProxy hops 96 to 114. mysqld took 384 and 401 for text against 239 and 246 direct, and 319 and 327
   for prepared statements against 225 and 222, confirmations included. One router run had a p99 of 512 ms.
 
-## What remains
+## What remained
+
+[A later entry](latency-on-mysql.md) continues from here.
 
 - A write takes three round trips and a replica's execution, and a cold one the query for triggers too.
 - A cold merged read asks a server for each shard's version. Parsing and planning are 17% of a loop when half of the requests are merged text.

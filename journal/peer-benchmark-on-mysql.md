@@ -19,3 +19,8 @@ seconds behind at 15,000 requests a second, and loading reached 40 commits a sec
 
 ShardingSphere-Proxy 5.5.3 first seemed to answer wrongly in 6,385 cases. It lacks `CLIENT_DEPRECATE_EOF`, which our client assumed, and it labels a prepared result's `DATETIME` as `TIMESTAMP`.
 The client now reads both.
+
+**ShardingSphere-Proxy fell behind in every early run, and the cause was ours.** The scripts started it without a `logback.xml`, so it ran at the level `DEBUG` and
+logged a hex dump of every packet: 106 MB in 18 s at 500 point selects a second. A short warm-up and too few cores had been blamed. With the level `INFO` it keeps up.
+`benchmarks/shardingsphere/run.py` lacked that file from its first commit too, so its comparisons with stand-ins (8 to 15 times less CPU, in
+[0.2.0](performance-0.2.0.md), [0.3.0](performance-0.3.0.md) and the entries of that time) overstate the proxy's cost by an unknown factor. They were not repeated.

@@ -30,7 +30,7 @@ public final class AgentProcess {
   private static final int SERVERS_PER_LOOP = 16;
 
   /**
-   * A loop is full at about 4,000 statements on MySQL a second; see journal/executor-placement.md.
+   * A loop is full at about 4,000 statements on MySQL a second; see journal/latency-on-mysql.md.
    */
   private static final int MIN_EXECUTING_LOOP_COUNT = 3;
 

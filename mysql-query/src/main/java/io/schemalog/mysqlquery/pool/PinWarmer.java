@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pins in the background the tables that statements have used on other servers, so that a rare
  * table is cold once in a process and not once in each pool. One batch runs at a time, which takes
- * at most a third of a core of all MySQL servers together. See journal/cold-tables-on-mysql.md.
- * Owned by the event loop.
+ * at most a third of a core of all MySQL servers together. See journal/latency-on-mysql.md. Owned
+ * by the event loop.
  */
 public final class PinWarmer {
   /** The pins that share a round trip and an inspection. Fewer are left to their statements. */
