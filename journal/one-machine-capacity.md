@@ -122,17 +122,51 @@ Reads that bypassed a stalled primary were at most 0.04% of all reads, and hedge
 **Other collectors,** once each on seven shared cores, with compressed references and huge pages. G1's loops used 1.1 cores against ZGC's 1.3, but it paused for 7 to 23 ms under load and for up to 773 ms in a replay.
 Generational Shenandoah took 17 GB instead of 6, and its run was disturbed. ZGC stays. The guess that its barriers slow a process after each collection was wrong: they are 1% of the profile, and the long iterations do not follow them.
 
-## What is left
+## At a low load, and against 0.1.0
 
-A query costs about 100 µs at 180,000, against a limit of 10 to 22. Shares of the loops at 60,000, on a shared machine:
+16 shards, 100 tables, 5,000 rows a shard and two routers on seven cores of a shared machine, at 3,000 queries/s without a rollout. Each build has its own generator. The variants ran in turn three times, 10 s a workload, 20 s after a restart.
+A cell has the write p50 in ms, and the servers' µs a query. The load average was 24 to 122, and other work disturbed the third round of the last four rows. No request failed, and no answer was wrong.
+
+| Variant | `steady` | `billing` (60% writes) | `hot_rows` | Servers' MB |
+|---|---|---|---|---|
+| 096ff900 | 0.84, 0.98, 0.89; 255, 378, 274 | 0.81, 0.85, 0.84; 411, 445, 468 | 0.76, 0.72, 0.70; 159, 157, 170 | 1,550 to 1,590 |
+| No shared log (linked directories) | 0.96, 0.96, 0.82; 338, 332, 283 | 0.89, 0.89, 0.75; 447, 540, 397 | 0.69, 0.72, 0.72; 166, 222, 167 | 1,580 to 1,620 |
+| `datagrams: never` | 0.88, 0.78, 2.5; 300, 238, 270 | 0.78, 0.68, 4.6; 420, 350, 441 | 0.72, 0.70, 3.3; 191, 175, 261 | 1,510 to 1,580 |
+| `router_poll_batching: never` | 0.91, 0.72, 2.4; 278, 224, 307 | 0.98, 0.76, 2.5; 503, 405, 497 | 0.88, 0.70, 1.9; 181, 156, 228 | 1,490 to 1,560 |
+| 0.4.1, packed | 1.1, 0.81, 2.6; 241, 189, 294 | 1.0, 0.86, 4.9; 455, 409, 539 | 0.94, 0.75, 3.1; 184, 159, 284 | 1,440 to 1,560 |
+| 0.1.0 (dfb1256), 48 processes | 2.6, 1.0, 1.9; 446, 323, 376 | 1.8, 0.97, 2.1; 839, 601, 690 | 1.2, 0.99, 2.0; 404, 327, 337 | 2,510 to 2,530 |
+
+At this load none of the three changes has a gain or a cost that exceeds the noise. Against 0.1.0, servers need half the CPU time in `hot_rows`, which ran last and so was warmest, and 38% less memory. The routers are no cheaper: 109 to 119 µs there, against 91 to 116.
+
+## Where the time goes
+
+170,000 queries/s in a rollout, in the run without the gate above, before commits were paced. The limit counts system calls, lookups, syncs and an assumed 2 µs for parsing and planning, each timed alone; its lower end has six messages a packet and 16 entries a sync.
+
+| | Measured | Limit |
+|---|---|---|
+| CPU time of a query | 103 µs: servers 53, routers 50. The generator adds 30. | 10 to 22 µs |
+| A read, typical; slowest 1% | 3.5; 15 ms | 0.5 ms at a low load. The rest of the median is mostly poll intervals. |
+| A write, typical; slowest 1% | 6.1; 23 ms | |
+| Of that, from logging to applying on the primary | 2.6; 10 ms | |
+| Of that, one server's wait for its sync | 0.6; 4.1 ms | 0.3 ms, one sync |
+| Busy cores | 22.2 of 32: server loops 8.2, router loops 7.7, generator 4.9, commits 0.6 | |
+| Iterations of over 5 ms: seconds of CPU time, run queue and blocking, in 24 s | Servers 3.0, 2.3, 0.3; routers 1.8, 0.4, 0.1; generator 1.9, 4.6, 0.3 | |
+
+The slowest requests met a loop that was slow or waited for a core, not the disk. Shares of the loops, from a profile of 64 shards at 22,000 queries/s on seven shared cores:
 
 | | Server | Router |
 |---|---|---|
-| Sending and receiving datagrams | 19% | 12% |
-| The client's socket | | 22% |
-| Polling and sleeping | 13% | 13% |
-| Reads; in a router, parsing, routing and encoding | 31% | 45% |
-| Writes, replication and applying, on three servers | 27% | |
+| Sending and receiving between nodes | 15% | 14% |
+| The client's socket | | 17% |
+| Polling and sleeping | 6% | 13% |
+| Reads; in a router, parsing, routing and encoding | 31% | 48% |
+| Writes, replication and applying, on three servers | 35% | |
+| Streams, and the rest | 13% | 8% |
 
-No method of ours has over 2.5%. A p99 of 10 ms needs about 60% of the saturating rate, so 200,000 needs a query that is a third cheaper, the generator included. The candidates are fewer packets, by one path for each pair
-of processes instead of loops, and pinned loops on a dedicated machine.
+## What stands in the way
+
+- **The profile is flat.** Apart from system calls, no method of ours has over about 4%, and the largest are cache misses in the lookups of a table and a row. Fewer packets and a cheaper client socket were not attempted again.
+- **The machine keeps up with 200,000** at 89 µs, with four loops a process, but its read p99 is then 17 ms and its write p99 61. The busiest router loop uses 83% of a core there, and the busiest server loop 74%.
+- **A loop that is 60% busy cannot lose half of its speed,** and one does every few seconds. The disk's interrupts are the likely cause, but that is not proven. Six loops a process, and keeping loops off that core, were not tried.
+- **Threads wait for a core while ten are idle,** the generator's most of all, and its delay counts as latency.
+- **The first rollout after a start** discards optimized code in every process at once.
