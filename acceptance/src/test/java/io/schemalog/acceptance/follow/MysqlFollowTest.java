@@ -66,6 +66,24 @@ final class MysqlFollowTest {
   }
 
   @Test
+  void groupReplicationIsRefusedByName() throws Exception {
+    try (FollowedShard shard = new FollowedShard(directory)) {
+      LocalMysql primary = shard.mysql.getPrimary();
+      // The check reads the group's name, so the group need not be started.
+      primary.execute(
+          "INSTALL PLUGIN group_replication SONAME 'group_replication.so'",
+          "SET GLOBAL group_replication_group_name = '" + new UUID(7, 7) + "'");
+
+      CommandResult result = shard.runClusterUp(ReplicaSet.PASSWORD);
+
+      assertThat(result.exitStatus()).isOne();
+      assertThat(result.errors())
+          .contains(primary.getPort() + ": Group Replication is not supported");
+      assertThat(shard.cluster).doesNotExist();
+    }
+  }
+
+  @Test
   void historyAndStreamFollowChangesThroughFailoversAndRestarts() throws Exception {
     try (FollowedShard shard = new FollowedShard(directory)) {
       shard.startCluster();
