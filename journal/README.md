@@ -199,6 +199,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [What the fixes of 0.4.1 cost on the query path](query-path-cost-0.4.1.md)
 - [MySQL on separate machines](mysql-on-separate-machines.md)
 - [0.5.0 on separate machines](separate-machines-0.5.0.md)
+- [0.5.0 on separate machines](separate-machines-0.5.0.md)
 - [0.4.0 on separate machines](separate-machines-0.4.0.md)
 - [0.3.0 on separate machines](separate-machines-0.3.0.md)
 - [Measured performance of 0.3.0](performance-0.3.0.md)

@@ -68,3 +68,56 @@ writes of unknown outcome, and 150 million events were checked.
 
 The servers listened after 15 s and had elected leaders after 20. Restoring checkpoints and replaying logs on cold JVMs took until 39 s. The cluster then served only 90,000 to 145,000 queries/s for another 40 s: the generators
 had timed out, and opened 574,000 new TLS connections, while 60 consumers caught up. Ten million requests failed. It had reached 240,000 when the run ended.
+
+## The second cluster
+
+40 and 30 machines of 8 cores, after those changes and the removal of the optimizer's gate (`one-machine-capacity.md`). Steal time was no lower. The last row below is the manual's figure.
+
+| Run at 300,000/s, in order | Read p50 | p99: merged; median router | The floor's: merged; median router | Failed |
+|---|---|---|---|---|
+| 096ff900, 384 connections a router; the rollout paused itself at shard 214 (`automatic-pause.md`) | 10 | Timeouts; 733 | 64; 53 | 428,160 |
+| 1,500 connections; no rollout, since it queued behind the paused one | 9.7 | 1,401; 46 | 90; 85 | 0 |
+| About 59048896; 70 ms added to two machines of one triple, no audit or rollout, 120 s | 11 | 221; 137 | | 0 |
+| **The same build, 1,500 connections, a rollout and the audit** | 9.0 | 186; 99 | 66; 60 | 0 |
+
+The first run's audit reported 570 tables with lost writes, by a mistake in its schedule: three generators had started 10 s after the others, and still wrote during their audits. The 375 tables that those three audited, after every write, were exact.
+The other two audits found nothing.
+
+| The last run | Measured | The limit |
+|---|---|---|
+| A read: p50; p99 merged; on the median router | 9.0; 186; 99 | 3.6; 66; 60 |
+| A write, likewise | 15; 301; 266 | About twice that |
+| CPU of routers + servers, µs a query | 126 + 107 | 22 |
+
+| Phase, seconds | Half done | 90% | Last |
+|---|---|---|---|
+| Start of the servers | 7 | 10 | 12 |
+| Loading the tables | 93 | 126 | 138 |
+
+| Share of the median machine's cores | Computing | Sending | Disk | Taken by the host | Idle |
+|---|---|---|---|---|---|
+| Routers | 10% | 22% | 0 | 16% | 49% |
+| Servers | 7% | 24% | 5% | 12% | 51% |
+
+A router's p99 follows its own machine: 84 to 103 for the 19 that lost up to 15% of their CPU time, and 163 to 338 for the seven that lost over a third. Reads on shards under DDL were no slower than the others, 176 against 185.
+
+## The limit of these 70 machines
+
+30 s each, with 3,000 connections a router and 60 consumers, and without a rollout or the audit. No answer was wrong.
+
+| Offered | Served, after the first 8 s | Failed | Routers + servers, µs | Packets a query | The floor's p99, median router |
+|---|---|---|---|---|---|
+| 600,000/s | 500,000 to 640,000 | 1.9% | 86 + 67 | 2.1 | 133 |
+| 1,000,000/s | 780,000 to 1,090,000 | 8.2% | 68 + 48 | 1.4 | 172 |
+
+Both built a backlog of seconds in their warm-up, which never drained, so their p99 is the timeout. In the first measured seconds they served under 250,000 a second. That onset was not traced; each run opens 120,000 TLS connections from cold generators.
+The median machines were still 28 to 49% idle. 125 machines were not tried.
+
+## What stands in the way
+
+- **Two slow machines in one triple.** A read avoids one (`stalled-processes.md`), and that machine's packets fall by a third. With two, no majority is prompt. Messages then pass the timeout of 40 to 60 ms and move to TCP, where nothing combines,
+  so the slowest machines get the most packets: 25,000 to 33,000 a second against 17,500. That triple decided the p99 of the first and last runs.
+- **Four times that timeout** was switched every 10 s in the third run. It saved the two delayed machines 22% of their packets and the cluster 5%, and a router's read p99 was 85 to 115 against 88 to 125. It was not kept: a lost datagram would then
+  delay a heartbeat for about as long as replicas wait before an election. A timeout that follows each path's latency is the next step.
+- **Routers on slow machines.** Clients must balance over routers; the benchmark ties each generator to one.
+- **Sending costs more than computing,** two to three times. Only fewer, larger machines or longer waits would fill the packets.
