@@ -38,7 +38,7 @@ prepared query now rules both out. A steady shard is polled twice a second inste
 ## The default
 
 Routers host the executors while the cluster has at most four query loops and 24 MySQL servers. Each loop needs its own pins, connections and polls: with forty routers,
-MySQL's default limit would leave each about 150 pins for 5,000 tables. With 48 MySQL servers, [executors in servers had the lower p99](latency-on-mysql.md), and more
+MySQL's default limit would leave each about 150 pins for 5,000 tables. With 48 MySQL servers, [executors in servers sustain a higher rate](latency-on-mysql.md), since more
 loops cost them no more pins. No size between 6 and 48 was measured.
 
 ## What still limits the targets

@@ -55,3 +55,72 @@ in servers, and their gain in routers is uncertain. It does show that they take 
 | A prepared `UPDATE` as its own sentinel | It saves one of three round trips for 4% of the requests, and none for text or `INSERT`. Not built. |
 | A cache of merge plans | Merged reads are 0.5% of the requests, and mostly the first on their table. Not built. |
 | Fewer polls by the servers that follow the log | No request waits for them. Not built; their cost is below. |
+
+## Old and new
+
+The same machine and layout with default settings, alternating: 00507ff3 and 61a05e15, each on a new cluster that was warmed for 80 s without a rollout. Every run has 60 s
+and a rollout, and none had a failed request or a wrong answer. The host withheld CPU time in the three marked runs (27, 254 and 33 s).
+
+| Requests/s | Path | Read p50 / p99 / p99.9, ms | Write p50 / p99 | mysqld; servers; routers, µs |
+|---|---|---|---|---|
+| 6,000 | Direct* | 0.67 / 2.16 / 5.3 | 1.71 / 4.13 | 922; 319; 62 |
+| | Old* | 2.06 / 11.84 / 30.3 | 6.40 / 23.17 | 1,476; 301; 420 |
+| | New* | 1.14 / 4.77 / 12.9 | 3.62 / 9.15 | 1,111; 621; 259 |
+| | Direct | 0.51 / 1.44 / 3.4 | 1.34 / 2.75 | 784; 269; 52 |
+| | Old | 1.09 / 4.19 / 13.2 | 3.92 / 9.15 | 1,217; 253; 374 |
+| | New | 1.03 / 4.03 / 13.1 | 3.26 / 7.84 | 1,083; 600; 245 |
+| | Direct | 0.52 / 1.50 / 3.4 | 1.35 / 2.82 | 779; 266; 55 |
+| | Old | 1.00 / 3.23 / 7.2 | 3.62 / 6.91 | 1,150; 237; 359 |
+| | New | 1.06 / 4.32 / 20.7 | 3.38 / 8.51 | 1,121; 606; 256 |
+| 15,000 | New | 1.58 / 4.51 / 9.2 | 4.29 / 9.28 | 843; 368; 150 |
+| | Direct | 0.49 / 1.42 / 3.4 | 1.34 / 2.70 | 604; 124; 24 |
+| | New | 1.63 / 6.08 / 13.6 | 4.38 / 11.71 | 857; 373; 153 |
+
+**The gain is capacity, not latency.** The new defaults sustain 15,000 a second. Old was not run there, since its four loops are full at 12,000.
+At 6,000 the read p99 is no better, and in one pair worse, while our processes take 860 µs instead of 610. `query_executors: routers` keeps the old layout.
+
+**Wrong guess:** that cold pins decide the p99. A quarter of the pools, and background pins, did not move it. The choice of servers rested on one run of 12 s with 3.10 ms,
+which these did not repeat. That run was its cluster's second rollout and had no background pins; each run at 6,000 here was a first. Which of the two matters is not known,
+so **background pins have no demonstrated gain.** Later runs on the new clusters, without a rollout, had 3.5 ms.
+
+## Where the time goes
+
+The new build at 6,000 a second. The limit is direct MySQL plus two HAProxy hops and the replicas' confirmations, whose costs come from the point selects below.
+
+| | Measured | Limit | How the limit is counted |
+|---|---|---|---|
+| Typical read | 1.05 ms | 0.65 | 0.52 direct, and 0.13 for two hops |
+| Slowest 1% of reads, from | 4.2 ms | 1.8 | 1.5 direct, and 0.3 for two hops |
+| Typical write | 3.3 ms | 1.8 | 1.35 direct, the hops, and one poll of 0.3 |
+| CPU a request | 1,960 µs, or 12 of 32 cores | 940 | 780 direct, 95 for the hops, 65 for confirmations and sentinels |
+
+| Share | Measured |
+|---|---|
+| Computing | mysqld 56%, servers 31%, routers 13%. In a profile of four shards on a loaded machine, a server's executing loop was 57% of its process, the compilers 16%, and following MySQL 18%. |
+| Sending | Sends were 18% of an executing router's loop, receives 5% and polls 9%. No Java method had 2%. |
+| Disk | None: the data was on tmpfs. |
+| Waiting | Not timed by itself. An executing loop was scheduled five times a request. A read waits for the later of two MySQL servers, and a write for three round trips and a replica's applier. |
+| The slowest | Reads of four shards, with a median of 4 ms, are 0.5% of the requests, and so about a quarter of those above the p99. The others were not traced. |
+
+The servers' cost without statements is for each write, not for each second: about 1.6 ms at 30 writes a second on a shard. Polls of the replicas' executed sets are
+a third of it, and the rest is the comparison of their logs, the tailer and Raft. At 15,000 requests a second a poll serves several writes, and the cost falls from 270 µs a request to 124.
+
+## Point selects
+
+Six cores of a shared machine with a load average of 20 to 90: two shards, 64 tables, one router with its executor, 3,000 a second, three alternating runs of 12 s. CPU in µs.
+
+| Path | Proxy, text | Proxy, prepared | mysqld, text | mysqld, prepared | Text p50, ms |
+|---|---|---|---|---|---|
+| Direct | | | 195, 168, 178 | 172, 149, 151 | 0.30, 0.26, 0.28 |
+| Two HAProxy hops | 93, 91, 98 | 97, 94, 92 | 192, 177, 184 | 160, 155, 156 | 0.42, 0.39, 0.41 |
+| ShardingSphere-Proxy | 490, 500, 499 | 363, 374, 359 | 189, 193, 193 | 158, 163, 156 | 0.80, 0.83, 0.83 |
+| Router and servers | 131, 110, 117 | 117, 108, 113 | 279, 270, 277 | 217, 211, 222 | 0.41, 0.40, 0.41 |
+
+## What stands in the way
+
+- **Wake-ups on idle cores.** A point select on two shards adds 0.13 ms, as HAProxy does, and on 16 shards with 5,000 tables a read adds 0.5. The profile is flat, and a request
+  costs our processes 40% less at 15,000 a second than at 6,000. That suggests cold caches, but the machines have no hardware counters to show it.
+- **The confirmation.** A prepared read that is its own sentinel still costs mysqld 65 µs more than direct, all of it the replica's poll. Only a lease would avoid that, and MySQL has none.
+- **A write's round trips,** which [the guard](mysql-guard.md) and [the lease](late-writes.md) require. `sync_relay_log = 1` does not close the gap: on two shards, writes took
+  1.46 to 1.64 ms against 0.70 to 0.78 direct with it, and 1.67 to 1.94 against 0.80 to 0.95 without.
+- **The machine.** 15,000 a second take 21 of its 32 cores, and direct connections [fell behind at 30,000](steady-load-on-mysql.md).
