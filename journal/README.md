@@ -210,6 +210,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 
 ## Reviews
 
+- [Checking the promises of 0.5.0 from outside](promise-check-0.5.0.md)
 - [Checking the promises of 0.4.0 from outside](promise-check-0.4.0.md)
 - [Checking the promises of 0.3.0 from outside](promise-check-0.3.0.md)
 - [The last check of the promises](final-promise-check.md)
