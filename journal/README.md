@@ -202,6 +202,7 @@ Each entry records a problem, the options that were tried with their numbers, an
 - [0.5.0 on separate machines](separate-machines-0.5.0.md)
 - [0.4.0 on separate machines](separate-machines-0.4.0.md)
 - [0.3.0 on separate machines](separate-machines-0.3.0.md)
+- [The figures of 0.4.0](performance-0.4.0.md)
 - [Measured performance of 0.3.0](performance-0.3.0.md)
 - [The measurements of release 0.2.0](performance-0.2.0.md)
 - [0.2.0 against 0.3.0 on one machine](idle-machine-runs.md)

@@ -67,3 +67,16 @@ The last row changed the benchmark too: it got a warm-up and more connections, s
 With those settings, two runs on 10 million rows missed the goal of 1 s; `docs/performance.md` has their figures. A test suite ran on the same cores during both.
 The second was sampled every 2 s: while writes were slow, under 0.4 of the 3 cores was idle, the benchmark's processes got as little as 1.4, and the replicas were a few inserts behind.
 That suggests a shortage of CPU and not a lock, but no run on idle cores has confirmed it. The throttle does not react to such a shortage, except through slower saving.
+
+## Runs on overloaded cores
+
+Three `mysqld`, with their data in memory, the cluster and the writers ran on 3 cores of an overloaded machine of 32, and other work also ran on those 3.
+
+| Run | Load average | Copy | Write p50 | p99 | Longest write | `cancel`, with its JVM's start |
+|---|---|---|---|---|---|---|
+| 10 million rows | 45 to 134 | 825 s | 20 ms | 2.9 s | 5.8 s | 1.9 s |
+| 10 million rows, stopped at 48% | 67 to 159 | 481 s | 45 ms | 8.5 s | 11 s | 1.8 s |
+| 1 million rows | 80 to 90 | 73 s | 9 ms | 140 ms | 286 ms | 2.5 s |
+
+Without a rollout, the longest write took 126, 169 and 41 ms. No write failed or was lost. The goal that no write waits 1 s is missed in both large runs.
+In the second, the 3 cores were saturated whenever writes were slow. No run had cores of its own. On 20 idle cores, the longest write took 152 ms (`docs/performance.md`).

@@ -1,6 +1,6 @@
 # 0.4.0 on separate machines
 
-`docs/performance.md` has the hardware and the current figures. This entry has the other runs. Times are in ms, and "old" is 7bfe812.
+`performance-0.4.0.md` has the hardware and the released figures. This entry has the other runs. Times are in ms, and "old" is 7bfe812.
 
 ## A saturated router
 

@@ -116,7 +116,7 @@ The median machines were still 28 to 49% idle. 125 machines were not tried.
 ## What stands in the way
 
 - **Two slow machines in one triple.** A read avoids one (`stalled-processes.md`), and that machine's packets fall by a third. With two, no majority is prompt. Messages then pass the timeout of 40 to 60 ms and move to TCP, where nothing combines,
-  so the slowest machines get the most packets: 25,000 to 33,000 a second against 17,500. That triple decided the p99 of the first and last runs.
+  so the slowest machines get the most packets: 25,000 to 33,000 a second against 17,500. Such a triple probably decided the p99 of the first and last runs.
 - **Four times that timeout** was switched every 10 s in the third run. It saved the two delayed machines 22% of their packets and the cluster 5%, and a router's read p99 was 85 to 115 against 88 to 125. It was not kept: a lost datagram would then
   delay a heartbeat for about as long as replicas wait before an election. A timeout that follows each path's latency is the next step.
 - **Routers on slow machines.** Clients must balance over routers; the benchmark ties each generator to one.

@@ -51,3 +51,5 @@ About 7% of the samples create an entry, since each minute starts empty. Longer 
 | The ring has a hash of each sample's table | 5.1%, 4.2% | 1.3, 1.0 µs |
 
 These shares include the recording of their version.
+
+On one of 40 routers under the full load on separate machines, with TLS, statistics were 32 of 3,006 profile samples, or 1.1%.
