@@ -122,6 +122,22 @@ Reads that bypassed a stalled primary were at most 0.04% of all reads, and hedge
 **Other collectors,** once each on seven shared cores, with compressed references and huge pages. G1's loops used 1.1 cores against ZGC's 1.3, but it paused for 7 to 23 ms under load and for up to 773 ms in a replay.
 Generational Shenandoah took 17 GB instead of 6, and its run was disturbed. ZGC stays. The guess that its barriers slow a process after each collection was wrong: they are 1% of the profile, and the long iterations do not follow them.
 
+## The release, with 1,000 tables
+
+`ROUTERS=5 TABLES=1000 ROWS=10000 WARM_UP_SECONDS=9 START_DELAY_SECONDS=5 RATES='30000:10 140000:60' benchmarks/capacity.sh` at 0e355bf8, alternating with 7421ed51 on the same 32 dedicated cores, with default settings. No request failed, and no answer was wrong.
+
+| Build, queries/s, seconds | Read p50, ms | Read p99 | Write p99 | Servers + routers, µs a query |
+|---|---|---|---|---|
+| 0.5.0, 140,000, 60 | 2.0, 1.9, 1.8 | **4.4, 3.9, 3.8** | **8.3, 7.7, 7.7** | 113, 112, 111 |
+| 0.5.0, 30,000, 10 | 0.50, 0.48, 0.48 | 20, 4.1, 5.9 | 27, 6.8, 10 | 369, 333, 331 |
+| 0.4.1, 30,000, 10 | 0.70, 0.58, 0.52 | 11, 5.6, 2.4 | 17, 8.4, 5.6 | 533, 427, 395 |
+
+So 140,000 meets both limits in every run, with 18 busy cores. **The target's 5,000 tables and higher rates were not run on this build,** and the smaller data may explain part of the gain. The step at 30,000 has the first rollout after the start:
+its first one or two seconds have a read p99 of 13 to 39 ms, and the others 1 to 2. That makes its p99 worse than 0.4.1's in two of three runs.
+
+The gain of paced commits by themselves is not resolved. The commit threads used 0.5 cores here, against 0.6 to 0.7 before; in three pairs of runs on seven shared cores, their rate differed by less than the noise. A sampler saw no saturated loop
+in these runs, and a loop on the disk's core only 11 times, as busy as the others. So the interrupts remain a guess.
+
 ## At a low load, and against 0.1.0
 
 16 shards, 100 tables, 5,000 rows a shard and two routers on seven cores of a shared machine, at 3,000 queries/s without a rollout. Each build has its own generator. The variants ran in turn three times, 10 s a workload, 20 s after a restart.
@@ -167,6 +183,6 @@ The slowest requests met a loop that was slow or waited for a core, not the disk
 
 - **The profile is flat.** Apart from system calls, no method of ours has over about 4%, and the largest are cache misses in the lookups of a table and a row. Fewer packets and a cheaper client socket were not attempted again.
 - **The machine keeps up with 200,000** at 89 µs, with four loops a process, but its read p99 is then 17 ms and its write p99 61. The busiest router loop uses 83% of a core there, and the busiest server loop 74%.
-- **A loop that is 60% busy cannot lose half of its speed,** and one does every few seconds. The disk's interrupts are the likely cause, but that is not proven. Six loops a process, and keeping loops off that core, were not tried.
+- **A loop that is 60% busy cannot lose half of its speed,** and one does every few seconds. That was with 5,000 tables, and its cause is unknown; the disk's interrupts are a guess. Six loops a process, and keeping loops off that core, were not tried.
 - **Threads wait for a core while ten are idle,** the generator's most of all, and its delay counts as latency.
 - **The first rollout after a start** discards optimized code in every process at once.
