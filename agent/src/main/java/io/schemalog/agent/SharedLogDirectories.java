@@ -42,8 +42,8 @@ final class SharedLogDirectories {
   private static final int MAX_FILE_BYTES = 128 << 20;
 
   /**
-   * A busy machine commits less often. Each sync costs two interrupts, which slow whichever event
-   * loop runs on the disk's core; see journal/one-machine-capacity.md.
+   * A busy machine commits less often. Each sync costs two interrupts, which may slow the event
+   * loop on the disk's core; see journal/one-machine-capacity.md.
    */
   private static final int POLLS_PER_COMMIT = 2;
 
